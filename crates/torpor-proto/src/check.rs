@@ -1,0 +1,85 @@
+//! The batched leader check: one message per neighbor and round.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, Timestamp};
+
+/// One end of a check session. It increases with every restart and every reset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionNonce {
+    pub incarnation: u64,
+    pub reset_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckMessage {
+    pub sender_nonce: SessionNonce,
+    /// The receiver's nonce as the sender knows it. With `sender_nonce` it names the session.
+    pub receiver_nonce: SessionNonce,
+    /// Counts the sender's messages in this session from 0.
+    pub sequence: u64,
+    /// The sender's round number, which increases throughout an incarnation.
+    pub round: u64,
+    /// The newest timestamp for which every worker of the sender has run the barrier.
+    pub round_ts: Timestamp,
+    /// Claims added, changed or withdrawn since the previous message.
+    pub claims: Vec<ClaimUpdate>,
+    /// Every claim of the sender has been sent in this session.
+    pub is_synchronized: bool,
+    /// The newest round of the receiver that every worker of the sender has examined.
+    pub acknowledged: Option<RoundAcknowledgement>,
+    /// The receiver's claims whose acceptance changed, up to and including that examination.
+    pub verdicts: Vec<Verdict>,
+    pub health: Health,
+    /// The neighbors that the sender suspects, in ascending order.
+    pub suspects: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundAcknowledgement {
+    pub round: u64,
+    pub round_ts: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimUpdate {
+    pub region: RegionId,
+    /// `None` withdraws the claim.
+    pub claim: Option<Claim>,
+}
+
+/// A leader's statement to one replica that it leads the region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub recipient: ReplicaId,
+    pub term: Term,
+    pub epoch: Epoch,
+    /// `None` until the leader has committed an entry in its term. Such a claim only blocks
+    /// campaigns.
+    pub indexes: Option<ClaimIndexes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimIndexes {
+    pub last: LogIndex,
+    pub commit: LogIndex,
+}
+
+/// A follower's answer to a claim. It stands until another replaces it or the session ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub region: RegionId,
+    /// The claim's term if it is accepted, and otherwise the higher term that supersedes it.
+    pub term: Term,
+    pub is_accepted: bool,
+}
+
+/// A store's opinion of itself. A store that is not healthy suspects itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Health {
+    #[default]
+    Healthy,
+    NoTimestamps,
+    DiskStalled,
+}

@@ -1,0 +1,66 @@
+//! Request errors and their stable codes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, RegionId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("a concurrent transaction wrote a key that this transaction read; run it again")]
+    Conflict,
+    #[error("{0}")]
+    OutcomeUnknown(String),
+    /// The request can be sent again unchanged. A commit may or may not have taken effect.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The request was refused before it had any effect.
+    #[error("{0}")]
+    Overloaded(String),
+    #[error("{0}")]
+    TooOld(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The request was refused before it had any effect.
+    #[error("the addressed replica does not lead region {region}")]
+    NotLeader { region: RegionId, leader: Option<NodeId> },
+    /// The store has no replica of the region, or the replica's range lacks a requested key. The
+    /// request was refused before it had any effect.
+    #[error("the addressed store has no replica of region {0} that holds the requested keys")]
+    StaleRoute(RegionId),
+}
+
+/// The stable code of an [`Error`], as users see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum ErrorCode {
+    Conflict,
+    OutcomeUnknown,
+    Unavailable,
+    Overloaded,
+    TooOld,
+    TooLarge,
+    InvalidArgument,
+}
+
+impl Error {
+    pub fn get_code(&self) -> ErrorCode {
+        match self {
+            Self::Conflict => ErrorCode::Conflict,
+            Self::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
+            Self::Unavailable(_) | Self::NotLeader { .. } | Self::StaleRoute(_) => {
+                ErrorCode::Unavailable
+            }
+            Self::Overloaded(_) => ErrorCode::Overloaded,
+            Self::TooOld(_) => ErrorCode::TooOld,
+            Self::TooLarge(_) => ErrorCode::TooLarge,
+            Self::InvalidArgument(_) => ErrorCode::InvalidArgument,
+        }
+    }
+
+    /// Returns whether the same request can succeed later or at another store.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.get_code(), ErrorCode::Unavailable | ErrorCode::Overloaded)
+    }
+}

@@ -1,0 +1,22 @@
+//! Identifiers, requests and wire messages shared by every Torpor crate.
+
+pub mod check;
+pub mod codec;
+pub mod error;
+pub mod feed;
+pub mod ids;
+pub mod keys;
+pub mod limits;
+pub mod message;
+pub mod placement;
+pub mod raft;
+pub mod read;
+pub mod region;
+pub mod request;
+pub mod time;
+pub mod txn;
+
+pub use error::{Error, ErrorCode};
+pub use ids::{ClusterId, Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, TxnId};
+pub use keys::{Key, KeyRange, Value};
+pub use time::{MonotonicTime, Timestamp};

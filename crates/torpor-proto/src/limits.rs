@@ -1,0 +1,37 @@
+//! The limits on user input.
+
+use std::time::Duration;
+
+use crate::{Error, KeyRange};
+
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+pub const MAX_TXN_BYTES: usize = 8 << 20;
+pub const MAX_TXN_KEYS: usize = 10_000;
+pub const MAX_ORIGIN_BYTES: usize = 256;
+/// The most keys in one multi-key get, and the most rows in one page of a scan.
+pub const MAX_READ_KEYS: usize = 10_000;
+/// A read stops after the row that takes its response past this size.
+pub const MAX_READ_BYTES: usize = 2 << 20;
+/// How long after its first try a commit can be retried.
+pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
+
+pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Error> {
+    if actual > limit {
+        return Err(Error::TooLarge(format!("{subject} is {actual}, above the limit of {limit}")));
+    }
+    Ok(())
+}
+
+pub fn check_key(key: &[u8]) -> Result<(), Error> {
+    if key.is_empty() {
+        return Err(Error::InvalidArgument("key is empty; a key has at least 1 byte".into()));
+    }
+    check_limit("key size in bytes", key.len(), MAX_KEY_BYTES)
+}
+
+pub fn check_range(range: &KeyRange) -> Result<(), Error> {
+    // A bound can be the successor of a maximal key, which is one byte longer.
+    let bound_bytes = range.start.len().max(range.end.len());
+    check_limit("range bound size in bytes", bound_bytes, MAX_KEY_BYTES + 1)
+}

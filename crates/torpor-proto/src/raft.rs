@@ -1,0 +1,36 @@
+//! Raft entries and messages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, Term};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub index: LogIndex,
+    pub term: Term,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: Term,
+    /// Empty in the entry that a new leader appends.
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub term: Term,
+    pub body: RaftBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftBody {
+    Append { previous: LogPosition, commit: LogIndex, entries: Vec<Entry> },
+    AppendAccepted { index: LogIndex },
+    AppendRejected { index: LogIndex, hint: LogPosition },
+    PreVoteRequest { last: LogPosition },
+    PreVoteResponse { is_granted: bool },
+    VoteRequest { last: LogPosition },
+    VoteResponse { is_granted: bool },
+}

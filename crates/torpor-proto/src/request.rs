@@ -1,0 +1,72 @@
+//! The requests that a routing client, or another node's gateway, sends to a node.
+
+use serde::{Deserialize, Serialize};
+
+use crate::feed::{FeedFrame, FeedPoll};
+use crate::placement::{PlacementRequest, PlacementResponse};
+use crate::read::{ReadRequest, ReadResponse};
+use crate::region::ReplicaStatus;
+use crate::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, Txn};
+use crate::{Error, NodeId, RegionId, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// For the worker that owns the region.
+    Region(RegionRequest),
+    /// Commits a transaction that spans regions. Gives `Response::Outcome`.
+    Coordinate(Box<Txn>),
+    /// Gives `Response::Feed`.
+    PollFeed(Box<FeedPoll>),
+    /// Gives a timestamp that is issued after the request was sent.
+    GetTimestamp,
+    /// A store forwards this to a placement member.
+    Placement(Box<PlacementRequest>),
+    /// Sends `request`, which is not itself a `Forward`, on to a store that the client cannot reach.
+    Forward { store: NodeId, request: Box<Request> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionRequest {
+    pub region: RegionId,
+    pub operation: RegionOperation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegionOperation {
+    /// At any replica. Gives `Response::Read`.
+    Read(ReadRequest),
+    /// At the leader, for a transaction within the region. Gives `Response::Outcome`.
+    Commit(Box<Txn>),
+    /// At any replica, without waking it. Gives `Response::Replica`.
+    GetReplicaStatus,
+    /// From a coordinator to the leader. Gives `Response::Lock`.
+    Lock(Box<LockRequest>),
+    /// From a coordinator to the leader: turns the attempt's lock into versions at `commit_ts`, or
+    /// removes it. Gives `Response::Done` once that is in the log, also if there is no such lock.
+    Resolve { attempt: AttemptId, commit_ts: Option<Timestamp> },
+    /// From a coordinator to the leader of the anchor key: makes a failed outcome final, unless
+    /// another attempt has recorded one. It waits while another attempt holds the anchor key. Gives
+    /// `Response::Outcome` with the final outcome.
+    RecordOutcome { key: Box<RetryKey>, outcome: Box<Outcome> },
+}
+
+impl RegionOperation {
+    /// Returns whether only a store may send this operation. A client connection must refuse it.
+    pub fn is_internal(&self) -> bool {
+        matches!(self, Self::Lock(_) | Self::Resolve { .. } | Self::RecordOutcome { .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Read(ReadResponse),
+    Outcome(Outcome),
+    Replica(Box<ReplicaStatus>),
+    Lock(LockResponse),
+    Feed(Box<FeedFrame>),
+    Timestamp(Timestamp),
+    Placement(Box<PlacementResponse>),
+    Done,
+}
+
+pub type Reply = Result<Response, Error>;

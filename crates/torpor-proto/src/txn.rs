@@ -1,0 +1,221 @@
+//! Transactions: what a client commits, what a coordinator sends to regions, and what is stored.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
+    check_range,
+};
+use crate::{Error, Key, KeyRange, Timestamp, TxnId, Value};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    Put { key: Key, value: Value },
+    Delete { key: Key },
+}
+
+impl Mutation {
+    pub fn key(&self) -> &Key {
+        let (Self::Put { key, .. } | Self::Delete { key }) = self;
+        key
+    }
+
+    pub fn value(&self) -> Option<&Value> {
+        match self {
+            Self::Put { value, .. } => Some(value),
+            Self::Delete { .. } => None,
+        }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.key().len() + self.value().map_or(0, Bytes::len)
+    }
+}
+
+/// Returns the part of `mutations`, which are sorted by key, that lies in `range`.
+pub fn slice_mutations<'a>(mutations: &'a [Mutation], range: &KeyRange) -> &'a [Mutation] {
+    let tail = &mutations[mutations.partition_point(|mutation| *mutation.key() < range.start)..];
+    &tail[..tail.partition_point(|mutation| range.ends_after(mutation.key()))]
+}
+
+/// Returns the mutation of `key` in `mutations`, which are sorted by key.
+pub fn find_mutation<'a>(mutations: &'a [Mutation], key: &[u8]) -> Option<&'a Mutation> {
+    let index = mutations.binary_search_by(|mutation| mutation.key()[..].cmp(key)).ok()?;
+    Some(&mutations[index])
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    pub key: Key,
+    pub expected: Expected,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expected {
+    Absent,
+    Value(Value),
+    /// The key exists, and its newest version has this commit timestamp.
+    CommitTs(Timestamp),
+}
+
+/// The spans that a transaction read. It conflicts with any write to them above `read_ts`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSet {
+    pub read_ts: Timestamp,
+    pub spans: Vec<KeyRange>,
+}
+
+/// What every version records about its transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TxnHeader {
+    pub id: TxnId,
+    /// A tag that lets a feed consumer recognize its own writes. Empty by default.
+    pub origin: Bytes,
+    /// The hash of the transaction's partition key, by default its smallest written key.
+    pub partition_hash: u32,
+}
+
+/// A whole transaction, or its part in one region. A retry sends it unchanged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Txn {
+    pub header: TxnHeader,
+    /// The client's Unix time at the first try.
+    pub first_try_ms: u64,
+    pub conditions: Vec<Condition>,
+    pub read_set: ReadSet,
+    /// Strictly ascending by key.
+    pub mutations: Vec<Mutation>,
+}
+
+impl Txn {
+    /// Returns the key beside which the retry record is kept: the smallest written key or, without
+    /// mutations, the key of the first condition. A valid whole transaction has one.
+    pub fn get_anchor_key(&self) -> Option<&Key> {
+        self.mutations
+            .first()
+            .map(Mutation::key)
+            .or(self.conditions.first().map(|first| &first.key))
+    }
+
+    pub fn is_within(&self, range: &KeyRange) -> bool {
+        self.mutations.iter().all(|mutation| range.contains(mutation.key()))
+            && self.conditions.iter().all(|condition| range.contains(&condition.key))
+            && self.read_set.spans.iter().all(|span| range.contains_range(span))
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        let condition_bytes = self.conditions.iter().map(|condition| match &condition.expected {
+            Expected::Value(value) => condition.key.len() + value.len(),
+            Expected::Absent | Expected::CommitTs(_) => condition.key.len(),
+        });
+        let span_bytes = self.read_set.spans.iter().map(|span| span.start.len() + span.end.len());
+        self.mutations
+            .iter()
+            .map(Mutation::count_bytes)
+            .chain(condition_bytes)
+            .chain(span_bytes)
+            .sum()
+    }
+
+    /// Checks a whole transaction against the limits.
+    pub fn validate(&self) -> Result<(), Error> {
+        if self.get_anchor_key().is_none() {
+            let message = "the transaction has no mutation and no condition";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        for mutation in &self.mutations {
+            check_key(mutation.key())?;
+            let value_bytes = mutation.value().map_or(0, Bytes::len);
+            check_limit("value size in bytes", value_bytes, MAX_VALUE_BYTES)?;
+        }
+        if !self.mutations.is_sorted_by(|left, right| left.key() < right.key()) {
+            let message = "mutations are not strictly ascending by key";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        self.conditions.iter().try_for_each(|condition| check_key(&condition.key))?;
+        self.read_set.spans.iter().try_for_each(check_range)?;
+        check_limit("origin size in bytes", self.header.origin.len(), MAX_ORIGIN_BYTES)?;
+        check_limit("written key count of the transaction", self.mutations.len(), MAX_TXN_KEYS)?;
+        let read_count = self.conditions.len() + self.read_set.spans.len();
+        check_limit("condition and read count of the transaction", read_count, MAX_TXN_KEYS)?;
+        check_limit("transaction size in bytes", self.count_bytes(), MAX_TXN_BYTES)
+    }
+}
+
+/// The final result of a transaction. Every retry within the retry window gets the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Timestamp),
+    /// `actual` is the key's value and commit timestamp, or `None` if the key is absent.
+    ConditionFailed {
+        condition_index: u32,
+        actual: Option<(Value, Timestamp)>,
+    },
+    Conflict,
+}
+
+/// Identifies a retry record.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RetryKey {
+    pub anchor_key: Key,
+    pub id: TxnId,
+    pub first_try_ms: u64,
+}
+
+/// The hidden record that makes a retry return the first outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryRecord {
+    pub key: RetryKey,
+    /// The commit timestamp, or for a failed transaction a timestamp taken in the same way.
+    pub recorded_ts: Timestamp,
+    pub outcome: Outcome,
+}
+
+/// The versions that one transaction wrote in one key range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedWrite {
+    pub commit_ts: Timestamp,
+    pub header: TxnHeader,
+    /// Strictly ascending by key.
+    pub mutations: Vec<Mutation>,
+}
+
+impl CommittedWrite {
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&self.mutations[..])
+            + self.mutations.iter().map(Mutation::count_bytes).sum::<usize>()
+    }
+}
+
+/// One try of a coordinator to commit a transaction across regions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// A recently issued timestamp. The timestamp service compares it with its collection point.
+    pub begin_ts: Timestamp,
+    /// Random.
+    pub nonce: u64,
+}
+
+/// Asks a region's leader to validate and lock its part of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockRequest {
+    pub attempt: AttemptId,
+    /// The conditions, read spans and mutations in this region.
+    pub part: Txn,
+    /// The whole transaction's anchor key, if it is in this region.
+    pub anchor_key: Option<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockResponse {
+    /// The lock is replicated.
+    Locked,
+    /// Validation failed, and no lock was taken. A `condition_index` refers to the part. The cause
+    /// can be an earlier attempt of the same transaction, so this outcome is not final until
+    /// `RecordOutcome` has accepted it.
+    Refused(Outcome),
+    /// The retry record exists and holds this final outcome. No lock was taken.
+    Finished(Outcome),
+}

@@ -1,0 +1,318 @@
+//! One replica's Raft state machine.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, ConfState, Message, MessageType};
+use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
+use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
+use torpor_proto::{LogIndex, ReplicaId, Term};
+
+use crate::convert::{from_library_entry, from_library_message, to_library_message};
+use crate::log_tail::{DurableState, HardState, LogAppend, LogTail};
+
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+const MAX_INFLIGHT_APPENDS: usize = 128;
+
+thread_local! {
+    // One logger per thread: every group clones it, and a shared count would be contended.
+    static LOGGER: slog::Logger = slog::Logger::root(slog::Discard, slog::o!());
+}
+
+#[derive(Debug)]
+pub enum Outgoing {
+    Message {
+        to: ReplicaId,
+        message: RaftMessage,
+        needs_sync: bool,
+    },
+    /// The follower is behind the log tail. The host sends it the state at
+    /// [`RaftGroup::get_applied`], which the follower passes to [`RaftGroup::install_snapshot`].
+    Snapshot {
+        to: ReplicaId,
+    },
+}
+
+pub struct RaftGroup {
+    raft: Raft<LogTail>,
+    /// The hard state of the newest [`LogAppend`].
+    written_hard_state: HardState,
+    has_unsent_proposals: bool,
+}
+
+impl RaftGroup {
+    /// Builds a follower that knows no leader.
+    pub fn new(
+        id: ReplicaId,
+        voters: impl IntoIterator<Item = ReplicaId>,
+        state: DurableState,
+    ) -> Self {
+        let voters = voters.into_iter().map(|voter| voter.0.into()).collect();
+        let tail = LogTail {
+            configuration: ConfState { voters, ..Default::default() },
+            base: state.applied,
+            entry_bytes: state.entries.iter().map(|entry| entry.data.len()).sum(),
+            entries: state.entries.into(),
+            applied: state.applied,
+        };
+        let config = raft::Config {
+            id: id.0.into(),
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            ..Default::default()
+        };
+        let mut raft = LOGGER
+            .with(|logger| Raft::new(&config, tail, logger))
+            .expect("the Raft configuration is valid");
+        raft.term = state.hard_state.term.0;
+        raft.vote = state.hard_state.vote.map_or(INVALID_ID, |vote| vote.0.into());
+        raft.raft_log.commit_to(state.commit.0);
+        Self { raft, written_hard_state: state.hard_state, has_unsent_proposals: false }
+    }
+
+    /// Makes a new group the leader of its term again. The caller guarantees that this process led
+    /// that term, was [idle](Self::is_idle) when it dropped the group, and had these `matched`
+    /// indexes. A restarted process may have lost entries that it sent, so it must never call this.
+    pub fn restore_leadership(&mut self, matched: impl IntoIterator<Item = (ReplicaId, LogIndex)>) {
+        let (id, last_index) = (self.raft.id, self.raft.raft_log.last_index());
+        self.raft.state = StateRole::Leader;
+        self.raft.leader_id = id;
+        let followers = matched.into_iter().map(|(follower, index)| (follower.0.into(), index.0));
+        for (replica, matched_index) in followers.chain([(id, last_index)]) {
+            let progress = self.raft.mut_prs().get_mut(replica).expect("replica is a voter");
+            progress.matched = matched_index;
+            if matched_index == last_index {
+                progress.become_replicate();
+            }
+        }
+    }
+
+    pub fn get_hard_state(&self) -> HardState {
+        let vote = (self.raft.vote != INVALID_ID).then_some(ReplicaId(self.raft.vote as u32));
+        HardState { term: self.get_term(), vote }
+    }
+
+    pub fn get_term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub fn get_leader(&self) -> Option<ReplicaId> {
+        (self.raft.leader_id != INVALID_ID).then_some(ReplicaId(self.raft.leader_id as u32))
+    }
+
+    pub fn get_last_index(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.last_index())
+    }
+
+    pub fn get_commit(&self) -> LogPosition {
+        let (index, term) = self.raft.raft_log.commit_info();
+        LogPosition { index: LogIndex(index), term: Term(term) }
+    }
+
+    pub fn get_applied(&self) -> LogPosition {
+        self.raft.store().applied
+    }
+
+    pub fn get_tail_bytes(&self) -> usize {
+        self.raft.store().entry_bytes
+    }
+
+    /// On a leader, returns the last index that `follower` has confirmed as durable.
+    pub fn get_matched_index(&self, follower: ReplicaId) -> LogIndex {
+        LogIndex(self.raft.prs().get(follower.0.into()).map_or(0, |progress| progress.matched))
+    }
+
+    /// Returns whether a log that ends at `last` is at least as up to date as this one.
+    pub fn is_log_up_to_date(&self, last: LogPosition) -> bool {
+        self.raft.raft_log.is_up_to_date(last.index.0, last.term.0)
+    }
+
+    /// Returns whether every entry is durable and applied, and nothing waits to be taken. The group
+    /// can then be dropped, and rebuilt from its hard state and applied position.
+    pub fn is_idle(&self) -> bool {
+        let last_index = self.get_last_index();
+        self.get_applied().index == last_index
+            && self.raft.raft_log.persisted == last_index.0
+            && self.raft.msgs.is_empty()
+            && self.get_hard_state() == self.written_hard_state
+    }
+
+    pub fn handle_message(&mut self, from: ReplicaId, message: RaftMessage) {
+        self.step(to_library_message(from, message));
+    }
+
+    /// Starts a pre-vote, unless this is the leader.
+    pub fn campaign(&mut self) {
+        // `raft-rs` reads the entries after its applied index, which lags an unsynced snapshot.
+        if self.raft.raft_log.applied >= self.raft.store().base.index.0 {
+            self.step(Message { msg_type: MessageType::MsgHup, ..Default::default() });
+        }
+    }
+
+    /// Becomes a follower if `term` is higher than this replica's.
+    pub fn observe_term(&mut self, term: Term) {
+        if term.0 > self.raft.term {
+            self.raft.become_follower(term.0, INVALID_ID);
+        }
+    }
+
+    /// Becomes a follower in the same term.
+    pub fn step_down(&mut self) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+    }
+
+    /// On a follower, learns that the entry at `commit` is committed. If this log holds an entry of
+    /// that term at or below that index, it equals the leader's log up to there.
+    pub fn observe_commit(&mut self, commit: LogPosition) {
+        let index = commit.index.min(self.get_last_index());
+        self.raft.raft_log.maybe_commit(index.0, commit.term.0);
+    }
+
+    /// Appends an entry on the leader, and returns its index.
+    pub fn propose(&mut self, data: Bytes) -> LogIndex {
+        assert!(self.is_leader(), "replica {} proposed as {:?}", self.raft.id, self.raft.state);
+        let entry = eraftpb::Entry { data, ..Default::default() };
+        assert!(self.raft.append_entry(&mut [entry]), "max_uncommitted_size is unlimited");
+        self.has_unsent_proposals = true;
+        self.get_last_index()
+    }
+
+    /// On the leader, assumes that everything in flight to `follower` was lost, and probes it.
+    pub fn retransmit(&mut self, follower: ReplicaId) {
+        let progress = self.get_progress(follower);
+        match progress.state {
+            ProgressState::Probe => progress.resume(),
+            ProgressState::Replicate | ProgressState::Snapshot => progress.become_probe(),
+        }
+        progress.recent_active = true;
+        self.raft.send_append(follower.0.into());
+    }
+
+    /// On the leader, stops sending to `follower` until it responds or [`Self::retransmit`] runs.
+    pub fn pause_replication(&mut self, follower: ReplicaId) {
+        let progress = self.get_progress(follower);
+        if progress.state != ProgressState::Probe {
+            progress.become_probe();
+        }
+        progress.pause();
+    }
+
+    /// Offers the state at `position`, from the leader of `term`. If this returns `true`, the log is
+    /// replaced, and the host must replace its state and write both like a [`LogAppend`].
+    pub fn install_snapshot(&mut self, from: ReplicaId, term: Term, position: LogPosition) -> bool {
+        let mut message = Message { from: from.0.into(), term: term.0, ..Default::default() };
+        message.msg_type = MessageType::MsgSnapshot;
+        message.set_snapshot(self.raft.store().make_snapshot(position));
+        self.step(message);
+        if self.raft.snap().is_none() {
+            return false;
+        }
+        self.raft.raft_log.stable_snap(position.index.0);
+        self.raft.mut_store().reset(position);
+        true
+    }
+
+    /// Returns the entries and hard state that changed since the previous call.
+    pub fn take_log_append(&mut self) -> Option<LogAppend> {
+        if std::mem::take(&mut self.has_unsent_proposals) && self.is_leader() {
+            self.raft.bcast_append();
+        }
+        let hard_state = self.get_hard_state();
+        let log = &mut self.raft.raft_log;
+        if log.unstable_entries().is_empty() && hard_state == self.written_hard_state {
+            return None;
+        }
+        self.written_hard_state = hard_state;
+        let append = LogAppend {
+            hard_state,
+            commit: LogIndex(log.committed),
+            first_index: LogIndex(log.unstable.offset),
+            entries: log.unstable_entries().iter().map(from_library_entry).collect(),
+        };
+        if let Some(last) = append.get_last_position() {
+            log.store.append(append.first_index, &append.entries);
+            log.stable_entries(last.index.0, last.term.0);
+        }
+        Some(append)
+    }
+
+    /// Returns every entry after the applied one, so that a checkpoint can write them again. Call it
+    /// after [`Self::take_log_append`].
+    pub fn get_unapplied_append(&self) -> LogAppend {
+        let tail = self.raft.store();
+        let first_index = tail.applied.index.next();
+        LogAppend {
+            hard_state: self.written_hard_state,
+            commit: self.get_commit().index,
+            first_index,
+            entries: tail.entries.range(tail.get_offset(first_index)..).cloned().collect(),
+        }
+    }
+
+    /// Reports that the log write, or the snapshot, that ended at `position` is durable.
+    pub fn handle_persisted(&mut self, position: LogPosition) {
+        self.raft.on_persist_entries(position.index.0, position.term.0);
+        self.report_applied();
+    }
+
+    /// Drains the messages. A leader's appends need no sync: it counts its own entries only once
+    /// they are durable (Raft thesis, section 10.2.1). A pre-vote changes no durable state.
+    pub fn drain_outgoing(&mut self) -> impl Iterator<Item = Outgoing> {
+        self.raft.msgs.drain(..).map(|library_message| {
+            let to = ReplicaId(library_message.to as u32);
+            if library_message.msg_type == MessageType::MsgSnapshot {
+                return Outgoing::Snapshot { to };
+            }
+            let message = from_library_message(&library_message);
+            let needs_sync = !matches!(
+                message.body,
+                RaftBody::Append { .. }
+                    | RaftBody::PreVoteRequest { .. }
+                    | RaftBody::PreVoteResponse { .. }
+            );
+            Outgoing::Message { to, message, needs_sync }
+        })
+    }
+
+    /// Returns the next committed entry, which then counts as applied. It is durable on a majority,
+    /// but not necessarily here. Call it after [`Self::take_log_append`].
+    pub fn take_committed_entry(&mut self) -> Option<(LogIndex, Entry)> {
+        let index = self.get_applied().index.next();
+        if index.0 > self.raft.raft_log.committed {
+            self.report_applied();
+            return None;
+        }
+        assert!(index.0 < self.raft.raft_log.unstable.offset, "entry {index} is not yet written");
+        let tail = self.raft.mut_store();
+        let entry = tail.entries[tail.get_offset(index)].clone();
+        tail.applied = LogPosition { index, term: entry.term };
+        Some((index, entry))
+    }
+
+    /// Frees the applied and durable entries up to `index`. A follower that lacks one of them then
+    /// needs a snapshot.
+    pub fn discard_entries_through(&mut self, index: LogIndex) {
+        let index = index.min(LogIndex(self.raft.raft_log.applied));
+        self.raft.mut_store().discard_through(index);
+    }
+
+    /// `raft-rs` requires its applied index to be durable, so it can lag the real one.
+    fn report_applied(&mut self) {
+        let index = self.get_applied().index.0.min(self.raft.raft_log.persisted);
+        if index > self.raft.raft_log.applied {
+            self.raft.commit_apply(index);
+        }
+    }
+
+    fn get_progress(&mut self, follower: ReplicaId) -> &mut Progress {
+        self.raft.mut_prs().get_mut(follower.0.into()).expect("follower is a voter")
+    }
+
+    fn step(&mut self, message: Message) {
+        self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
+    }
+}

@@ -1,0 +1,181 @@
+//! The end of a group's log, in memory. The log on disk is read only by recovery.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, ConfState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+use torpor_proto::raft::{Entry, LogPosition};
+use torpor_proto::{LogIndex, ReplicaId, Term};
+
+use crate::convert::to_library_entry;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: Term,
+    pub vote: Option<ReplicaId>,
+}
+
+/// One write to a group's log. Any entries replace all entries from `first_index` on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogAppend {
+    pub hard_state: HardState,
+    pub commit: LogIndex,
+    pub first_index: LogIndex,
+    pub entries: Vec<Entry>,
+}
+
+impl LogAppend {
+    pub fn get_last_position(&self) -> Option<LogPosition> {
+        let term = self.entries.last()?.term;
+        let index = LogIndex(self.first_index.0 + self.entries.len() as u64 - 1);
+        Some(LogPosition { index, term })
+    }
+}
+
+/// Everything that a group is built from. All of it must be durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DurableState {
+    pub hard_state: HardState,
+    /// The last entry that the state machine has applied. Its index and term are at least 1.
+    pub applied: LogPosition,
+    pub commit: LogIndex,
+    /// The entries after `applied`.
+    pub entries: Vec<Entry>,
+}
+
+/// An append does not connect to the entries before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogGap {
+    pub last_index: LogIndex,
+    pub first_appended_index: LogIndex,
+}
+
+impl DurableState {
+    pub fn new(hard_state: HardState, applied: LogPosition) -> Self {
+        Self { hard_state, applied, commit: applied.index, entries: Vec::new() }
+    }
+
+    /// Replays one write. Writes older than `applied` and `hard_state` are harmless.
+    pub fn replay(&mut self, append: LogAppend) -> Result<(), LogGap> {
+        let rank = |state: HardState| (state.term, state.vote.is_some());
+        if rank(append.hard_state) > rank(self.hard_state) {
+            self.hard_state = append.hard_state;
+        }
+        let first_index = self.applied.index.next();
+        let last_index = LogIndex(self.applied.index.0 + self.entries.len() as u64);
+        if append.first_index > last_index.next() {
+            return Err(LogGap { last_index, first_appended_index: append.first_index });
+        }
+        if !append.entries.is_empty() {
+            self.entries.truncate(append.first_index.0.saturating_sub(first_index.0) as usize);
+            let applied_count = first_index.0.saturating_sub(append.first_index.0) as usize;
+            self.entries.extend(append.entries.into_iter().skip(applied_count));
+        }
+        self.commit = self.commit.max(append.commit);
+        Ok(())
+    }
+}
+
+pub(crate) struct LogTail {
+    pub configuration: ConfState,
+    /// The entry before `entries`.
+    pub base: LogPosition,
+    pub entries: VecDeque<Entry>,
+    pub entry_bytes: usize,
+    /// At least `base`.
+    pub applied: LogPosition,
+}
+
+impl LogTail {
+    pub fn get_last_index(&self) -> LogIndex {
+        LogIndex(self.base.index.0 + self.entries.len() as u64)
+    }
+
+    pub fn get_offset(&self, index: LogIndex) -> usize {
+        (index.0 - self.base.index.0 - 1) as usize
+    }
+
+    pub fn append(&mut self, first_index: LogIndex, entries: &[Entry]) {
+        let replaced = self.entries.drain(self.get_offset(first_index)..);
+        self.entry_bytes -= replaced.map(|entry| entry.data.len()).sum::<usize>();
+        self.entry_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        self.entries.extend(entries.iter().cloned());
+    }
+
+    pub fn discard_through(&mut self, index: LogIndex) {
+        while self.base.index < index {
+            let entry = self.entries.pop_front().expect("index is at most the last index");
+            self.entry_bytes -= entry.data.len();
+            self.base = LogPosition { index: self.base.index.next(), term: entry.term };
+        }
+    }
+
+    pub fn reset(&mut self, position: LogPosition) {
+        self.entries.clear();
+        self.entry_bytes = 0;
+        self.base = position;
+        self.applied = position;
+    }
+
+    pub fn make_snapshot(&self, position: LogPosition) -> Snapshot {
+        let mut snapshot = Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        metadata.index = position.index.0;
+        metadata.term = position.term.0;
+        metadata.set_conf_state(self.configuration.clone());
+        snapshot
+    }
+}
+
+impl raft::Storage for LogTail {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(eraftpb::HardState::default(), self.configuration.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _context: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index.0 {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut remaining_bytes = max_size.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for index in low..high {
+            let entry = &self.entries[self.get_offset(LogIndex(index))];
+            entries.push(to_library_entry(index, entry.clone()));
+            remaining_bytes = remaining_bytes.saturating_sub(entry.data.len() as u64);
+            if remaining_bytes == 0 {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.base.index.0) {
+            None => Err(StorageError::Compacted.into()),
+            Some(0) => Ok(self.base.term.0),
+            Some(distance) => match self.entries.get(distance as usize - 1) {
+                Some(entry) => Ok(entry.term.0),
+                None => Err(StorageError::Unavailable.into()),
+            },
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_index().0)
+    }
+
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        Ok(self.make_snapshot(self.applied))
+    }
+}

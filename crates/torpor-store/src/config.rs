@@ -1,0 +1,70 @@
+//! The settings of a store's protocol logic.
+
+use std::time::Duration;
+
+use torpor_proto::{NodeId, RegionId};
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    pub store: NodeId,
+    /// At least 1, and higher at every start of this store. Durable before the store sends anything.
+    pub incarnation: u64,
+    /// The placement members, the nearest first.
+    pub placement_members: Vec<NodeId>,
+    pub worker_count: usize,
+    /// Seeds the randomized election retries.
+    pub seed: u64,
+    pub tuning: Tuning,
+}
+
+impl StoreConfig {
+    /// Returns the index of the worker that owns `region`.
+    pub fn get_worker_index(&self, region: RegionId) -> usize {
+        // Placement assigns consecutive IDs in a cycle, so the remainder alone would be skewed.
+        let hash = region.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((hash * self.worker_count as u64) >> 32) as usize
+    }
+}
+
+/// Timeouts and bounds. None of them affects safety.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub round_interval: Duration,
+    /// A neighbor that has acknowledged no round sent within this time is suspected.
+    pub leader_timeout: Duration,
+    /// The time that a voter allows each better-ranked voter to win an election.
+    pub election_duration: Duration,
+    /// A replica with no work for this long hibernates.
+    pub hibernation_delay: Duration,
+    /// The most campaigns that one worker has in progress.
+    pub max_campaigns: usize,
+    /// The most claims that one worker adds to one new session in one round.
+    pub max_claims_per_round: usize,
+    /// The most requests that wait in one worker. Further ones are refused as overloaded.
+    pub max_pending_requests: usize,
+    /// The most bytes of applied entries that a leader keeps for a slow follower.
+    pub max_log_tail_bytes: usize,
+    /// The bytes of recent writes that one worker keeps in memory for feeds and validation.
+    pub recent_write_bytes: usize,
+    pub snapshot_chunk_bytes: usize,
+    /// One worker adds no further batch with writes to a feed frame of this size.
+    pub feed_frame_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            round_interval: Duration::from_millis(100),
+            leader_timeout: Duration::from_millis(750),
+            election_duration: Duration::from_millis(250),
+            hibernation_delay: Duration::from_secs(1),
+            max_campaigns: 2048,
+            max_claims_per_round: 16_384,
+            max_pending_requests: 16_384,
+            max_log_tail_bytes: 16 << 20,
+            recent_write_bytes: 64 << 20,
+            snapshot_chunk_bytes: 1 << 20,
+            feed_frame_bytes: 2 << 20,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The state engine: multi-version data, retry records and region records.
+//!
+//! The engine holds only committed data, and a version never changes. So writing one again is
+//! harmless, and so is holding versions beyond a replica's applied index. Recovery and snapshots
+//! both rest on this. Locks are not in the engine: they are part of a region's state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use torpor_proto::message::DataChunk;
+use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord};
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub commit_ts: Timestamp,
+    /// `None` is a deletion.
+    pub value: Option<Value>,
+}
+
+#[derive(Debug, Default)]
+pub struct WriteBatch {
+    pub writes: Vec<Arc<CommittedWrite>>,
+    pub retry_records: Vec<RetryRecord>,
+    /// Each replaces the region's previous record.
+    pub region_records: Vec<(RegionId, Vec<u8>)>,
+}
+
+impl WriteBatch {
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.retry_records.is_empty() && self.region_records.is_empty()
+    }
+}
+
+/// Every write to a key range in an interval that ends at `to`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChangePage {
+    /// One element per commit timestamp, in ascending order.
+    pub writes: Vec<Arc<CommittedWrite>>,
+    pub to: Timestamp,
+}
+
+/// A result that is not in memory. The caller can repeat the read on a thread that may block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheMiss;
+
+/// No method returns an error: an implementation that meets corrupt data or a failed write stops
+/// the process, with a message that names the file.
+pub trait Engine: Send + Sync {
+    /// Makes `batch` visible to every later call. It is durable after the next [`Self::flush`]. A
+    /// crash keeps a region record only if it keeps everything written before or with it.
+    fn write(&self, batch: WriteBatch);
+
+    /// Blocks until every earlier write is durable.
+    fn flush(&self);
+
+    /// Returns the newest version of `key` at or below `read_ts`.
+    fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version>;
+
+    /// Is [`Self::get`] without disk I/O.
+    fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss>;
+
+    /// Visits, in key order or its reverse, the newest version at or below `read_ts` of each key in
+    /// `range`, deletions included, until `visit` returns `false`.
+    fn scan(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    );
+
+    /// Returns the writes to `range` in `(from, page.to]`, at a cost that follows their number.
+    /// `page.to` is `to`, or less once the page has passed `byte_limit`, but always above `from`.
+    fn read_changes(
+        &self,
+        range: &KeyRange,
+        from: Timestamp,
+        to: Timestamp,
+        byte_limit: usize,
+    ) -> ChangePage;
+
+    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome>;
+
+    /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps above
+    /// `since`. Following `next_cursor` from an empty cursor returns all that were written before
+    /// the first call. A malformed cursor gives `None`.
+    fn export_chunk(
+        &self,
+        range: &KeyRange,
+        since: Timestamp,
+        cursor: &Bytes,
+        byte_limit: usize,
+    ) -> Option<DataChunk>;
+
+    /// Visits every region record, in ascending order of region ID.
+    fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8]));
+}

@@ -1,0 +1,77 @@
+//! The inputs and actions through which a driver runs a store.
+//!
+//! A store is one [`Control`](crate::Control) and a few [`Worker`](crate::Worker)s. The driver must
+//! deliver what one of them sends to another in order and without loss.
+
+use torpor_proto::check::CheckMessage;
+use torpor_proto::feed::FeedPoll;
+use torpor_proto::message::{NodeMessage, RegionMessage};
+use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement};
+use torpor_proto::request::{RegionRequest, Reply};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{NodeId, Timestamp};
+
+use crate::internal::{ToControl, ToWorker};
+use crate::task::{Task, TaskResult};
+
+/// The driver's handle for a request. A worker replies to each token exactly once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Token(pub u64);
+
+#[derive(Debug)]
+pub enum WorkerInput {
+    /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).
+    Request { token: Token, request: RegionRequest },
+    /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).
+    Message { from: NodeId, message: RegionMessage },
+    /// Every worker gets every poll, with `added` and `removed` narrowed to its own regions. The
+    /// frames are merged into one.
+    PollFeed { token: Token, poll: Box<FeedPoll> },
+    FromControl(ToWorker),
+    /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
+    LogSynced { sequence: u64 },
+    TaskFinished(TaskResult),
+    /// Starts a checkpoint, which truncates the log. One at a time, the driver:
+    ///
+    /// 1. starts a new log segment, which takes every append that it has not yet written;
+    /// 2. sends this input to every worker, and waits for each [`WorkerAction::CheckpointReady`];
+    /// 3. flushes the engine;
+    /// 4. deletes the segments before the new one.
+    Checkpoint,
+}
+
+#[derive(Debug)]
+pub enum WorkerAction {
+    Send { to: NodeId, message: RegionMessage },
+    Reply { token: Token, reply: Reply },
+    ToControl(ToControl),
+    /// Appends one record to the store's log, and syncs it. Recovery passes the records to
+    /// [`Recovery::replay`](crate::Recovery::replay), those of one worker in order.
+    AppendLog { sequence: u64, record: Vec<u8> },
+    /// Runs [`Task::run`] on a thread that may block.
+    RunTask(Task),
+    CheckpointReady,
+}
+
+#[derive(Debug)]
+pub enum ControlInput {
+    Check { from: NodeId, message: Box<CheckMessage> },
+    FromPlacement { from: NodeId, message: FromPlacement },
+    FromWorker(ToControl),
+    /// Gives [`ControlAction::Timestamp`], issued after this input.
+    GetTimestamp { token: Token },
+    /// Gives [`ControlAction::Decision`].
+    Decide { token: Token, request: DecisionRequest },
+    /// Every lock of this committed attempt has been resolved through its region's log.
+    Finalize(AttemptId),
+}
+
+#[derive(Debug)]
+pub enum ControlAction {
+    Send { to: NodeId, message: NodeMessage },
+    ToWorker { worker_index: usize, message: ToWorker },
+    /// `None` if the timestamp service did not answer in time.
+    Timestamp { token: Token, timestamp: Option<Timestamp> },
+    /// `None` if the timestamp service did not answer in time. The request may still take effect.
+    Decision { token: Token, decision: Option<Decision> },
+}

@@ -1,0 +1,6 @@
+//! The protocol logic of a store, free of I/O.
+
+mod config;
+pub mod engine;
+
+pub use config::{StoreConfig, Tuning};
