@@ -4,12 +4,16 @@
 //! harmless, and so is holding versions beyond a replica's applied index. Recovery and snapshots
 //! both rest on this. Locks are not in the engine: they are part of a region's state.
 
+mod memory;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use torpor_proto::message::DataChunk;
 use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
+
+pub use self::memory::MemoryEngine;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version {

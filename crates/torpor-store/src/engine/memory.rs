@@ -1,0 +1,348 @@
+//! A deterministic engine in memory, for the simulator and as the model of the production engine.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+use torpor_proto::message::DataChunk;
+use torpor_proto::txn::{
+    CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, slice_mutations,
+};
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
+
+use super::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
+
+pub struct MemoryEngine {
+    state: RwLock<State>,
+    miss_percent: u32,
+    miss_rng: Mutex<SmallRng>,
+}
+
+/// `visible` is `durable` with `unflushed` applied.
+#[derive(Clone, Default)]
+struct State {
+    visible: Tables,
+    durable: Tables,
+    unflushed: Vec<Arc<WriteBatch>>,
+}
+
+#[derive(Clone, Default)]
+struct Tables {
+    versions: BTreeMap<Key, BTreeMap<Timestamp, Option<Value>>>,
+    /// The same versions as `versions`, grouped by transaction.
+    writes: BTreeMap<Timestamp, Arc<CommittedWrite>>,
+    retry_records: BTreeMap<RetryKey, RetryRecord>,
+    region_records: BTreeMap<RegionId, Vec<u8>>,
+}
+
+/// The first item that an export has not returned. Versions come before retry records.
+#[derive(Serialize, Deserialize)]
+enum ExportCursor {
+    Version(Key, Timestamp),
+    RetryRecord(RetryKey),
+}
+
+impl MemoryEngine {
+    /// Returns an empty engine whose [`Engine::get_cached`] never misses.
+    pub fn new() -> Self {
+        Self::with_cache_misses(0, 0)
+    }
+
+    /// Returns an empty engine in which `miss_percent` of the [`Engine::get_cached`] calls miss.
+    pub fn with_cache_misses(seed: u64, miss_percent: u32) -> Self {
+        assert!(miss_percent <= 100, "miss_percent is {miss_percent}, above 100");
+        let miss_rng = Mutex::new(SmallRng::seed_from_u64(seed));
+        Self { state: RwLock::default(), miss_percent, miss_rng }
+    }
+
+    /// Returns the engine that a restart finds after a crash: everything flushed, and a prefix of
+    /// the later batches whose length `seed` determines.
+    pub fn simulate_crash(&self, seed: u64) -> Self {
+        let state = self.state.read();
+        let kept_count = SmallRng::seed_from_u64(seed).random_range(0..=state.unflushed.len());
+        let mut durable = state.durable.clone();
+        state.unflushed[..kept_count].iter().for_each(|batch| durable.apply_batch(batch));
+        self.copy_with_state(State { visible: durable.clone(), durable, unflushed: Vec::new() })
+    }
+
+    fn copy_with_state(&self, state: State) -> Self {
+        let miss_rng = Mutex::new(self.miss_rng.lock().clone());
+        Self { state: RwLock::new(state), miss_percent: self.miss_percent, miss_rng }
+    }
+}
+
+impl Default for MemoryEngine {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Clone for MemoryEngine {
+    /// Copies the indexes, unflushed writes included, and shares the keys and values.
+    fn clone(&self) -> Self {
+        self.copy_with_state(self.state.read().clone())
+    }
+}
+
+impl Tables {
+    fn apply_batch(&mut self, batch: &WriteBatch) {
+        batch.writes.iter().for_each(|write| self.insert_write(write));
+        let retry_records = batch.retry_records.iter().cloned();
+        self.retry_records.extend(retry_records.map(|record| (record.key.clone(), record)));
+        self.region_records.extend(batch.region_records.iter().cloned());
+    }
+
+    /// Panics if `write` contradicts an earlier one, which only a protocol bug can cause.
+    fn insert_write(&mut self, write: &Arc<CommittedWrite>) {
+        let commit_ts = write.commit_ts;
+        let stored = self.writes.entry(commit_ts).or_insert_with(|| write.clone());
+        assert_eq!(stored.header, write.header, "two transactions have commit_ts {commit_ts:?}");
+        for mutation in &write.mutations {
+            let key = mutation.key();
+            match stored.mutations.binary_search_by_key(&key, Mutation::key) {
+                Ok(index) => assert_eq!(
+                    stored.mutations[index], *mutation,
+                    "the version at commit_ts {commit_ts:?} changed"
+                ),
+                Err(index) => Arc::make_mut(stored).mutations.insert(index, mutation.clone()),
+            }
+            let history = self.versions.entry(key.clone()).or_default();
+            history.insert(commit_ts, mutation.value().cloned());
+        }
+    }
+
+    fn iterate_histories(
+        &self,
+        range: &KeyRange,
+    ) -> impl DoubleEndedIterator<Item = (&Key, &BTreeMap<Timestamp, Option<Value>>)> {
+        let end = if range.end.is_empty() {
+            Unbounded
+        } else {
+            Excluded((&range.end).max(&range.start).clone())
+        };
+        self.versions.range((Included(range.start.clone()), end))
+    }
+
+    /// Exports versions from `start` on, and returns the cursor if `remaining_bytes` runs out.
+    fn export_versions(
+        &self,
+        range: &KeyRange,
+        since: Timestamp,
+        start: (Key, Timestamp),
+        remaining_bytes: &mut usize,
+        writes: &mut Vec<CommittedWrite>,
+    ) -> Option<ExportCursor> {
+        let range = KeyRange::new((&start.0).max(&range.start).clone(), range.end.clone());
+        for (key, history) in self.iterate_histories(&range) {
+            for (&commit_ts, value) in history.range((Excluded(since), Unbounded)) {
+                if (key, commit_ts) < (&start.0, start.1) {
+                    continue;
+                }
+                if *remaining_bytes == 0 {
+                    return Some(ExportCursor::Version(key.clone(), commit_ts));
+                }
+                let header = self.writes[&commit_ts].header.clone();
+                let mutation = match value.clone() {
+                    Some(value) => Mutation::Put { key: key.clone(), value },
+                    None => Mutation::Delete { key: key.clone() },
+                };
+                let write = CommittedWrite { commit_ts, header, mutations: vec![mutation] };
+                *remaining_bytes = remaining_bytes.saturating_sub(write.count_bytes());
+                writes.push(write);
+            }
+        }
+        None
+    }
+
+    /// Exports retry records from `start` on, and returns the cursor if `remaining_bytes` runs out.
+    fn export_retry_records(
+        &self,
+        range: &KeyRange,
+        since: Timestamp,
+        start: Option<RetryKey>,
+        mut remaining_bytes: usize,
+        retry_records: &mut Vec<RetryRecord>,
+    ) -> Option<ExportCursor> {
+        let anchor_key = range.start.clone();
+        let range_start = RetryKey { anchor_key, id: TxnId::default(), first_try_ms: 0 };
+        let start = start.filter(|start| *start > range_start).unwrap_or(range_start);
+        let records = self.retry_records.range(start..).map(|(_, record)| record);
+        let records = records.take_while(|record| range.ends_after(&record.key.anchor_key));
+        for record in records.filter(|record| record.recorded_ts > since) {
+            if remaining_bytes == 0 {
+                return Some(ExportCursor::RetryRecord(record.key.clone()));
+            }
+            remaining_bytes = remaining_bytes.saturating_sub(codec::encode(record).len());
+            retry_records.push(record.clone());
+        }
+        None
+    }
+}
+
+fn find_version(
+    history: &BTreeMap<Timestamp, Option<Value>>,
+    read_ts: Timestamp,
+) -> Option<Version> {
+    let (&commit_ts, value) = history.range(..=read_ts).next_back()?;
+    Some(Version { commit_ts, value: value.clone() })
+}
+
+impl Engine for MemoryEngine {
+    fn write(&self, batch: WriteBatch) {
+        let mut state = self.state.write();
+        state.visible.apply_batch(&batch);
+        state.unflushed.push(Arc::new(batch));
+    }
+
+    fn flush(&self) {
+        let State { durable, unflushed, .. } = &mut *self.state.write();
+        unflushed.drain(..).for_each(|batch| durable.apply_batch(&batch));
+    }
+
+    fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
+        find_version(self.state.read().visible.versions.get(key)?, read_ts)
+    }
+
+    fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
+        if self.miss_rng.lock().random_ratio(self.miss_percent, 100) {
+            return Err(CacheMiss);
+        }
+        Ok(self.get(key, read_ts))
+    }
+
+    fn scan(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        let state = self.state.read();
+        let histories = state.visible.iterate_histories(range);
+        let mut rows = histories
+            .filter_map(|(key, history)| Some((key.clone(), find_version(history, read_ts)?)));
+        while let Some((key, version)) = if is_reverse { rows.next_back() } else { rows.next() } {
+            if !visit(key, version) {
+                return;
+            }
+        }
+    }
+
+    fn read_changes(
+        &self,
+        range: &KeyRange,
+        from: Timestamp,
+        to: Timestamp,
+        byte_limit: usize,
+    ) -> ChangePage {
+        let state = self.state.read();
+        let mut writes = Vec::new();
+        let mut page_bytes = 0;
+        for (&commit_ts, write) in state.visible.writes.range((Excluded(from), Included(to))) {
+            let mutations = slice_mutations(&write.mutations, range).to_vec();
+            if mutations.is_empty() {
+                continue;
+            }
+            let write = CommittedWrite { commit_ts, header: write.header.clone(), mutations };
+            page_bytes += write.count_bytes();
+            writes.push(Arc::new(write));
+            if page_bytes > byte_limit {
+                return ChangePage { writes, to: commit_ts };
+            }
+        }
+        ChangePage { writes, to }
+    }
+
+    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {
+        self.state.read().visible.retry_records.get(key).map(|record| record.outcome.clone())
+    }
+
+    fn export_chunk(
+        &self,
+        range: &KeyRange,
+        since: Timestamp,
+        cursor: &Bytes,
+        byte_limit: usize,
+    ) -> Option<DataChunk> {
+        let cursor = if cursor.is_empty() {
+            ExportCursor::Version(Key::new(), Timestamp::ZERO)
+        } else {
+            codec::decode(cursor).ok()?
+        };
+        let tables = &self.state.read().visible;
+        let (mut writes, mut retry_records) = (Vec::new(), Vec::new());
+        let mut remaining_bytes = byte_limit.max(1);
+        let (next_cursor, retry_start) = match cursor {
+            ExportCursor::Version(key, commit_ts) => {
+                let start = (key, commit_ts);
+                (
+                    tables.export_versions(range, since, start, &mut remaining_bytes, &mut writes),
+                    None,
+                )
+            }
+            ExportCursor::RetryRecord(key) => (None, Some(key)),
+        };
+        let next_cursor = next_cursor.or_else(|| {
+            let records = &mut retry_records;
+            tables.export_retry_records(range, since, retry_start, remaining_bytes, records)
+        });
+        let next_cursor = next_cursor.map(|cursor| codec::encode(&cursor).into());
+        Some(DataChunk { writes, retry_records, next_cursor })
+    }
+
+    fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {
+        for (&region, record) in &self.state.read().visible.region_records {
+            visit(region, record);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use torpor_proto::txn::TxnHeader;
+
+    use super::*;
+
+    fn write_version(engine: &MemoryEngine, commit_ts: u64) {
+        let mutations = vec![Mutation::Put { key: "a".into(), value: "1".into() }];
+        let header = TxnHeader::default();
+        let write = CommittedWrite { commit_ts: Timestamp(commit_ts), header, mutations };
+        engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
+    }
+
+    #[test]
+    fn crash_keeps_flushed_writes_and_a_prefix_of_later_ones() {
+        let engine = MemoryEngine::new();
+        write_version(&engine, 1);
+        engine.flush();
+        write_version(&engine, 2);
+        write_version(&engine, 3);
+        let mut kept_counts = BTreeSet::new();
+        for seed in 0..64 {
+            let restarted = engine.simulate_crash(seed);
+            let page =
+                restarted.read_changes(&KeyRange::default(), Timestamp(0), Timestamp(9), 1 << 20);
+            let kept: Vec<_> = page.writes.iter().map(|write| write.commit_ts.0).collect();
+            assert_eq!(kept, [1, 2, 3][..kept.len()]);
+            kept_counts.insert(kept.len());
+        }
+        assert_eq!(kept_counts, BTreeSet::from([1, 2, 3]));
+    }
+
+    #[test]
+    fn cache_misses_follow_the_seed() {
+        let collect_misses = |seed| -> Vec<_> {
+            let engine = MemoryEngine::with_cache_misses(seed, 50);
+            (0..64).map(|_| engine.get_cached(b"a", Timestamp::MAX).is_err()).collect()
+        };
+        assert_eq!(collect_misses(1), collect_misses(1));
+        assert_ne!(collect_misses(1), collect_misses(2));
+    }
+}
