@@ -1,0 +1,137 @@
+//! The handshake and the payload encoding of the `Direct` service.
+
+use std::str::FromStr;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tonic::Status;
+use tonic::metadata::MetadataMap;
+use torpor_proto::codec::{DecodeError, encode_into};
+use torpor_proto::{ClusterId, NodeId};
+
+pub use crate::v1::{Envelope, direct_client, direct_server};
+
+/// Changes whenever the encoding of a request or a reply changes incompatibly.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// A sender adds no further entry to a payload of this size.
+pub const TARGET_BATCH_BYTES: usize = 1 << 20;
+
+const VERSION_HEADER: &str = "torpor-protocol-version";
+const CLUSTER_HEADER: &str = "torpor-cluster-id";
+const NODE_HEADER: &str = "torpor-node-id";
+
+/// In request headers, the node that the client expects. In response headers, the actual node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Handshake {
+    pub cluster: Option<ClusterId>,
+    pub node: Option<NodeId>,
+}
+
+impl Handshake {
+    pub fn write(&self, headers: &mut MetadataMap) {
+        headers.insert(VERSION_HEADER, PROTOCOL_VERSION.into());
+        if let Some(cluster) = self.cluster {
+            headers.insert(CLUSTER_HEADER, cluster.0.into());
+        }
+        if let Some(node) = self.node {
+            headers.insert(NODE_HEADER, node.0.into());
+        }
+    }
+
+    /// Parses the peer's headers, and checks its protocol version.
+    pub fn read(headers: &MetadataMap) -> Result<Self, Status> {
+        let version = parse_header(headers, VERSION_HEADER)?.unwrap_or(0u32);
+        if version != PROTOCOL_VERSION {
+            return Err(Status::failed_precondition(format!(
+                "protocol version {version} is not supported; use a release with version \
+                 {PROTOCOL_VERSION}"
+            )));
+        }
+        Ok(Self {
+            cluster: parse_header(headers, CLUSTER_HEADER)?.map(ClusterId),
+            node: parse_header(headers, NODE_HEADER)?.map(NodeId),
+        })
+    }
+}
+
+fn parse_header<T: FromStr>(headers: &MetadataMap, name: &str) -> Result<Option<T>, Status> {
+    let Some(value) = headers.get(name) else { return Ok(None) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(number) => Ok(Some(number)),
+        None => Err(Status::invalid_argument(format!("header {name} is not a decimal number"))),
+    }
+}
+
+/// Checks a client's headers against this node's identity, and returns the response headers.
+pub fn accept_handshake(
+    request_headers: &MetadataMap,
+    cluster: ClusterId,
+    node: NodeId,
+) -> Result<MetadataMap, Status> {
+    let expected = Handshake::read(request_headers)?;
+    if let Some(expected_cluster) = expected.cluster.filter(|expected| *expected != cluster) {
+        return Err(Status::failed_precondition(format!(
+            "the node belongs to cluster {cluster}, not to cluster {expected_cluster}"
+        )));
+    }
+    if let Some(expected_node) = expected.node.filter(|expected| *expected != node) {
+        return Err(Status::failed_precondition(format!(
+            "the address belongs to node {node}, not to node {expected_node}"
+        )));
+    }
+    let mut response_headers = MetadataMap::new();
+    Handshake { cluster: Some(cluster), node: Some(node) }.write(&mut response_headers);
+    Ok(response_headers)
+}
+
+/// Appends a request or a reply to a payload.
+pub fn append_entry<T: Serialize>(payload: &mut Vec<u8>, id: u64, item: &T) {
+    encode_into(&(id, item), payload);
+}
+
+/// Returns the entries of a payload. The iterator ends after the first error.
+pub fn decode_batch<T: DeserializeOwned>(
+    mut payload: &[u8],
+) -> impl Iterator<Item = Result<(u64, T), DecodeError>> {
+    std::iter::from_fn(move || {
+        if payload.is_empty() {
+            return None;
+        }
+        let result = postcard::take_from_bytes(std::mem::take(&mut payload));
+        Some(result.map_err(DecodeError::from).map(|(entry, remainder)| {
+            payload = remainder;
+            entry
+        }))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn truncated_batch_ends_with_one_error() {
+        let mut payload = Vec::new();
+        append_entry(&mut payload, 7, &"first");
+        append_entry(&mut payload, 8, &"second");
+        let entries: Vec<_> = decode_batch::<String>(&payload[..payload.len() - 1]).collect();
+        assert!(matches!(&entries[..], [Ok((7, first)), Err(_)] if first == "first"));
+    }
+
+    #[test]
+    fn handshake_refuses_other_version_cluster_or_node() {
+        let accept = |cluster: Option<u64>, node: Option<u32>| {
+            let mut headers = MetadataMap::new();
+            Handshake { cluster: cluster.map(ClusterId), node: node.map(NodeId) }
+                .write(&mut headers);
+            accept_handshake(&headers, ClusterId(5), NodeId(2))
+        };
+        let actual = Handshake::read(&accept(None, None).unwrap()).unwrap();
+        assert_eq!(actual, Handshake { cluster: Some(ClusterId(5)), node: Some(NodeId(2)) });
+        assert!(accept(Some(5), Some(2)).is_ok());
+        assert!(accept(Some(6), None).unwrap_err().message().contains("cluster 6"));
+        assert!(accept(Some(5), Some(3)).unwrap_err().message().contains("node 3"));
+        assert!(accept_handshake(&MetadataMap::new(), ClusterId(5), NodeId(2)).is_err());
+    }
+}

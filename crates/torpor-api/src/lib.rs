@@ -1,0 +1,16 @@
+//! Torpor's gRPC services: the generated code, and conversions to the types of `torpor-proto`.
+
+pub mod direct;
+
+/// The messages, client and server of the public `torpor.v1.Torpor` service.
+#[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]
+pub mod v1 {
+    tonic::include_proto!("torpor.v1");
+}
+
+/// The encoded `FileDescriptorSet` of every service, for gRPC reflection.
+pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+/// The largest gRPC message in either direction. It is well above the transaction limit, so that
+/// an oversized transaction gets an error that names that limit.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;

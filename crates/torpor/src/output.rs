@@ -1,0 +1,71 @@
+//! Standard output, and the report of a command's error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use serde::Serialize;
+use torpor_proto::ErrorCode;
+
+/// The reader of standard output has exited. The command unwinds, and then exits successfully.
+#[derive(Debug)]
+pub struct OutputClosed;
+
+impl Display for OutputClosed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("standard output is closed")
+    }
+}
+
+impl std::error::Error for OutputClosed {}
+
+/// Writes `bytes` to standard output and flushes it.
+pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
+    let mut stdout = io::stdout().lock();
+    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
+        result => result.context("cannot write to standard output"),
+    }
+}
+
+pub fn print_line(line: impl Display) -> anyhow::Result<()> {
+    print_bytes(format!("{line}\n").as_bytes())
+}
+
+/// Prints `value` as one line of JSON.
+pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
+    print_line(serde_json::to_string(value)?)
+}
+
+/// Prints the cause, the stable code and the remedy of `error` to standard error.
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    if error.is::<OutputClosed>() {
+        return ExitCode::SUCCESS;
+    }
+    let report = match error.downcast_ref::<torpor_proto::Error>().map(|cause| cause.get_code()) {
+        Some(code) => format!("error [{code}]: {error:#}\nhint: {}", get_remedy(code)),
+        None => format!("error: {error:#}"),
+    };
+    // If standard error is closed too, only the exit status can report the failure.
+    let _ = writeln!(io::stderr(), "{report}");
+    ExitCode::FAILURE
+}
+
+fn get_remedy(code: ErrorCode) -> &'static str {
+    match code {
+        ErrorCode::Conflict => "nothing was written; run the command again",
+        ErrorCode::OutcomeUnknown => {
+            "the write may have committed; read its keys before you repeat it"
+        }
+        ErrorCode::Unavailable => {
+            "check --endpoints and `torpor status`, or start a local cluster with `torpor cluster up`"
+        }
+        ErrorCode::Overloaded => "nothing was written; lower the request rate and try again",
+        ErrorCode::TooOld => "history is kept for 1 hour; use a later timestamp",
+        ErrorCode::TooLarge => {
+            "keys are limited to 4 KiB, values to 1 MiB, and transactions to 8 MiB and 10,000 keys"
+        }
+        ErrorCode::InvalidArgument => "correct the input; --help describes it",
+    }
+}
