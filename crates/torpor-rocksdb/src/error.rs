@@ -1,0 +1,39 @@
+//! Errors while opening, which are returned, and later errors, which stop the process.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use crate::marker::FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot access {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+    #[error(
+        "{path} has engine format version {version}, but this binary supports only version \
+         {FORMAT_VERSION}; run the version of Torpor that wrote it"
+    )]
+    UnsupportedFormat { path: PathBuf, version: u32 },
+    #[error("{path} is corrupt: {cause}; restart the store with an empty data directory")]
+    Corrupt { path: PathBuf, cause: String },
+    #[error("cannot open the engine in {path}: {source}")]
+    RocksDb { path: PathBuf, source: rocksdb::Error },
+}
+
+pub trait OrAbort<T> {
+    /// Stops the process on an error. A panic would stop only one thread, and the others could
+    /// acknowledge writes that the engine has lost. RocksDB's own messages name the file.
+    fn or_abort(self, directory: &Path) -> T;
+}
+
+impl<T, E: Display> OrAbort<T> for Result<T, E> {
+    fn or_abort(self, directory: &Path) -> T {
+        self.unwrap_or_else(|error| {
+            let directory = directory.display();
+            // A closed standard error must not prevent the abort.
+            let _ = writeln!(io::stderr(), "fatal: the engine in {directory} failed: {error}");
+            std::process::abort()
+        })
+    }
+}
