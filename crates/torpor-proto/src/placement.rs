@@ -109,6 +109,11 @@ pub enum PlacementRequest {
     CreateRegions {
         split_key_count: u64,
     },
+    /// Like `GetRoutes`, but returns the last regions that overlap `range`, still in ascending order.
+    GetLastRoutes {
+        range: KeyRange,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,322 @@
+//! Commits a transaction across regions: lock every part, decide, resolve.
+//!
+//! Only this coordinator can ask to commit its attempt. So it may release the locks freely until it
+//! has asked, and afterwards only by the decision. A coordinator may stop at any point: the leaders
+//! then finish or abort the attempt by themselves.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join;
+use futures::{FutureExt, StreamExt, stream};
+use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
+use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
+use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, Txn};
+use torpor_proto::{Error, MonotonicTime, Timestamp};
+
+use super::parts::{Part, split_txn};
+use super::{Gateway, Host};
+use crate::network::expect_response;
+use crate::route_page::{Position, Route};
+use crate::router::{Retry, Target};
+
+/// No attempt starts after this time. The client then retries.
+const COORDINATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// A little above the age at which leaders abort a lock, so a lock can outwait an abandoned one.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a coordinator asks for its decision, and how long it then resolves a commit's locks.
+/// Both are long because the decision record is kept until the coordinator finalizes it.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
+/// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
+const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
+const MAX_PARALLEL_PARTS: usize = 256;
+
+impl<H: Host> Gateway<H> {
+    /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
+    pub(super) async fn coordinate_txn(&self, txn: Txn) -> Reply {
+        txn.validate()?;
+        let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
+        let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
+        let txn_bytes = txn.count_bytes();
+        let (result, is_new) = self.shared.registry.lock().register_caller(&key, txn_bytes)?;
+        if is_new {
+            let gateway = self.clone();
+            let deadline = self.get_host().now() + COORDINATION_TIMEOUT;
+            let coordination = async move {
+                let may_have_committed = false;
+                Coordinator { gateway: &gateway, txn, key, deadline, may_have_committed }
+                    .run_attempts()
+                    .await;
+                gateway.shared.registry.lock().release_capacity(txn_bytes);
+            };
+            self.get_host().spawn(coordination.boxed());
+        }
+        let stopped = |_| Error::Unavailable("the coordinator stopped before an outcome".into());
+        result.await.map_err(stopped)?.map(Response::Outcome)
+    }
+
+    async fn get_recent_timestamp(&self) -> Result<Timestamp, Error> {
+        let recent_timestamp = *self.shared.recent_timestamp.lock();
+        if let Some((timestamp, receive_time)) = recent_timestamp
+            && self.get_host().now() - receive_time <= MAX_BEGIN_TS_AGE
+        {
+            return Ok(timestamp);
+        }
+        self.fetch_timestamp().await.inspect(|timestamp| self.set_recent_timestamp(*timestamp))
+    }
+
+    fn set_recent_timestamp(&self, timestamp: Timestamp) {
+        *self.shared.recent_timestamp.lock() = Some((timestamp, self.get_host().now()));
+    }
+}
+
+/// How an attempt ended.
+enum Verdict {
+    Committed(Timestamp),
+    /// An earlier attempt recorded this outcome.
+    Finished(Outcome),
+    /// Not final until the anchor key's region has recorded it.
+    Refused(Outcome),
+    /// The attempt cannot commit any more. A new one starts if the error is retryable.
+    Abandoned(Error),
+    /// The attempt may have committed, or may still commit.
+    Undecided,
+}
+
+struct Coordinator<'a, H> {
+    gateway: &'a Gateway<H>,
+    txn: Txn,
+    key: RetryKey,
+    deadline: MonotonicTime,
+    /// Whether an attempt expired after a request to commit it that had no answer.
+    may_have_committed: bool,
+}
+
+impl<H: Host> Coordinator<'_, H> {
+    async fn run_attempts(&mut self) {
+        let mut retry = Retry::new(self.deadline);
+        let error = loop {
+            let Err(error) = self.run_attempt().await else { return };
+            if !error.is_retryable() {
+                break error;
+            }
+            retry.record_error(None, error);
+            if let Err(error) = self.gateway.get_router().back_off(&mut retry).await {
+                break error;
+            }
+        };
+        self.publish_result(Err(error));
+    }
+
+    /// Publishes the transaction's result, or else returns why the attempt was abandoned.
+    async fn run_attempt(&mut self) -> Result<(), Error> {
+        let host = self.gateway.get_host();
+        let mut parts = split_txn(self.gateway.get_router(), &self.txn, self.deadline).await?;
+        let begin_ts = self.gateway.get_recent_timestamp().await?;
+        let attempt = AttemptId { begin_ts, nonce: host.get_random() };
+        let verdict = match self.lock_parts(attempt, &mut parts).await {
+            Some(verdict) => verdict,
+            None => self.decide_commit(attempt).await,
+        };
+        let release = self.resolve_parts(attempt, None, &parts, RELEASE_TIMEOUT);
+        match verdict {
+            Verdict::Committed(commit_ts) => {
+                self.publish_result(Ok(Outcome::Committed(commit_ts)));
+                if self.resolve_parts(attempt, Some(commit_ts), &parts, COMPLETION_TIMEOUT).await {
+                    host.finalize(attempt);
+                }
+            }
+            Verdict::Finished(outcome) => {
+                self.publish_result(Ok(outcome));
+                release.await;
+            }
+            Verdict::Refused(outcome) => {
+                // The anchor's leader holds the record back until the release has arrived there.
+                let record = self.record_outcome(outcome);
+                join(release, record.map(|result| self.publish_result(result))).await;
+            }
+            Verdict::Abandoned(error) => {
+                release.await;
+                return Err(error);
+            }
+            Verdict::Undecided => {
+                let message = "the timestamp service did not answer the request to commit";
+                self.publish_result(Err(Error::Unavailable(message.into())));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if every part is locked. Keeps in `parts` those that may hold a lock.
+    async fn lock_parts(&self, attempt: AttemptId, parts: &mut Vec<Part>) -> Option<Verdict> {
+        let deadline = self.gateway.get_host().now() + LOCK_TIMEOUT;
+        let results: Vec<_> = stream::iter(0..parts.len())
+            .map(|index| self.lock_part(attempt, &parts[index], deadline))
+            .buffered(MAX_PARALLEL_PARTS)
+            .collect()
+            .await;
+        let (mut finished, mut refusals, mut errors) = (None, Vec::new(), Vec::new());
+        for (part, result) in std::mem::take(parts).into_iter().zip(results) {
+            match result {
+                Ok(LockResponse::Finished(outcome)) => finished = Some(outcome),
+                Ok(LockResponse::Refused(outcome)) => refusals.push(part.map_refusal(outcome)),
+                Ok(LockResponse::Locked) => parts.push(part),
+                Err(error) => {
+                    errors.push(error);
+                    parts.push(part);
+                }
+            }
+        }
+        let refusal = refusals.into_iter().min_by_key(|outcome| match outcome {
+            Outcome::ConditionFailed { condition_index, .. } => *condition_index,
+            Outcome::Conflict | Outcome::Committed(_) => u32::MAX,
+        });
+        let error = errors.into_iter().min_by_key(Error::is_retryable);
+        let verdict = finished.map(Verdict::Finished).or(refusal.map(Verdict::Refused));
+        verdict.or(error.map(Verdict::Abandoned))
+    }
+
+    async fn lock_part(
+        &self,
+        attempt: AttemptId,
+        part: &Part,
+        deadline: MonotonicTime,
+    ) -> Result<LockResponse, Error> {
+        let anchor_key = Some(&self.key.anchor_key).filter(|key| part.range.contains(key));
+        let build_operation = || {
+            let anchor_key = anchor_key.cloned();
+            RegionOperation::Lock(
+                LockRequest { attempt, part: part.txn.clone(), anchor_key }.into(),
+            )
+        };
+        let mut retry = Retry::new(deadline);
+        let reply = self.call_leader(&part.range.start, part.route, &mut retry, build_operation);
+        expect_response!(reply.await?, Response::Lock)
+    }
+
+    async fn decide_commit(&mut self, attempt: AttemptId) -> Verdict {
+        let host = self.gateway.get_host();
+        let mut retry = Retry::new(host.now() + COMPLETION_TIMEOUT);
+        loop {
+            let reason = match host
+                .decide(DecisionRequest { attempt, intent: DecisionIntent::Commit })
+                .await
+            {
+                Some(Decision::Committed(commit_ts)) => {
+                    if !retry.may_have_effect {
+                        self.gateway.set_recent_timestamp(commit_ts);
+                    }
+                    return Verdict::Committed(commit_ts);
+                }
+                Some(Decision::Aborted) => "a conflicting transaction aborted the attempt",
+                Some(Decision::Expired) => {
+                    // If an unanswered request committed the attempt, all of its locks have been
+                    // resolved. Then the release finds none, and the next attempt finds the record.
+                    self.may_have_committed |= retry.may_have_effect;
+                    "the attempt expired"
+                }
+                None | Some(Decision::Undecided { .. }) => {
+                    retry.may_have_effect = true;
+                    match self.gateway.get_router().back_off(&mut retry).await {
+                        Ok(()) => continue,
+                        Err(_) => return Verdict::Undecided,
+                    }
+                }
+            };
+            return Verdict::Abandoned(Error::Unavailable(reason.into()));
+        }
+    }
+
+    /// Commits or removes the lock of each part. Returns whether all of that is in the logs.
+    async fn resolve_parts(
+        &self,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+        parts: &[Part],
+        timeout: Duration,
+    ) -> bool {
+        let deadline = self.gateway.get_host().now() + timeout;
+        let operation = RegionOperation::Resolve { attempt, commit_ts };
+        stream::iter(0..parts.len())
+            .map(|index| self.resolve_part(&operation, &parts[index], deadline))
+            .buffer_unordered(MAX_PARALLEL_PARTS)
+            .fold(true, |is_resolved, result| std::future::ready(is_resolved && result.is_ok()))
+            .await
+    }
+
+    /// Sends `operation` to every region that holds a key of `part`, by the latest routes.
+    async fn resolve_part(
+        &self,
+        operation: &RegionOperation,
+        part: &Part,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let mut retry = Retry::new(deadline);
+        let mut resolved_routes = BTreeSet::new();
+        loop {
+            let result = async {
+                for current in split_txn(self.gateway.get_router(), &part.txn, deadline).await? {
+                    let (key, route) = (&current.range.start, current.route);
+                    if !resolved_routes.contains(&(route.region, route.epoch)) {
+                        self.call_leader(key, route, &mut retry, || operation.clone()).await?;
+                        resolved_routes.insert((route.region, route.epoch));
+                    }
+                }
+                Ok(())
+            };
+            match result.await {
+                Err(Error::StaleRoute(_)) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Makes a refusal final, and returns the outcome that the anchor key's region has recorded.
+    async fn record_outcome(&self, outcome: Outcome) -> Result<Outcome, Error> {
+        let router = self.gateway.get_router();
+        let anchor_key = &self.key.anchor_key;
+        let mut retry = Retry::new(self.gateway.get_host().now() + COORDINATION_TIMEOUT);
+        let build_operation = || RegionOperation::RecordOutcome {
+            key: self.key.clone().into(),
+            outcome: outcome.clone().into(),
+        };
+        loop {
+            let (route, _) = router.locate_region(Position::At(anchor_key), retry.deadline).await?;
+            match self.call_leader(anchor_key, route, &mut retry, build_operation).await {
+                Err(Error::StaleRoute(_)) => {}
+                reply => return expect_response!(reply?, Response::Outcome),
+            }
+        }
+    }
+
+    async fn call_leader(
+        &self,
+        key: &[u8],
+        route: Route,
+        retry: &mut Retry,
+        build_operation: impl Fn() -> RegionOperation,
+    ) -> Reply {
+        let build_request = || {
+            Request::Region(RegionRequest { region: route.region, operation: build_operation() })
+        };
+        self.gateway
+            .get_router()
+            .call_region(key, route, Target::Leader, retry, build_request)
+            .await
+    }
+
+    fn publish_result(&self, result: Result<Outcome, Error>) {
+        let result = result.map_err(|error| match error {
+            // These two promise nothing about the transaction's effect.
+            Error::Unavailable(_) | Error::OutcomeUnknown(_) => error,
+            error if error.is_retryable() => Error::Unavailable(error.to_string()),
+            error if self.may_have_committed => Error::OutcomeUnknown(format!(
+                "transaction {} may or may not have committed: {error}",
+                self.key.id
+            )),
+            error => error,
+        });
+        self.gateway.shared.registry.lock().publish_result(&self.key, result);
+    }
+}

@@ -1,0 +1,18 @@
+//! Torpor's client-side logic: routing, retries, reads, commits and the feed consumer.
+//!
+//! The Rust client, every store and the simulator run this code. It is async but free of I/O: it
+//! reaches the network, the clock and randomness only through [`Network`] and [`Host`].
+
+mod gateway;
+mod network;
+mod route_page;
+mod router;
+mod transaction;
+
+pub use gateway::{Gateway, GatewayNetwork, Host};
+pub use network::{CallError, Network};
+pub use router::{
+    CommitRequest, Freshness, GetResult, MultiGetResult, ReadOptions, RegionInfo, Router, Scan,
+    ScanPage, ScanRow,
+};
+pub use transaction::Transaction;

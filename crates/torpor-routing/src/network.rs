@@ -1,0 +1,69 @@
+//! What the routing logic needs from its environment.
+
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use torpor_proto::placement::Topology;
+use torpor_proto::request::{Reply, Request};
+use torpor_proto::{MonotonicTime, NodeId};
+
+/// Why a call has no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallError {
+    /// The request certainly never left this process.
+    NotSent,
+    /// The deadline passed or the connection was lost. The request may still take effect.
+    NoReply,
+}
+
+/// The network, the clocks and the randomness of one process.
+pub trait Network: Send + Sync + 'static {
+    /// Sends `request` to `node`, at most once, and waits for its reply.
+    ///
+    /// The implementation enforces `deadline`. It may be about 25 ms late, so a periodic sweep can
+    /// replace a timer for each call. The future can be dropped at any time.
+    fn call(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: MonotonicTime,
+    ) -> impl Future<Output = Result<Reply, CallError>> + Send;
+
+    /// A request that succeeds at its first try does not call this.
+    fn sleep_until(&self, deadline: MonotonicTime) -> impl Future<Output = ()> + Send;
+
+    fn now(&self) -> MonotonicTime;
+
+    fn get_unix_ms(&self) -> u64;
+
+    /// Transaction IDs consist of these values, so no two processes may share a sequence.
+    fn get_random(&self) -> u64;
+
+    /// Reports the nodes and their addresses, before any call to a new node.
+    fn learn_topology(&self, _topology: &Topology) {}
+}
+
+/// Returns the output of `future`, or `None` at `deadline`.
+pub(crate) async fn run_until<F: Future>(
+    network: &impl Network,
+    deadline: MonotonicTime,
+    future: F,
+) -> Option<F::Output> {
+    match select(pin!(future), pin!(network.sleep_until(deadline))).await {
+        Either::Left((output, _)) => Some(output),
+        Either::Right(_) => None,
+    }
+}
+
+/// Unwraps the `Response` variant that the request is documented to give.
+macro_rules! expect_response {
+    ($response:expr, $variant:path) => {
+        match $response {
+            $variant(content) => Ok(content),
+            _ => Err(torpor_proto::Error::Unavailable(
+                concat!("a node's response is not the expected ", stringify!($variant)).into(),
+            )),
+        }
+    };
+}
+pub(crate) use expect_response;

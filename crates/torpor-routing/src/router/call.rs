@@ -1,0 +1,264 @@
+//! Sends one request until a node serves it or the deadline passes.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use torpor_proto::request::{Reply, Request};
+use torpor_proto::{Error, MonotonicTime, NodeId};
+
+use super::health::{Path, SILENCE_TIMEOUT};
+use super::{Retry, Router};
+use crate::route_page::{Position, Route};
+use crate::{CallError, Network};
+
+/// Each request that is in backoff delays the others by this much, up to `MAX_SHARED_BACKOFF`. That
+/// limits a router to 50,000 passes a second, however many of its requests fail.
+const BACKOFF_PER_REQUEST: Duration = Duration::from_micros(20);
+const MAX_SHARED_BACKOFF: Duration = Duration::from_secs(1);
+/// How often a try's timeout doubles for one path.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
+/// A slow coordinator gets this many tries in a row, since a second one would contend with it.
+const MAX_COORDINATOR_TRIES: u32 = 3;
+
+/// Which replica of a region should get a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Target {
+    Leader,
+    /// Any store can serve the request, and the leader is preferred.
+    Coordinator,
+    Nearest,
+    Store(NodeId),
+}
+
+/// How one try ended.
+enum TryResult {
+    /// A response, or an error that no retry can change.
+    Final(Reply),
+    Refused(Error),
+    Unanswered {
+        is_node_slow: bool,
+    },
+}
+
+impl<N: Network> Router<N> {
+    /// Sends a request to a replica of the region that holds `key`.
+    ///
+    /// `StaleRoute` means that the route has been invalidated, and that the caller should look it
+    /// up again and call this with the same `retry`. Every other error is final.
+    pub(crate) async fn call_region(
+        &self,
+        key: &[u8],
+        mut route: Route,
+        target: Target,
+        retry: &mut Retry,
+        build_request: impl Fn() -> Request,
+    ) -> Reply {
+        loop {
+            let Some((path, now)) = self.choose_replica(route, target, retry)? else {
+                self.back_off(retry).await?;
+                retry.start_pass();
+                let cached_route = self.find_cached(Position::At(key), |page, i| page.routes[i]);
+                route = cached_route.filter(|new| new.region == route.region).unwrap_or(route);
+                continue;
+            };
+            match self.try_path(path, now, build_request(), retry).await {
+                TryResult::Final(reply) => {
+                    if target == Target::Leader && path.node != route.stores[0] {
+                        self.shared.routes.write().set_leader(key, route.region, path.node);
+                    }
+                    return reply;
+                }
+                TryResult::Refused(Error::NotLeader { leader: Some(leader), .. }) => {
+                    if leader == route.stores[0] {
+                        continue;
+                    }
+                    if !route.set_leader(leader) {
+                        return self.invalidate_route(key, route, retry).await;
+                    }
+                    self.shared.routes.write().set_leader(key, route.region, leader);
+                }
+                TryResult::Refused(Error::StaleRoute(_)) => {
+                    return self.invalidate_route(key, route, retry).await;
+                }
+                TryResult::Refused(Error::Overloaded(_)) => {
+                    self.back_off(retry).await?;
+                    if target != Target::Nearest {
+                        retry.start_pass();
+                    }
+                }
+                TryResult::Unanswered { is_node_slow: true } if target == Target::Coordinator => {
+                    if (1..MAX_COORDINATOR_TRIES).contains(&retry.count_timeouts(path)) {
+                        retry.start_pass();
+                    }
+                }
+                TryResult::Refused(_) | TryResult::Unanswered { .. } => {}
+            }
+        }
+    }
+
+    /// Sends a request that any of `candidates` can serve. They are in order of preference.
+    pub(crate) async fn call_any_node(
+        &self,
+        candidates: &[NodeId],
+        retry: &mut Retry,
+        build_request: impl Fn() -> Request,
+    ) -> Reply {
+        loop {
+            let now = self.check_deadline(retry)?;
+            let network = self.get_network();
+            let path =
+                retry.choose_path(network, &self.shared.nodes.read(), candidates, false, now);
+            let Some(path) = path else {
+                self.back_off(retry).await?;
+                retry.start_pass();
+                continue;
+            };
+            match self.try_path(path, now, build_request(), retry).await {
+                TryResult::Final(reply) => return reply,
+                TryResult::Refused(Error::Overloaded(_)) => self.back_off(retry).await?,
+                TryResult::Refused(_) | TryResult::Unanswered { .. } => {}
+            }
+        }
+    }
+
+    /// Sleeps before the next try. Fails if the deadline passes first.
+    pub(crate) async fn back_off(&self, retry: &mut Retry) -> Result<(), Error> {
+        let network = self.get_network();
+        let (_guard, request_count) = CountGuard::increment(&self.shared.backoff_request_count);
+        let shared_backoff = (BACKOFF_PER_REQUEST * request_count).min(MAX_SHARED_BACKOFF);
+        let wake_time = network.now() + retry.draw_backoff(network).max(shared_backoff);
+        // Boxed, so that the timer does not enlarge the future of every request.
+        Box::pin(network.sleep_until(wake_time.min(retry.deadline))).await;
+        self.check_deadline(retry).map(drop)
+    }
+
+    pub(crate) fn call_path(
+        &self,
+        path: Path,
+        request: Request,
+        deadline: MonotonicTime,
+    ) -> impl Future<Output = Result<Reply, CallError>> + Send {
+        let (node, request) = match path.proxy {
+            None => (path.node, request),
+            Some(proxy) => (proxy, Request::Forward { store: path.node, request: request.into() }),
+        };
+        self.get_network().call(node, request, deadline)
+    }
+
+    /// Returns the current time, unless the deadline has passed.
+    fn check_deadline(&self, retry: &Retry) -> Result<MonotonicTime, Error> {
+        let now = self.get_network().now();
+        if now >= retry.deadline { Err(retry.build_timeout_error()) } else { Ok(now) }
+    }
+
+    fn choose_replica(
+        &self,
+        route: Route,
+        target: Target,
+        retry: &Retry,
+    ) -> Result<Option<(Path, MonotonicTime)>, Error> {
+        let now = self.check_deadline(retry)?;
+        let nodes = self.shared.nodes.read();
+        let mut stores = route.stores;
+        let candidates = match &target {
+            Target::Leader | Target::Coordinator => &stores[..],
+            Target::Nearest => {
+                stores.sort_by_key(|store| nodes.get_distance(*store));
+                &stores[..]
+            }
+            Target::Store(store) => std::slice::from_ref(store),
+        };
+        let needs_first = target == Target::Leader;
+        let path = retry.choose_path(self.get_network(), &nodes, candidates, needs_first, now);
+        Ok(path.map(|path| (path, now)))
+    }
+
+    async fn try_path(
+        &self,
+        path: Path,
+        send_time: MonotonicTime,
+        request: Request,
+        retry: &mut Retry,
+    ) -> TryResult {
+        let base_timeout = self.shared.nodes.read().get_health(path.node).get_try_timeout();
+        let doubling_count = retry.count_timeouts(path).min(MAX_TIMEOUT_DOUBLINGS);
+        let try_deadline = send_time + base_timeout * (1 << doubling_count);
+        let result = self.call_path(path, request, try_deadline.min(retry.deadline)).await;
+        let now = self.get_network().now();
+        let call_error = match result {
+            Ok(reply) => return self.handle_reply(path, reply, send_time, now, retry),
+            Err(call_error) => call_error,
+        };
+        retry.may_have_effect |= call_error == CallError::NoReply;
+        retry.exclude_path(path);
+        if now >= retry.deadline && now - send_time < SILENCE_TIMEOUT {
+            // The operation's own deadline cut the try short, which says nothing about the node.
+            return TryResult::Unanswered { is_node_slow: false };
+        }
+        let message = match call_error {
+            CallError::NotSent => "the node is unreachable; check `torpor status`",
+            CallError::NoReply => "the node did not answer; check `torpor status`",
+        };
+        retry.record_error(Some(path.node), Error::Unavailable(message.into()));
+        if now >= try_deadline {
+            retry.record_timeout(path);
+        }
+        let is_node_slow =
+            self.shared.nodes.read().get_health(path.node).record_failure(path, send_time, now);
+        if !is_node_slow {
+            Box::pin(self.refresh_addresses(retry.deadline)).await;
+        }
+        TryResult::Unanswered { is_node_slow }
+    }
+
+    fn handle_reply(
+        &self,
+        path: Path,
+        reply: Reply,
+        send_time: MonotonicTime,
+        now: MonotonicTime,
+        retry: &mut Retry,
+    ) -> TryResult {
+        let is_unavailable = matches!(reply, Err(Error::Unavailable(_)));
+        let nodes = self.shared.nodes.read();
+        // A proxy also answers `Unavailable` when it cannot reach the node.
+        if is_unavailable && path.proxy.is_some() {
+            nodes.get_health(path.node).record_failure(path, send_time, now);
+        } else {
+            nodes.get_health(path.node).record_reply(path, send_time, now);
+        }
+        match reply {
+            Err(error) if error.is_retryable() => {
+                retry.may_have_effect |= is_unavailable;
+                retry.exclude_node(path.node);
+                retry.record_error(Some(path.node), error.clone());
+                TryResult::Refused(error)
+            }
+            reply => TryResult::Final(reply),
+        }
+    }
+
+    async fn invalidate_route(&self, key: &[u8], route: Route, retry: &mut Retry) -> Reply {
+        self.shared.routes.write().invalidate_region(key, route.region);
+        // The directory can be as stale as the cache was.
+        self.back_off(retry).await?;
+        Err(Error::StaleRoute(route.region))
+    }
+}
+
+/// Decrements a counter when it is dropped, also if its future is cancelled.
+struct CountGuard<'a>(&'a AtomicU32);
+
+impl<'a> CountGuard<'a> {
+    /// Also returns the counter's previous value.
+    fn increment(counter: &'a AtomicU32) -> (Self, u32) {
+        (Self(counter), counter.fetch_add(1, Relaxed))
+    }
+}
+
+impl Drop for CountGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}

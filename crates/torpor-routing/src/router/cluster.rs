@@ -1,0 +1,170 @@
+//! Requests about the cluster: topology, status, timestamps and the state of one region.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use smallvec::{SmallVec, smallvec};
+use torpor_proto::limits::check_range;
+use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::read::{Consistency, ReadTarget};
+use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
+use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
+
+use super::health::{NodeTable, SILENCE_TIMEOUT, rotate_nodes};
+use super::{Retry, Router};
+use crate::Network;
+use crate::network::expect_response;
+
+/// While nodes are unreachable, a router asks this often whether their addresses have changed.
+const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a region's report waits for a replica that is down, or for a majority.
+const REGION_INFO_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most nodes that one request tries when any store or any member can serve it.
+const MAX_CANDIDATES: usize = 5;
+
+/// The state of one region.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RegionInfo {
+    pub descriptor: RegionDescriptor,
+    /// Each voter's own, unconfirmed state, or the reason why it is missing.
+    pub replicas: Vec<(NodeId, Result<ReplicaStatus, Error>)>,
+    /// The leader known to the replicas with the highest term.
+    pub leader: Option<NodeId>,
+    /// A fresh timestamp that passed the region's barrier, if a majority confirmed one.
+    pub confirmed_ts: Option<Timestamp>,
+}
+
+impl<N: Network> Router<N> {
+    /// Returns a timestamp that is issued after this call began.
+    pub async fn get_timestamp(&self, timeout: Duration) -> Result<Timestamp, Error> {
+        let mut retry = Retry::new(self.compute_deadline(timeout));
+        let stores = self.list_nearest(|nodes| &nodes.stores);
+        let response = self.call_any_node(&stores, &mut retry, || Request::GetTimestamp).await?;
+        expect_response!(response, Response::Timestamp)
+    }
+
+    /// Sends `request` to the nearest placement member that answers.
+    pub async fn call_placement(
+        &self,
+        request: PlacementRequest,
+        timeout: Duration,
+    ) -> Result<PlacementResponse, Error> {
+        self.call_member(&request, &mut Retry::new(self.compute_deadline(timeout))).await
+    }
+
+    pub async fn get_status(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
+        let response = self.call_placement(PlacementRequest::GetStatus, timeout).await?;
+        expect_response!(response, PlacementResponse::Status)
+    }
+
+    pub async fn refresh_topology(&self, timeout: Duration) -> Result<Arc<Topology>, Error> {
+        let response = self.call_placement(PlacementRequest::GetTopology, timeout).await?;
+        Ok(self.set_topology(expect_response!(response, PlacementResponse::Topology)?))
+    }
+
+    /// Reports on the region that holds `key`, also while some or all of its replicas are down.
+    pub async fn get_region_info(&self, key: Key, timeout: Duration) -> Result<RegionInfo, Error> {
+        let deadline = self.compute_deadline(timeout);
+        let range = KeyRange::new(key, "");
+        check_range(&range)?;
+        let request = PlacementRequest::GetRoutes { range: range.clone(), limit: 1 };
+        let response = self.call_placement(request, timeout).await?;
+        let Some(descriptor) = expect_response!(response, PlacementResponse::Regions)?.pop() else {
+            return Err(Error::Unavailable("the cluster has no regions; run `torpor init`".into()));
+        };
+        let deadline = deadline.min(self.compute_deadline(REGION_INFO_TIMEOUT));
+        let statuses = descriptor.voters.iter().map(|peer| async move {
+            (peer.store, self.get_replica_status(descriptor.id, peer.store, deadline).await)
+        });
+        let barrier = self.run_barrier(range.start, deadline);
+        let (replicas, confirmed_ts) = join(join_all(statuses), barrier).await;
+        let answers = replicas.iter().filter_map(|(_, status)| status.as_ref().ok());
+        let leader = answers.map(|status| (status.term, status.leader)).max().and_then(|max| max.1);
+        Ok(RegionInfo { descriptor, replicas, leader, confirmed_ts })
+    }
+
+    pub(super) async fn call_member(
+        &self,
+        request: &PlacementRequest,
+        retry: &mut Retry,
+    ) -> Result<PlacementResponse, Error> {
+        let members = self.list_nearest(|nodes| &nodes.members);
+        let build_request = || Request::Placement(Box::new(request.clone()));
+        let response = self.call_any_node(&members, retry, build_request).await?;
+        expect_response!(response, Response::Placement).map(|response| *response)
+    }
+
+    /// Makes one try to reload the topology, unless another request has done so recently.
+    pub(crate) async fn refresh_addresses(&self, deadline: MonotonicTime) {
+        let network = self.get_network();
+        let now = network.now();
+        let claim_refresh =
+            |time| (now - MonotonicTime(time) >= ADDRESS_REFRESH_INTERVAL).then_some(now.0);
+        if self.shared.address_refresh_time.fetch_update(Relaxed, Relaxed, claim_refresh).is_err() {
+            return;
+        }
+        let member = rotate_nodes(&self.shared.nodes.read().members, network.get_random()).next();
+        let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
+        if let Some(member) = member
+            && let Ok(Ok(Response::Placement(response))) =
+                network.call(member, request, deadline.min(now + SILENCE_TIMEOUT)).await
+            && let PlacementResponse::Topology(topology) = *response
+        {
+            self.set_topology(topology);
+        }
+    }
+
+    fn set_topology(&self, topology: Topology) -> Arc<Topology> {
+        self.get_network().learn_topology(&topology);
+        let topology = Arc::new(topology);
+        self.shared.nodes.write().set_topology(topology.clone(), &self.shared.location);
+        topology
+    }
+
+    /// Returns a few of the selected nodes, the nearest first, preferring those not suspected.
+    fn list_nearest(
+        &self,
+        select_nodes: impl Fn(&NodeTable) -> &Vec<NodeId>,
+    ) -> SmallVec<[NodeId; MAX_CANDIDATES]> {
+        let nodes = self.shared.nodes.read();
+        let mut candidates: SmallVec<_> =
+            rotate_nodes(select_nodes(&nodes), self.get_network().get_random()).collect();
+        if candidates.len() > MAX_CANDIDATES {
+            candidates.sort_by_cached_key(|node| {
+                (nodes.get_health(*node).direct.is_suspected(), nodes.get_distance(*node))
+            });
+            // The last two are the farthest healthy nodes, in case the nearest zone is down.
+            let healthy_count =
+                candidates.partition_point(|node| !nodes.get_health(*node).direct.is_suspected());
+            candidates.drain(MAX_CANDIDATES - 2..healthy_count.max(MAX_CANDIDATES) - 2);
+            candidates.truncate(MAX_CANDIDATES);
+        }
+        candidates.sort_by_key(|node| nodes.get_distance(*node));
+        candidates
+    }
+
+    async fn get_replica_status(
+        &self,
+        region: RegionId,
+        store: NodeId,
+        deadline: MonotonicTime,
+    ) -> Result<ReplicaStatus, Error> {
+        let build_request = || {
+            Request::Region(RegionRequest { region, operation: RegionOperation::GetReplicaStatus })
+        };
+        let response =
+            self.call_any_node(&[store], &mut Retry::new(deadline), build_request).await?;
+        expect_response!(response, Response::Replica).map(|status| *status)
+    }
+
+    /// Runs the barrier of the region that holds `key`, by a snapshot read, and returns its value.
+    async fn run_barrier(&self, key: Key, deadline: MonotonicTime) -> Option<Timestamp> {
+        let key = if key.is_empty() { Key::from_static(&[0]) } else { key };
+        let target = ReadTarget::Keys(smallvec![key.clone()]);
+        let read = self.read_region(&key, &target, Consistency::FreshSnapshot, None, deadline);
+        read.await.ok()?.read_ts
+    }
+}

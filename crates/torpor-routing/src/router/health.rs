@@ -1,0 +1,205 @@
+//! What a router has observed about each node, and the choice of a path that follows from it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::{MonotonicTime, NodeId};
+
+/// A node that leaves a call unanswered for this long, and answers no other, is suspected.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_TRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// One request in this interval probes a suspected path, although it has an alternative.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Latencies are recorded in these units, so that a fast reply writes no shared memory.
+const LATENCY_UNIT: Duration = Duration::from_millis(4);
+
+/// A way to reach a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Path {
+    pub node: NodeId,
+    /// The store that forwards the request.
+    pub proxy: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Distance {
+    SameProcess,
+    SameZone,
+    OtherZone,
+}
+
+/// A circuit breaker for one path.
+#[derive(Default)]
+pub(super) struct Breaker {
+    is_suspected: AtomicBool,
+    /// When the latest failed call or probe was sent.
+    probe_time: AtomicU64,
+}
+
+impl Breaker {
+    pub fn is_suspected(&self) -> bool {
+        self.is_suspected.load(Relaxed)
+    }
+
+    /// Admits every call on a healthy path, and one call in each `interval` on a suspected one.
+    pub fn admit_call(&self, now: MonotonicTime, interval: Duration) -> bool {
+        let claim_probe = |time| (now - MonotonicTime(time) >= interval).then_some(now.0);
+        !self.is_suspected() || self.probe_time.fetch_update(Relaxed, Relaxed, claim_probe).is_ok()
+    }
+
+    fn record_success(&self) {
+        if self.is_suspected() {
+            self.is_suspected.store(false, Relaxed);
+        }
+    }
+
+    fn record_failure(&self, send_time: MonotonicTime) {
+        self.probe_time.fetch_max(send_time.0, Relaxed);
+        self.is_suspected.store(true, Relaxed);
+    }
+}
+
+/// The fields are hints that race freely: a lost update costs at most one more try.
+#[derive(Default)]
+pub(super) struct NodeHealth {
+    pub direct: Breaker,
+    pub forwarded: Breaker,
+    /// The proxy of the latest forwarded call if that was answered, or else 0.
+    proxy: AtomicU32,
+    reply_time: AtomicU64,
+    /// Eight times the moving average of the latency, in `LATENCY_UNIT`.
+    latency_sum: AtomicU32,
+}
+
+impl NodeHealth {
+    pub fn get_proxy(&self) -> Option<NodeId> {
+        Some(NodeId(self.proxy.load(Relaxed))).filter(|proxy| proxy.0 != 0)
+    }
+
+    /// Returns four times the average latency, so that a slow node's requests are not resent.
+    pub fn get_try_timeout(&self) -> Duration {
+        (LATENCY_UNIT * self.latency_sum.load(Relaxed) / 2).clamp(SILENCE_TIMEOUT, MAX_TRY_TIMEOUT)
+    }
+
+    pub fn record_reply(&self, path: Path, send_time: MonotonicTime, now: MonotonicTime) {
+        if let Some(proxy) = path.proxy {
+            self.forwarded.record_success();
+            return self.proxy.store(proxy.0, Relaxed);
+        }
+        self.direct.record_success();
+        if now - MonotonicTime(self.reply_time.load(Relaxed)) >= LATENCY_UNIT {
+            self.reply_time.store(now.0, Relaxed);
+        }
+        self.record_latency(now - send_time);
+    }
+
+    /// Returns whether the node is only slow: it has answered another call since `send_time`.
+    pub fn record_failure(&self, path: Path, send_time: MonotonicTime, now: MonotonicTime) -> bool {
+        if path.proxy.is_some() {
+            self.forwarded.record_failure(send_time);
+            self.proxy.store(0, Relaxed);
+            return false;
+        }
+        let reply_time = MonotonicTime(self.reply_time.load(Relaxed));
+        let is_slow = reply_time > send_time && now - reply_time < SILENCE_TIMEOUT / 2;
+        if is_slow {
+            self.record_latency(now - send_time);
+        } else {
+            self.direct.record_failure(send_time);
+        }
+        is_slow
+    }
+
+    fn record_latency(&self, latency: Duration) {
+        let sample = latency.min(MAX_TRY_TIMEOUT).as_micros() / LATENCY_UNIT.as_micros();
+        let old_sum = self.latency_sum.load(Relaxed);
+        let new_sum = old_sum - old_sum / 8 + sample as u32;
+        if new_sum != old_sum {
+            self.latency_sum.store(new_sum, Relaxed);
+        }
+    }
+}
+
+/// Where the router runs.
+#[derive(Default)]
+pub(crate) struct Location {
+    pub zone: Option<String>,
+    pub store: Option<NodeId>,
+}
+
+pub(super) struct NodeTable {
+    pub topology: Arc<Topology>,
+    pub stores: Vec<NodeId>,
+    pub members: Vec<NodeId>,
+    nodes: FxHashMap<NodeId, (Distance, NodeHealth)>,
+    /// Shared by the nodes that the topology does not list yet.
+    unknown_node: (Distance, NodeHealth),
+}
+
+impl NodeTable {
+    pub fn new(topology: Topology, location: &Location) -> Self {
+        let mut table = Self {
+            topology: Arc::new(topology),
+            stores: Vec::new(),
+            members: Vec::new(),
+            nodes: FxHashMap::default(),
+            unknown_node: (Distance::OtherZone, NodeHealth::default()),
+        };
+        table.set_topology(table.topology.clone(), location);
+        table
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>, location: &Location) {
+        self.stores.clear();
+        self.members.clear();
+        for node in &topology.nodes {
+            let distance = if Some(node.id) == location.store {
+                Distance::SameProcess
+            } else if Some(&node.zone) == location.zone.as_ref() {
+                Distance::SameZone
+            } else {
+                Distance::OtherZone
+            };
+            self.nodes.entry(node.id).or_insert_with(|| (distance, NodeHealth::default()));
+            match node.role {
+                NodeRole::Store => self.stores.push(node.id),
+                NodeRole::Placement => self.members.push(node.id),
+            }
+        }
+        self.topology = topology;
+    }
+
+    pub fn contains_node(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node)
+    }
+
+    pub fn get_distance(&self, node: NodeId) -> Distance {
+        self.nodes.get(&node).unwrap_or(&self.unknown_node).0
+    }
+
+    pub fn get_health(&self, node: NodeId) -> &NodeHealth {
+        &self.nodes.get(&node).unwrap_or(&self.unknown_node).1
+    }
+
+    /// Returns a store that can forward to `node`: the one that did so last, or else one of
+    /// `neighbors`, or else any store.
+    pub fn choose_proxy(&self, node: NodeId, neighbors: &[NodeId], random: u64) -> Option<NodeId> {
+        let candidates = self.get_health(node).get_proxy().into_iter();
+        let neighbors = rotate_nodes(neighbors, random).filter(|id| !self.members.contains(id));
+        candidates.chain(neighbors).chain(rotate_nodes(&self.stores, random)).find(|proxy| {
+            *proxy != node
+                && self.get_distance(*proxy) != Distance::SameProcess
+                && !self.get_health(*proxy).direct.is_suspected()
+        })
+    }
+}
+
+/// Yields each of `nodes` once, starting at an index derived from `random`.
+pub(super) fn rotate_nodes(nodes: &[NodeId], random: u64) -> impl Iterator<Item = NodeId> {
+    let (head, tail) = nodes.split_at((random % nodes.len().max(1) as u64) as usize);
+    tail.iter().chain(head).copied()
+}

@@ -1,0 +1,107 @@
+//! Looks up routes, and loads the missing ones from the placement service.
+
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime};
+
+use super::{MAX_ROUTE_LOADS, Retry, Router};
+use crate::Network;
+use crate::network::{expect_response, run_until};
+use crate::route_page::{Position, Route, RoutePage};
+
+/// The most regions that one cache miss loads.
+const CACHE_PAGE_LENGTH: u32 = 256;
+
+impl<N: Network> Router<N> {
+    /// Returns the route and the range of the region at `position`.
+    pub(crate) async fn locate_region(
+        &self,
+        position: Position<'_>,
+        deadline: MonotonicTime,
+    ) -> Result<(Route, KeyRange), Error> {
+        let inspect = |page: &RoutePage, index| (page.routes[index], page.get_range(index));
+        self.inspect_region(position, deadline, inspect).await
+    }
+
+    /// Calls `inspect` with the page and the index of the region at `position`. Unlike
+    /// `locate_region`, it touches no reference count that other threads share.
+    pub(super) async fn inspect_region<T>(
+        &self,
+        position: Position<'_>,
+        deadline: MonotonicTime,
+        inspect: impl Fn(&RoutePage, usize) -> T,
+    ) -> Result<T, Error> {
+        loop {
+            if let Some(output) = self.find_cached(position, &inspect) {
+                return Ok(output);
+            }
+            Box::pin(self.fill_gap(position, deadline)).await?;
+        }
+    }
+
+    pub(super) fn find_cached<T>(
+        &self,
+        position: Position,
+        inspect: impl Fn(&RoutePage, usize) -> T,
+    ) -> Option<T> {
+        self.shared.routes.read().find_region(position).map(|(page, index)| inspect(page, index))
+    }
+
+    /// Sends a request for routes, and returns a page that holds `position`. It is not cached.
+    pub(crate) async fn fetch_routes(
+        &self,
+        request: PlacementRequest,
+        position: Position<'_>,
+        deadline: MonotonicTime,
+    ) -> Result<RoutePage, Error> {
+        let mut retry = Retry::new(deadline);
+        let page = loop {
+            let response = self.call_member(&request, &mut retry).await?;
+            let descriptors = expect_response!(response, PlacementResponse::Regions)?;
+            match RoutePage::from_descriptors(&descriptors) {
+                Ok(page) if page.find_index(position).is_some() => break page,
+                Ok(_) => {}
+                Err(error) => retry.record_error(None, error),
+            }
+            self.back_off(&mut retry).await?;
+        };
+        let has_unknown_store = {
+            let nodes = self.shared.nodes.read();
+            page.routes.iter().flat_map(|route| route.stores).any(|id| !nodes.contains_node(id))
+        };
+        if has_unknown_store {
+            self.refresh_topology(deadline - self.get_network().now()).await?;
+        }
+        Ok(page)
+    }
+
+    async fn fill_gap(&self, position: Position<'_>, deadline: MonotonicTime) -> Result<(), Error> {
+        let gap_start = self.shared.routes.read().find_gap(position).start;
+        let lock_index = crc32fast::hash(&gap_start) as usize % MAX_ROUTE_LOADS;
+        let lock = self.shared.route_load_locks[lock_index].lock();
+        let Some(_guard) = run_until(self.get_network(), deadline, lock).await else {
+            let message = "the timeout expired while loading routes from the placement service";
+            return Err(Error::Unavailable(message.into()));
+        };
+        let gap = {
+            let routes = self.shared.routes.read();
+            if routes.find_region(position).is_some() {
+                return Ok(());
+            }
+            routes.find_gap(position)
+        };
+        let limit = CACHE_PAGE_LENGTH;
+        let request = match position {
+            Position::At(key) => {
+                let range = KeyRange::new(Key::copy_from_slice(key), gap.end);
+                PlacementRequest::GetRoutes { range, limit }
+            }
+            Position::Before(end) => {
+                let range = KeyRange::new(gap.start, Key::copy_from_slice(end));
+                PlacementRequest::GetLastRoutes { range, limit }
+            }
+        };
+        let page = self.fetch_routes(request, position, deadline).await?;
+        self.shared.routes.write().insert_page(page);
+        Ok(())
+    }
+}

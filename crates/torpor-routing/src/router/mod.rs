@@ -1,0 +1,90 @@
+//! The router: finds the right node for each request, and retries until the deadline.
+
+mod cache;
+mod call;
+mod cluster;
+mod commit;
+mod health;
+mod locate;
+mod read;
+mod retry;
+mod scan;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use torpor_proto::MonotonicTime;
+use torpor_proto::placement::Topology;
+
+use self::cache::RouteCache;
+pub(crate) use self::call::Target;
+pub use self::cluster::RegionInfo;
+pub use self::commit::CommitRequest;
+pub(crate) use self::health::Location;
+use self::health::NodeTable;
+pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
+pub(crate) use self::retry::Retry;
+pub use self::scan::{Scan, ScanPage, ScanRow};
+use crate::Network;
+
+/// The most route pages that one router loads at a time.
+const MAX_ROUTE_LOADS: usize = 16;
+
+/// A handle to a cluster. Clones share the route cache and the nodes' health.
+///
+/// Every `timeout` parameter covers all retries of that call.
+pub struct Router<N> {
+    shared: Arc<Shared<N>>,
+}
+
+struct Shared<N> {
+    network: N,
+    location: Location,
+    nodes: RwLock<NodeTable>,
+    routes: RwLock<RouteCache>,
+    /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
+    route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
+    address_refresh_time: AtomicU64,
+    backoff_request_count: AtomicU32,
+}
+
+impl<N> Clone for Router<N> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone() }
+    }
+}
+
+impl<N: Network> Router<N> {
+    /// Creates a router that prefers the replicas in `zone`.
+    pub fn new(network: N, zone: Option<String>, topology: Topology) -> Self {
+        Self::with_location(network, Location { zone, store: None }, topology)
+    }
+
+    pub(crate) fn with_location(network: N, location: Location, topology: Topology) -> Self {
+        network.learn_topology(&topology);
+        let shared = Shared {
+            nodes: RwLock::new(NodeTable::new(topology, &location)),
+            routes: RwLock::default(),
+            route_load_locks: Default::default(),
+            address_refresh_time: AtomicU64::new(network.now().0),
+            backoff_request_count: AtomicU32::new(0),
+            network,
+            location,
+        };
+        Self { shared: Arc::new(shared) }
+    }
+
+    pub fn get_network(&self) -> &N {
+        &self.shared.network
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.shared.nodes.read().topology.clone()
+    }
+
+    pub(crate) fn compute_deadline(&self, timeout: Duration) -> MonotonicTime {
+        self.get_network().now() + timeout
+    }
+}

@@ -1,0 +1,254 @@
+//! Reads of single keys and of key sets.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use smallvec::smallvec;
+use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
+use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
+use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp};
+
+use super::{Retry, Router, Target};
+use crate::Network;
+use crate::network::expect_response;
+use crate::route_page::{Position, Route};
+
+/// The most regions that one operation reads at a time.
+pub(super) const MAX_PARALLEL_READS: usize = 64;
+/// The most bytes of keys and values that one multi-key get returns.
+const MAX_MULTI_GET_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Freshness {
+    /// Reflects every write acknowledged before the read began.
+    #[default]
+    Fresh,
+    /// Like `Fresh`, and a read of one key also returns its `read_ts`.
+    FreshSnapshot,
+    /// The snapshot at this timestamp, which must have been issued.
+    At(Timestamp),
+    /// A snapshot that is at most this old, by the caller's clock.
+    MaxStaleness(Duration),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReadOptions {
+    pub freshness: Freshness,
+    /// Reads at this store's replica or fails. By default the nearest healthy replica serves.
+    pub store: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GetResult {
+    /// `None` if the key is absent.
+    pub row: Option<Row>,
+    /// The store whose replica served the read.
+    pub store: NodeId,
+    pub read_ts: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MultiGetResult {
+    /// One for each requested key, in the order of the request.
+    pub results: Vec<GetResult>,
+    pub read_ts: Timestamp,
+}
+
+impl<N: Network> Router<N> {
+    pub async fn get(
+        &self,
+        key: Key,
+        options: ReadOptions,
+        timeout: Duration,
+    ) -> Result<GetResult, Error> {
+        check_key(&key)?;
+        let consistency = self.choose_consistency(options.freshness);
+        let target = ReadTarget::Keys(smallvec![key.clone()]);
+        let deadline = self.compute_deadline(timeout);
+        let ReadResponse { mut rows, store, read_ts, .. } =
+            self.read_region(&key, &target, consistency, options.store, deadline).await?;
+        Ok(GetResult { row: rows.pop(), store, read_ts })
+    }
+
+    /// Reads `keys`, which may repeat and be in any order, from one snapshot.
+    pub async fn get_many(
+        &self,
+        keys: &[Key],
+        options: ReadOptions,
+        timeout: Duration,
+    ) -> Result<MultiGetResult, Error> {
+        check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
+        keys.iter().try_for_each(|key| check_key(key))?;
+        if keys.is_empty() {
+            let read_ts = self.choose_read_ts(options.freshness, timeout).await?;
+            return Ok(MultiGetResult { results: Vec::new(), read_ts });
+        }
+        let mut sorted_keys = keys.to_vec();
+        sorted_keys.sort_unstable();
+        sorted_keys.dedup();
+        let deadline = self.compute_deadline(timeout);
+        let responses = self.read_sorted_keys(&sorted_keys, options, deadline).await?;
+        let results = keys.iter().map(|key| {
+            let (_, response) = &responses[responses.partition_point(|part| part.0 <= key) - 1];
+            let row_index = response.rows.binary_search_by(|row| row.key.cmp(key)).ok();
+            let row = row_index.map(|index| response.rows[index].clone());
+            GetResult { row, store: response.store, read_ts: response.read_ts }
+        });
+        Ok(MultiGetResult { results: results.collect(), read_ts: get_read_ts(&responses[0].1)? })
+    }
+
+    /// Returns responses that cover `keys`, each with the first key that it covers, in key order.
+    async fn read_sorted_keys<'a>(
+        &self,
+        keys: &'a [Key],
+        options: ReadOptions,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<(&'a Key, ReadResponse)>, Error> {
+        let mut consistency = self.choose_snapshot(options.freshness);
+        let mut unread_keys = VecDeque::from([keys]);
+        let mut reads = FuturesUnordered::new();
+        let mut responses = Vec::new();
+        let mut byte_count = 0;
+        loop {
+            // The first response fixes the snapshot of the others.
+            let is_snapshot_fixed = matches!(consistency, Consistency::At(_));
+            while reads.len() < if is_snapshot_fixed { MAX_PARALLEL_READS } else { 1 }
+                && let Some(keys) = unread_keys.pop_front()
+            {
+                let (_, range) = self.locate_region(Position::At(&keys[0]), deadline).await?;
+                let (part, rest) = keys.split_at(keys.partition_point(|key| range.contains(key)));
+                unread_keys.extend(Some(rest).filter(|rest| !rest.is_empty()));
+                reads.push(self.read_key_prefix(part, consistency, options.store, deadline));
+            }
+            let Some(result) = reads.next().await else { break };
+            let (first_key, response, rest) = result?;
+            unread_keys.extend(Some(rest).filter(|rest| !rest.is_empty()));
+            consistency = Consistency::At(get_read_ts(&response)?);
+            byte_count += response.rows.iter().map(count_row_bytes).sum::<usize>();
+            check_limit("response size in bytes of the read", byte_count, MAX_MULTI_GET_BYTES)?;
+            responses.push((first_key, response));
+        }
+        responses.sort_unstable_by_key(|(first_key, _)| *first_key);
+        Ok(responses)
+    }
+
+    /// Reads the first of `keys` and some that follow. Returns that key, the response and the rest.
+    async fn read_key_prefix<'a>(
+        &self,
+        keys: &'a [Key],
+        consistency: Consistency,
+        store: Option<NodeId>,
+        deadline: MonotonicTime,
+    ) -> Result<(&'a Key, ReadResponse, &'a [Key]), Error> {
+        let mut retry = Retry::new(deadline);
+        loop {
+            let (route, range) = self.locate_region(Position::At(&keys[0]), deadline).await?;
+            let part = &keys[..keys.partition_point(|key| range.contains(key))];
+            let target = ReadTarget::Keys(part.into());
+            match self.read_route(&keys[0], route, &target, consistency, store, &mut retry).await {
+                Err(Error::StaleRoute(_)) => {}
+                Err(error) => return Err(error),
+                Ok(response) => {
+                    let last_key = response.last_covered_key.as_ref().or(part.last());
+                    let covered_count = keys.partition_point(|key| Some(key) <= last_key);
+                    return Ok((&keys[0], response, &keys[covered_count..]));
+                }
+            }
+        }
+    }
+
+    /// Reads a target that holds only `key`, so that it stays within one region.
+    pub(super) async fn read_region(
+        &self,
+        key: &[u8],
+        target: &ReadTarget,
+        consistency: Consistency,
+        store: Option<NodeId>,
+        deadline: MonotonicTime,
+    ) -> Result<ReadResponse, Error> {
+        let mut retry = Retry::new(deadline);
+        loop {
+            let route =
+                self.inspect_region(Position::At(key), deadline, |page, i| page.routes[i]).await?;
+            match self.read_route(key, route, target, consistency, store, &mut retry).await {
+                Err(Error::StaleRoute(_)) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Reads `target` in the region that holds `key`. See `call_region` for `StaleRoute`.
+    pub(super) async fn read_route(
+        &self,
+        key: &[u8],
+        route: Route,
+        target: &ReadTarget,
+        consistency: Consistency,
+        store: Option<NodeId>,
+        retry: &mut Retry,
+    ) -> Result<ReadResponse, Error> {
+        if let Some(store) = store
+            && !route.stores.contains(&store)
+        {
+            // The next read looks the region up again, in case it has moved to that store.
+            self.shared.routes.write().invalidate_region(key, route.region);
+            let (region, stores) = (route.region, route.stores.map(|store| store.0));
+            return Err(Error::InvalidArgument(format!(
+                "store {store} has no replica of region {region}; its stores are {stores:?}"
+            )));
+        }
+        let build_request = || {
+            let read = ReadRequest { target: target.clone(), consistency };
+            let operation = RegionOperation::Read(read);
+            Request::Region(RegionRequest { region: route.region, operation })
+        };
+        let replica = store.map_or(Target::Nearest, Target::Store);
+        let response = self.call_region(key, route, replica, retry, build_request).await?;
+        expect_response!(response, Response::Read)
+    }
+
+    /// Returns the consistency of the first read of an operation that needs a `read_ts`.
+    pub(super) fn choose_snapshot(&self, freshness: Freshness) -> Consistency {
+        match self.choose_consistency(freshness) {
+            Consistency::Fresh => Consistency::FreshSnapshot,
+            consistency => consistency,
+        }
+    }
+
+    /// Returns the `read_ts` of an operation that reads no region.
+    pub(super) async fn choose_read_ts(
+        &self,
+        freshness: Freshness,
+        timeout: Duration,
+    ) -> Result<Timestamp, Error> {
+        match freshness {
+            Freshness::At(read_ts) => Ok(read_ts),
+            _ => Box::pin(self.get_timestamp(timeout)).await,
+        }
+    }
+
+    fn choose_consistency(&self, freshness: Freshness) -> Consistency {
+        match freshness {
+            Freshness::Fresh => Consistency::Fresh,
+            Freshness::FreshSnapshot => Consistency::FreshSnapshot,
+            Freshness::At(read_ts) => Consistency::At(read_ts),
+            Freshness::MaxStaleness(staleness) => {
+                let now_ts = Timestamp::from_physical_ms(self.get_network().get_unix_ms());
+                Consistency::NotBefore(now_ts.saturating_sub(staleness))
+            }
+        }
+    }
+}
+
+pub(super) fn get_read_ts(response: &ReadResponse) -> Result<Timestamp, Error> {
+    response.read_ts.ok_or_else(|| {
+        Error::Unavailable(format!("store {} returned a snapshot without read_ts", response.store))
+    })
+}
+
+pub(super) fn count_row_bytes(row: &Row) -> usize {
+    row.key.len() + row.value.len()
+}

@@ -1,0 +1,123 @@
+//! The retry state of one operation.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use torpor_proto::{Error, MonotonicTime, NodeId};
+
+use super::health::{NodeTable, PROBE_INTERVAL, Path, SILENCE_TIMEOUT};
+use crate::Network;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_BACKOFF: Duration = Duration::from_millis(128);
+
+/// A node, and whether it is reached through a proxy.
+type PathKind = (NodeId, bool);
+
+/// An operation proceeds in passes. A pass tries each path at most once, and ends with a backoff.
+pub(crate) struct Retry {
+    pub deadline: MonotonicTime,
+    /// Whether a try has ended in a way that does not rule out an effect.
+    pub may_have_effect: bool,
+    backoff_count: u32,
+    failed_paths: SmallVec<[PathKind; 2]>,
+    /// One element for each timeout, in all passes.
+    timed_out_paths: SmallVec<[PathKind; 2]>,
+    last_failure: Option<Box<(Option<NodeId>, Error)>>,
+}
+
+impl Retry {
+    pub fn new(deadline: MonotonicTime) -> Self {
+        Self {
+            deadline,
+            may_have_effect: false,
+            backoff_count: 0,
+            failed_paths: SmallVec::new(),
+            timed_out_paths: SmallVec::new(),
+            last_failure: None,
+        }
+    }
+
+    pub fn record_error(&mut self, node: Option<NodeId>, error: Error) {
+        self.last_failure = Some(Box::new((node, error)));
+    }
+
+    /// Returns the error of an operation whose deadline has passed.
+    pub fn build_timeout_error(&self) -> Error {
+        let Some((node, error)) = self.last_failure.as_deref() else {
+            let message = "the timeout expired before any node answered; check `torpor status`";
+            return Error::Unavailable(message.into());
+        };
+        let source = node.map(|node| format!(" at node {node}")).unwrap_or_default();
+        let message = format!("the timeout expired; the last try failed{source}: {error}");
+        match error {
+            Error::Overloaded(_) => Error::Overloaded(message),
+            _ => Error::Unavailable(message),
+        }
+    }
+
+    /// Returns a random delay whose mean doubles with each call.
+    pub(super) fn draw_backoff(&mut self, network: &impl Network) -> Duration {
+        let limit = (MIN_BACKOFF * (1 << self.backoff_count.min(16))).min(MAX_BACKOFF);
+        self.backoff_count += 1;
+        limit / 2 + limit / 2 * (network.get_random() % 256) as u32 / 256
+    }
+
+    pub(super) fn start_pass(&mut self) {
+        self.failed_paths.clear();
+    }
+
+    pub(super) fn exclude_path(&mut self, path: Path) {
+        self.failed_paths.push((path.node, path.proxy.is_some()));
+    }
+
+    pub(super) fn exclude_node(&mut self, node: NodeId) {
+        self.failed_paths.extend([(node, false), (node, true)]);
+    }
+
+    pub(super) fn record_timeout(&mut self, path: Path) {
+        self.timed_out_paths.push((path.node, path.proxy.is_some()));
+    }
+
+    pub(super) fn count_timeouts(&self, path: Path) -> u32 {
+        let kind = (path.node, path.proxy.is_some());
+        self.timed_out_paths.iter().filter(|timed_out| **timed_out == kind).count() as u32
+    }
+
+    /// Chooses the next path of this pass. `candidates` are in order of preference.
+    ///
+    /// Healthy direct paths come first, then healthy forwarded ones. A suspected path is the last
+    /// resort, for one request at a time. If `needs_first` is set, only the first candidate is
+    /// expected to serve the request, so a proxy that is known to reach it precedes the others.
+    pub(super) fn choose_path(
+        &self,
+        network: &impl Network,
+        nodes: &NodeTable,
+        candidates: &[NodeId],
+        needs_first: bool,
+        now: MonotonicTime,
+    ) -> Option<Path> {
+        let admit_direct = |node: NodeId, interval| {
+            let is_admitted = !self.failed_paths.contains(&(node, false))
+                && nodes.get_health(node).direct.admit_call(now, interval);
+            is_admitted.then_some(Path { node, proxy: None })
+        };
+        let admit_forwarded = |node: NodeId, interval| {
+            let health = nodes.get_health(node);
+            if !health.direct.is_suspected() || self.failed_paths.contains(&(node, true)) {
+                return None;
+            }
+            let proxy = nodes.choose_proxy(node, candidates, network.get_random())?;
+            health.forwarded.admit_call(now, interval).then_some(Path { node, proxy: Some(proxy) })
+        };
+        let first = *candidates.first()?;
+        let mut path = admit_direct(first, PROBE_INTERVAL);
+        if path.is_none() && needs_first && nodes.get_health(first).get_proxy().is_some() {
+            path = admit_forwarded(first, PROBE_INTERVAL);
+        }
+        [PROBE_INTERVAL, SILENCE_TIMEOUT].into_iter().fold(path, |path, interval| {
+            path.or_else(|| candidates.iter().find_map(|node| admit_direct(*node, interval)))
+                .or_else(|| candidates.iter().find_map(|node| admit_forwarded(*node, interval)))
+        })
+    }
+}

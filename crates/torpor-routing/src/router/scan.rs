@@ -1,0 +1,201 @@
+//! Paged scans across regions.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use torpor_proto::keys::get_successor;
+use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
+use torpor_proto::read::{Consistency, ReadResponse, ReadTarget, Row};
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
+
+use super::read::{MAX_PARALLEL_READS, count_row_bytes, get_read_ts};
+use super::{ReadOptions, Retry, Router};
+use crate::Network;
+use crate::route_page::Position;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scan {
+    pub range: KeyRange,
+    pub is_reverse: bool,
+    /// At least 1.
+    pub row_limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScanRow {
+    pub row: Row,
+    /// The store whose replica served the row.
+    pub store: NodeId,
+}
+
+/// A page is bounded in rows, bytes and time, so it can be short or empty before the scan's end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScanPage {
+    pub rows: Vec<ScanRow>,
+    pub read_ts: Timestamp,
+    /// What this page does not cover. Scan it at `read_ts` to continue in the same snapshot.
+    pub remaining: Option<KeyRange>,
+}
+
+impl Scan {
+    /// Returns the part of `range` that follows `key` in the order of the scan.
+    pub(crate) fn skip_key(&self, range: &KeyRange, key: &Key) -> Option<KeyRange> {
+        self.skip_range(range, &KeyRange::new(key.clone(), get_successor(key)))
+    }
+
+    /// Returns the part of `range` that follows `skipped` in the order of the scan.
+    fn skip_range(&self, range: &KeyRange, skipped: &KeyRange) -> Option<KeyRange> {
+        let bound = if self.is_reverse { &skipped.start } else { &skipped.end };
+        let rest = if self.is_reverse {
+            KeyRange::new(range.start.clone(), bound.clone())
+        } else {
+            KeyRange::new(bound.clone(), range.end.clone())
+        };
+        (!bound.is_empty() && !rest.is_empty()).then_some(rest)
+    }
+
+    fn get_first_position<'a>(&self, range: &'a KeyRange) -> Position<'a> {
+        if self.is_reverse { Position::Before(&range.end) } else { Position::At(&range.start) }
+    }
+}
+
+/// A page that is being filled.
+struct PageBuilder {
+    scan: Scan,
+    rows: Vec<ScanRow>,
+    byte_count: usize,
+    consistency: Consistency,
+    remaining: Option<KeyRange>,
+}
+
+impl PageBuilder {
+    fn count_free_rows(&self) -> usize {
+        (self.scan.row_limit as usize).min(MAX_READ_KEYS) - self.rows.len()
+    }
+
+    fn is_full(&self) -> bool {
+        self.count_free_rows() == 0 || self.byte_count >= MAX_READ_BYTES
+    }
+
+    /// Adds the response for `read_range`, with which the remaining range begins. Returns whether
+    /// the page now covers all of `read_range`.
+    fn add_response(&mut self, read_range: &KeyRange, response: ReadResponse) -> bool {
+        let mut last_covered_key = response.last_covered_key;
+        for row in response.rows {
+            if self.is_full() {
+                last_covered_key = self.rows.last().map(|last| last.row.key.clone());
+                break;
+            }
+            self.byte_count += count_row_bytes(&row);
+            self.rows.push(ScanRow { row, store: response.store });
+        }
+        self.remaining = self.remaining.take().and_then(|remaining| match &last_covered_key {
+            Some(key) => self.scan.skip_key(&remaining, key),
+            None => self.scan.skip_range(&remaining, read_range),
+        });
+        last_covered_key.is_none()
+    }
+}
+
+impl<N: Network> Router<N> {
+    /// Returns the first page of `scan`.
+    pub async fn scan(
+        &self,
+        scan: Scan,
+        options: ReadOptions,
+        timeout: Duration,
+    ) -> Result<ScanPage, Error> {
+        let Scan { range, is_reverse, row_limit } = scan.clone();
+        ReadTarget::Scan { range, is_reverse, row_limit }.validate()?;
+        let start_time = self.get_network().now();
+        let mut page = PageBuilder {
+            remaining: Some(scan.range.clone()).filter(|range| !range.is_empty()),
+            scan,
+            rows: Vec::new(),
+            byte_count: 0,
+            consistency: self.choose_snapshot(options.freshness),
+        };
+        // The first response fixes the snapshot, so the first step reads one region.
+        let mut region_count = 1;
+        while let Some(remaining) = page.remaining.clone() {
+            let old_row_count = page.rows.len();
+            self.scan_regions(&mut page, remaining, region_count, options, start_time + timeout)
+                .await?;
+            if page.is_full() || self.get_network().now() - start_time >= timeout / 4 {
+                break;
+            }
+            // Widen the next step only if it is unlikely to read rows that the page cannot hold.
+            let has_room = (page.rows.len() - old_row_count) * 4 <= page.count_free_rows()
+                && page.byte_count * 4 <= MAX_READ_BYTES;
+            if has_room {
+                region_count = (region_count * 4).min(MAX_PARALLEL_READS);
+            }
+        }
+        let read_ts = match page.consistency {
+            Consistency::At(read_ts) => read_ts,
+            _ => self.choose_read_ts(options.freshness, timeout).await?,
+        };
+        Ok(ScanPage { rows: page.rows, read_ts, remaining: page.remaining })
+    }
+
+    /// Reads the first `region_count` regions of `range` in parallel, and adds them to `page`.
+    async fn scan_regions(
+        &self,
+        page: &mut PageBuilder,
+        range: KeyRange,
+        region_count: usize,
+        options: ReadOptions,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let row_limit = page.count_free_rows() as u32;
+        let mut reads = FuturesOrdered::new();
+        let mut unread_range = Some(range);
+        while reads.len() < region_count
+            && let Some(range) = unread_range
+        {
+            let position = page.scan.get_first_position(&range);
+            let (_, region_range) = self.locate_region(position, deadline).await?;
+            unread_range = page.scan.skip_range(&range, &region_range);
+            let range = range.intersect(&region_range).expect("the region holds the position");
+            let part = Scan { range, row_limit, is_reverse: page.scan.is_reverse };
+            reads.push_back(self.scan_first_region(part, page.consistency, options, deadline));
+        }
+        while let Some(result) = reads.next().await {
+            let (read_range, is_whole, response) = result?;
+            page.consistency = Consistency::At(get_read_ts(&response)?);
+            // After a partial response, the later ones would leave a gap.
+            if !page.add_response(&read_range, response) || !is_whole || page.is_full() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the first region of `scan`. Returns the range that was read, whether that is all of
+    /// the scan's range, and the response.
+    async fn scan_first_region(
+        &self,
+        scan: Scan,
+        consistency: Consistency,
+        options: ReadOptions,
+        deadline: MonotonicTime,
+    ) -> Result<(KeyRange, bool, ReadResponse), Error> {
+        let Scan { is_reverse, row_limit, .. } = scan;
+        let mut retry = Retry::new(deadline);
+        loop {
+            let position = scan.get_first_position(&scan.range);
+            let (route, region_range) = self.locate_region(position, deadline).await?;
+            let range = scan.range.intersect(&region_range).expect("the region holds the position");
+            let target = ReadTarget::Scan { range: range.clone(), is_reverse, row_limit };
+            let store = options.store;
+            match self
+                .read_route(&range.start, route, &target, consistency, store, &mut retry)
+                .await
+            {
+                Err(Error::StaleRoute(_)) => {}
+                result => return result.map(|rows| (range.clone(), range == scan.range, rows)),
+            }
+        }
+    }
+}
