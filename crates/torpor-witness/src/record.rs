@@ -1,0 +1,67 @@
+//! The witness's log records, and recovery from them.
+
+use serde::{Deserialize, Serialize};
+use torpor_log::SyncPosition;
+use torpor_proto::MonotonicTime;
+use torpor_proto::codec::{self, DecodeError};
+
+use crate::history::History;
+use crate::peers::{PeerChanges, Peers};
+use crate::{StaleReason, Witness, WitnessConfig};
+
+/// The conclusions that outlast an incarnation. Neither is ever withdrawn.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub has_served: bool,
+    /// Otherwise a restart while the objecting witness is down would serve.
+    pub stale_reason: Option<StaleReason>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// Present in a snapshot, which replaces all earlier records.
+    pub history: Option<History>,
+    pub verdict: Verdict,
+    pub peers: PeerChanges,
+}
+
+/// Rebuilds a [`Witness`] from the log.
+#[derive(Debug, Default)]
+pub struct Recovery {
+    history: Option<History>,
+    verdict: Verdict,
+    peers: Peers,
+    has_records: bool,
+}
+
+impl Recovery {
+    /// Takes the next record of the log's witness stream.
+    pub fn replay(&mut self, record: &[u8]) -> Result<(), DecodeError> {
+        let Record { history, verdict, peers } = codec::decode(record)?;
+        self.history = history.or(self.history.take());
+        self.verdict.has_served |= verdict.has_served;
+        self.verdict.stale_reason = self.verdict.stale_reason.or(verdict.stale_reason);
+        self.peers.replay_changes(peers);
+        self.has_records = true;
+        Ok(())
+    }
+
+    /// Starts a new incarnation. `log_position` is the synced position of the log as recovered.
+    ///
+    /// Before it sends any frame, the driver must append the returned record, sync it and call
+    /// [`Witness::handle_log_synced`].
+    pub fn finish(
+        mut self,
+        config: WitnessConfig,
+        log_position: SyncPosition,
+        now: MonotonicTime,
+    ) -> (Witness, Vec<u8>) {
+        if self.has_records && self.history.is_none() {
+            self.verdict.stale_reason.get_or_insert(StaleReason::MissingHistory);
+        }
+        let history = History::start(self.history, log_position, config.random_id);
+        let witness = Witness::new(config, history, self.verdict, self.peers, now);
+        let record = witness.create_snapshot();
+        (witness, record)
+    }
+}

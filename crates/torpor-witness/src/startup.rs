@@ -1,0 +1,106 @@
+//! Decides when a starting node has heard from enough witnesses to serve.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use torpor_proto::{MonotonicTime, NodeId};
+
+use crate::{RECORD_INTERVAL, RETRY_INTERVAL, WitnessConfig};
+
+/// Within this time, every running store has sent a heartbeat to a placement member.
+const STORE_DISCOVERY_TIMEOUT: Duration = RECORD_INTERVAL.saturating_mul(2);
+
+#[derive(Debug)]
+pub(crate) struct Startup {
+    unanswered: BTreeSet<NodeId>,
+    answered: BTreeSet<NodeId>,
+    /// Whether the node's log or configuration named a store.
+    has_store_list: bool,
+    has_served: bool,
+    /// It grows by one interval for each round of requests, so a pause of this node does not count
+    /// as silence of its witnesses.
+    silence_duration: Duration,
+    has_sent_requests: bool,
+    next_request_time: MonotonicTime,
+}
+
+impl Startup {
+    pub fn new(
+        config: &WitnessConfig,
+        remembered_nodes: impl Iterator<Item = NodeId>,
+        has_served: bool,
+        now: MonotonicTime,
+    ) -> Self {
+        let mut unanswered: BTreeSet<_> =
+            config.placement_members.iter().chain(&config.neighbors).copied().collect();
+        if config.is_member(config.node) {
+            unanswered.extend(remembered_nodes);
+        }
+        unanswered.remove(&config.node);
+        Self {
+            has_store_list: unanswered.iter().any(|node| !config.is_member(*node)),
+            unanswered,
+            answered: BTreeSet::new(),
+            has_served,
+            silence_duration: Duration::ZERO,
+            has_sent_requests: false,
+            next_request_time: now,
+        }
+    }
+
+    pub fn get_next_request_time(&self) -> MonotonicTime {
+        self.next_request_time
+    }
+
+    pub fn get_unanswered(&self) -> impl Iterator<Item = NodeId> {
+        self.unanswered.iter().copied()
+    }
+
+    /// Returns the witnesses to ask now.
+    pub fn poll_requests(&mut self, now: MonotonicTime) -> Vec<NodeId> {
+        if now < self.next_request_time {
+            return Vec::new();
+        }
+        if std::mem::replace(&mut self.has_sent_requests, true) {
+            self.silence_duration += RETRY_INTERVAL;
+        }
+        self.next_request_time = now + RETRY_INTERVAL;
+        self.get_unanswered().collect()
+    }
+
+    pub fn add_witness(&mut self, node: NodeId) {
+        if !self.answered.contains(&node) {
+            self.unanswered.insert(node);
+        }
+    }
+
+    pub fn record_answer(&mut self, node: NodeId) {
+        self.unanswered.remove(&node);
+        self.answered.insert(node);
+    }
+
+    pub fn is_complete(&self, config: &WitnessConfig) -> bool {
+        (self.unanswered.is_empty() || self.silence_duration >= config.leader_timeout)
+            && self.has_required_answer(config)
+    }
+
+    fn has_required_answer(&self, config: &WitnessConfig) -> bool {
+        let has_member_answer =
+            config.get_other_members().any(|member| self.answered.contains(&member));
+        if !config.is_member(config.node) {
+            return has_member_answer;
+        }
+        // Every write that this member acknowledged is also on another member.
+        if config.get_other_members().all(|member| self.answered.contains(&member)) {
+            return true;
+        }
+        // The members that answered may have missed the same writes, so the stores decide. A member
+        // whose disk names no store first waits for them to contact it.
+        if !self.has_store_list && self.silence_duration < STORE_DISCOVERY_TIMEOUT {
+            return false;
+        }
+        let is_store = |node: &NodeId| !config.is_member(*node);
+        self.answered.iter().any(is_store)
+            || (self.has_served && has_member_answer && !self.unanswered.iter().any(is_store))
+    }
+}

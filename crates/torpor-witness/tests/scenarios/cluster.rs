@@ -1,0 +1,223 @@
+//! Drives witnesses over real logs on in-memory disks, and a network with a fixed latency.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use torpor_log::{Log, MemoryDisk, Stream};
+use torpor_proto::{MonotonicTime, NodeId};
+use torpor_witness::{Action, Recovery, Stamp, Status, Witness, WitnessConfig};
+
+pub const MEMBERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+/// Neighbors of each other.
+pub const STORES: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
+/// A store without neighbors.
+pub const COORDINATOR: NodeId = NodeId(20);
+pub const LEADER_TIMEOUT_MS: u64 = 750;
+/// The one-way latency, and the step of the clock.
+pub const LATENCY_MS: u64 = 10;
+
+pub fn get_all_nodes() -> impl Iterator<Item = NodeId> {
+    MEMBERS.into_iter().chain(STORES).chain([COORDINATOR])
+}
+
+pub fn create_config(node: NodeId, random_id: u64) -> WitnessConfig {
+    WitnessConfig {
+        node,
+        placement_members: MEMBERS.to_vec(),
+        neighbors: if STORES.contains(&node) { STORES.to_vec() } else { Vec::new() },
+        random_id,
+        leader_timeout: Duration::from_millis(LEADER_TIMEOUT_MS),
+    }
+}
+
+struct Frame {
+    from: NodeId,
+    to: NodeId,
+    stamp: Stamp,
+    /// `None` for a frame of the store or placement protocols.
+    payload: Option<Bytes>,
+    delivery_time: MonotonicTime,
+}
+
+struct Process {
+    witness: Witness,
+    log: Log<MemoryDisk>,
+    has_served: bool,
+}
+
+pub struct Cluster {
+    pub now: MonotonicTime,
+    pub disks: BTreeMap<NodeId, MemoryDisk>,
+    pub loss_probability: f64,
+    pub max_extra_delay_ms: u64,
+    /// The number of admitted data frames, by sender and receiver.
+    pub admitted_counts: BTreeMap<(NodeId, NodeId), usize>,
+    processes: BTreeMap<NodeId, Process>,
+    frames: Vec<Frame>,
+    cut_links: BTreeSet<(NodeId, NodeId)>,
+    random: SmallRng,
+}
+
+impl Cluster {
+    /// Returns a cluster with empty disks and no running process.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            now: MonotonicTime(0),
+            disks: get_all_nodes().map(|node| (node, MemoryDisk::default())).collect(),
+            loss_probability: 0.0,
+            max_extra_delay_ms: 0,
+            admitted_counts: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            frames: Vec::new(),
+            cut_links: BTreeSet::new(),
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Returns a cluster in which every node has served for a few seconds.
+    pub fn create_serving(seed: u64) -> Self {
+        let mut cluster = Self::new(seed);
+        get_all_nodes().for_each(|node| cluster.start_node(node));
+        cluster.run_for(4000);
+        cluster.assert_all_serving();
+        cluster
+    }
+
+    /// Starts `node`, after a power loss if it is running.
+    pub fn start_node(&mut self, node: NodeId) {
+        self.crash_node(node);
+        let mut recovery = Recovery::default();
+        let mut log = Log::open(self.disks[&node].clone(), |stream, record| match stream {
+            Stream::Witness => Ok(recovery.replay(record)?),
+            Stream::Data => Ok(()),
+        })
+        .unwrap();
+        let config = create_config(node, self.random.random());
+        let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
+        log.append(Stream::Witness, &record);
+        witness.handle_log_synced(log.sync().unwrap());
+        self.processes.insert(node, Process { witness, log, has_served: false });
+    }
+
+    /// Starts `node` on `disk`, and returns its previous disk.
+    pub fn start_with_disk(&mut self, node: NodeId, disk: MemoryDisk) -> MemoryDisk {
+        self.crash_node(node);
+        let previous_disk = self.disks.insert(node, disk).unwrap();
+        self.start_node(node);
+        previous_disk
+    }
+
+    pub fn crash_node(&mut self, node: NodeId) {
+        self.processes.remove(&node);
+        self.disks[&node].crash(self.random.random());
+    }
+
+    pub fn copy_disk(&self, node: NodeId) -> MemoryDisk {
+        self.disks[&node].create_copy()
+    }
+
+    pub fn cut_links(&mut self, node: NodeId, peers: impl IntoIterator<Item = NodeId>) {
+        self.cut_links.extend(peers.into_iter().flat_map(|peer| [(node, peer), (peer, node)]));
+    }
+
+    pub fn heal_links(&mut self) {
+        self.cut_links.clear();
+    }
+
+    pub fn write_data(&mut self, node: NodeId) {
+        let process = self.processes.get_mut(&node).unwrap();
+        process.log.append(Stream::Data, b"entry");
+        process.witness.handle_log_synced(process.log.sync().unwrap());
+    }
+
+    pub fn truncate_log(&mut self, node: NodeId) {
+        let Some(Process { witness, log, .. }) = self.processes.get_mut(&node) else { return };
+        let segment = log.start_segment().unwrap();
+        log.append(Stream::Witness, &witness.create_snapshot());
+        log.delete_segments_before(segment).unwrap();
+    }
+
+    pub fn get_witness(&self, node: NodeId) -> &Witness {
+        &self.processes[&node].witness
+    }
+
+    pub fn get_status(&self, node: NodeId) -> Status {
+        self.get_witness(node).get_status()
+    }
+
+    #[track_caller]
+    pub fn assert_all_serving(&self) {
+        for node in self.processes.keys() {
+            assert_eq!(self.get_status(*node), Status::Serving, "node {node}");
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_stale_without_serving(&self, node: NodeId) {
+        assert!(matches!(self.get_status(node), Status::Stale(_)), "node {node} is not stale");
+        assert!(!self.processes[&node].has_served, "node {node} served");
+    }
+
+    pub fn send_frame(&mut self, from: NodeId, to: NodeId, payload: Option<Bytes>) {
+        if self.cut_links.contains(&(from, to)) || self.random.random_bool(self.loss_probability) {
+            return;
+        }
+        let delay_ms = LATENCY_MS + self.random.random_range(0..=self.max_extra_delay_ms);
+        let delivery_time = self.now + Duration::from_millis(delay_ms);
+        let stamp = self.get_witness(from).get_stamp();
+        self.frames.push(Frame { from, to, stamp, payload, delivery_time });
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / LATENCY_MS {
+            self.now = self.now + Duration::from_millis(LATENCY_MS);
+            let now = self.now;
+            let due_frames: Vec<_> =
+                self.frames.extract_if(.., |frame| frame.delivery_time <= now).collect();
+            due_frames.into_iter().for_each(|frame| self.deliver_frame(frame));
+            get_all_nodes().for_each(|node| self.run_timers(node));
+        }
+    }
+
+    fn deliver_frame(&mut self, Frame { from, to, stamp, payload, .. }: Frame) {
+        let Some(Process { witness, .. }) = self.processes.get_mut(&to) else { return };
+        if let Some(payload) = payload {
+            witness.handle_message(self.now, from, stamp, &payload).unwrap();
+        } else if witness.admit(self.now, from, stamp) {
+            *self.admitted_counts.entry((from, to)).or_default() += 1;
+        }
+        self.perform_actions(to);
+    }
+
+    fn run_timers(&mut self, node: NodeId) {
+        let Some(Process { witness, .. }) = self.processes.get_mut(&node) else { return };
+        if self.now >= witness.poll_timeout() {
+            witness.flush(self.now);
+        }
+        self.perform_actions(node);
+        let is_check_due = self.now.0.is_multiple_of(100_000) && STORES.contains(&node);
+        if is_check_due && self.get_status(node) == Status::Serving {
+            for neighbor in STORES.into_iter().filter(|store| *store != node) {
+                self.send_frame(node, neighbor, None);
+            }
+        }
+    }
+
+    fn perform_actions(&mut self, node: NodeId) {
+        let process = self.processes.get_mut(&node).unwrap();
+        process.has_served |= process.witness.get_status() == Status::Serving;
+        for action in Vec::from_iter(process.witness.drain_actions()) {
+            match action {
+                Action::Send { to, payload } => self.send_frame(node, to, Some(payload)),
+                Action::AppendLog { record } => {
+                    let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();
+                    log.append(Stream::Witness, &record);
+                    witness.handle_log_synced(log.sync().unwrap());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Scenarios for a small cluster, and for a single witness.
+
+mod cluster;
+mod current_disk;
+mod old_disk;
+mod single_node;

@@ -1,0 +1,135 @@
+//! The records and messages of one witness.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use torpor_log::SyncPosition;
+use torpor_proto::{MonotonicTime, NodeId};
+use torpor_witness::{Action, Incarnation, Recovery, StaleReason, Stamp, Status, Witness};
+
+use crate::cluster::{COORDINATOR, MEMBERS, create_config};
+
+const START: MonotonicTime = MonotonicTime(0);
+
+fn start_witness(node: NodeId, records: &[&[u8]]) -> (Witness, Vec<u8>) {
+    let mut recovery = Recovery::default();
+    records.iter().for_each(|record| recovery.replay(record).unwrap());
+    let config = create_config(node, records.len() as u64);
+    let (mut witness, record) = recovery.finish(config, SyncPosition(0), START);
+    witness.handle_log_synced(SyncPosition(1));
+    (witness, record)
+}
+
+fn create_stamp(counter: u64, position: u64) -> Stamp {
+    let incarnation = Incarnation { counter, random_id: u64::MAX };
+    Stamp { incarnation, position: SyncPosition(position) }
+}
+
+fn flush_record(witness: &mut Witness, second: u64) -> Option<Vec<u8>> {
+    witness.flush(START + Duration::from_secs(second));
+    witness.drain_actions().find_map(|action| match action {
+        Action::AppendLog { record } => Some(record),
+        Action::Send { .. } => None,
+    })
+}
+
+fn take_payload(witness: &mut Witness) -> Bytes {
+    match witness.drain_actions().next() {
+        Some(Action::Send { payload, .. }) => payload,
+        action => panic!("expected a message, got {action:?}"),
+    }
+}
+
+#[test]
+fn record_for_a_thousand_stores_has_six_bytes_for_each() {
+    let (mut witness, _) = start_witness(MEMBERS[0], &[]);
+    let record_sizes = [(1, 1000), (2, 1000), (3, 0)].map(|(second, store_count)| {
+        for store in 0..store_count {
+            assert!(witness.admit(START, NodeId(100 + store), create_stamp(1, 1 << (25 + second))));
+        }
+        witness.handle_log_synced(SyncPosition(second));
+        flush_record(&mut witness, second).unwrap().len()
+    });
+    assert!(record_sizes[1] <= 6000 && record_sizes[2] <= 8, "{record_sizes:?}");
+}
+
+#[test]
+fn hung_disk_gets_no_further_records() {
+    let (mut witness, _) = start_witness(MEMBERS[0], &[]);
+    assert!(flush_record(&mut witness, 1).is_some());
+    assert!(flush_record(&mut witness, 2).is_none());
+    witness.handle_log_synced(SyncPosition(2));
+    assert!(flush_record(&mut witness, 3).is_some());
+}
+
+#[test]
+fn log_truncated_without_a_snapshot_is_stale() {
+    let record = flush_record(&mut start_witness(MEMBERS[0], &[]).0, 1).unwrap();
+    let (witness, _) = start_witness(MEMBERS[0], &[&record]);
+    assert_eq!(witness.get_status(), Status::Stale(StaleReason::MissingHistory));
+}
+
+#[test]
+fn unverified_frames_cause_one_request_per_interval() {
+    let (mut witness, _) = start_witness(MEMBERS[0], &[]);
+    assert!(witness.admit(START, COORDINATOR, create_stamp(1, 5)));
+    assert!((0..100).all(|_| !witness.admit(START, COORDINATOR, create_stamp(2, 9))));
+    assert_eq!(witness.drain_actions().count(), 1);
+}
+
+#[test]
+fn delayed_frame_of_the_previous_incarnation_revokes_verification() {
+    let (mut member, _) = start_witness(MEMBERS[0], &[]);
+    let (previous, record) = start_witness(COORDINATOR, &[]);
+    let previous_stamp = |position| Stamp { position, ..previous.get_stamp() };
+    let mut recovery = Recovery::default();
+    recovery.replay(&record).unwrap();
+    let (mut store, _) = recovery.finish(create_config(COORDINATOR, 7), SyncPosition(5), START);
+
+    assert!(member.admit(START, COORDINATOR, previous_stamp(SyncPosition(5))));
+    let greeting = store.create_greeting(MEMBERS[0]);
+    member.handle_message(START, COORDINATOR, store.get_stamp(), &greeting).unwrap();
+    assert!(member.admit(START, COORDINATOR, store.get_stamp()));
+    assert!(member.admit(START, COORDINATOR, previous_stamp(SyncPosition(6))));
+    assert!(!member.admit(START, COORDINATOR, store.get_stamp()));
+    let request = take_payload(&mut member);
+    store.handle_message(START, MEMBERS[0], member.get_stamp(), &request).unwrap();
+    assert!(matches!(store.get_status(), Status::Stale(StaleReason::PositionBehind { .. })));
+}
+
+#[test]
+fn answer_to_an_earlier_incarnation_does_not_count() {
+    let (mut member, _) = start_witness(MEMBERS[0], &[]);
+    let (mut previous, record) = start_witness(COORDINATOR, &[]);
+    previous.flush(START);
+    let request = take_payload(&mut previous);
+    member.handle_message(START, COORDINATOR, previous.get_stamp(), &request).unwrap();
+    let answer = take_payload(&mut member);
+
+    let (current, _) = start_witness(COORDINATOR, &[&record]);
+    for (mut store, expected_count) in [(previous, 2), (current, 3)] {
+        store.handle_message(START, MEMBERS[0], member.get_stamp(), &answer).unwrap();
+        assert_eq!(store.get_unanswered_witnesses().count(), expected_count);
+    }
+}
+
+#[test]
+fn arbitrary_bytes_are_rejected_or_leave_the_node_not_serving() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let (mut message_count, mut record_count) = (0, 0);
+    for _ in 0..100_000 {
+        let bytes: Vec<u8> = (0..random.random_range(0..16))
+            .map(|_| [0, 0, 1, random.random()][random.random_range(0..4)])
+            .collect();
+        let mut recovery = Recovery::default();
+        record_count += usize::from(recovery.replay(&bytes).is_ok());
+        let (mut witness, _) =
+            recovery.finish(create_config(COORDINATOR, 1), SyncPosition(1), START);
+        let result = witness.handle_message(START, MEMBERS[0], create_stamp(1, 1), &bytes);
+        message_count += usize::from(result.is_ok());
+        assert_ne!(witness.get_status(), Status::Serving);
+    }
+    assert!(message_count > 100 && record_count > 100, "{message_count}, {record_count}");
+}
