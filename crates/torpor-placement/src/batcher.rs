@@ -1,0 +1,251 @@
+//! Collects the requests that reach this member into batches, and holds them until the leader answers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::placement::{BatchId, FromPlacement};
+use torpor_proto::request::Response;
+use torpor_proto::{Error, NodeId, Term, Timestamp};
+
+use crate::clock::RunningTime;
+use crate::counters::{Counter, Counters};
+use crate::io::{Action, Token};
+use crate::message::{BatchRequest, BatchResult};
+
+/// Further requests wait in a batch, so the leader's message rate does not follow the store count.
+const MAX_BATCHES_IN_FLIGHT: usize = 4;
+const MAX_QUEUE_BYTES: usize = 32 << 20;
+const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
+const MAX_MERGED_ATTEMPTS: usize = 4096;
+/// An older batch takes no further request, since the request would expire with it.
+const MAX_MERGE_AGE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Requester {
+    Store { store: NodeId, id: BatchId },
+    Local(Token),
+}
+
+impl BatchRequest {
+    /// Returns the number of timestamps or decisions in the result.
+    fn count_results(&self) -> usize {
+        match self {
+            Self::Timestamps { count } => *count as usize,
+            Self::Decisions(batch) => batch.requests.len(),
+            Self::Directory(_) => 1,
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        size_of::<Batch>()
+            + match self {
+                Self::Timestamps { .. } => 0,
+                Self::Decisions(batch) => {
+                    size_of_val(&batch.requests[..]) + size_of_val(&batch.finalized[..])
+                }
+                Self::Directory(request) => request.count_bytes(),
+            }
+    }
+
+    /// Appends `other` if there is space, and returns whether it did.
+    fn try_merge(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Timestamps { count }, Self::Timestamps { count: other_count })
+                if *count < MAX_MERGED_TIMESTAMPS =>
+            {
+                *count += other_count;
+                true
+            }
+            (Self::Decisions(batch), Self::Decisions(other))
+                if batch.requests.len() + batch.finalized.len() < MAX_MERGED_ATTEMPTS =>
+            {
+                batch.requests.extend(&other.requests);
+                batch.finalized.extend(&other.finalized);
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+struct Batch {
+    id: BatchId,
+    request: BatchRequest,
+    /// In the order of the results, each with its result count.
+    requesters: Vec<(Requester, usize)>,
+    byte_count: usize,
+    created_at: RunningTime,
+    /// The term of the leader that the batch was last sent to, and when. A batch that has been sent
+    /// takes no further request: its message confirms the term only for what preceded it.
+    last_sent: Option<(Term, RunningTime)>,
+}
+
+struct Queue {
+    batches: VecDeque<Batch>,
+    byte_count: usize,
+    resend_interval: Duration,
+    timeout: Duration,
+}
+
+impl Queue {
+    fn new(resend_interval_ms: u64, timeout_ms: u64) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            byte_count: 0,
+            resend_interval: Duration::from_millis(resend_interval_ms),
+            timeout: Duration::from_millis(timeout_ms),
+        }
+    }
+
+    fn remove_batch(&mut self, index: usize) -> Batch {
+        let batch = self.batches.remove(index).expect("index is within the queue");
+        self.byte_count -= batch.byte_count;
+        batch
+    }
+}
+
+pub(crate) struct Batcher {
+    next_id: BatchId,
+    /// Timestamps, decisions and directory requests. None of them waits behind another kind.
+    queues: [Queue; 3],
+}
+
+impl Batcher {
+    pub fn new(incarnation: u64) -> Self {
+        Self {
+            next_id: BatchId { incarnation, sequence: 0 },
+            queues: [Queue::new(100, 1000), Queue::new(250, 1000), Queue::new(500, 3000)],
+        }
+    }
+
+    pub fn add_request(
+        &mut self,
+        now: RunningTime,
+        requester: Requester,
+        request: BatchRequest,
+    ) -> Result<(), Error> {
+        let queue = &mut self.queues[match request {
+            BatchRequest::Timestamps { .. } => 0,
+            BatchRequest::Decisions(_) => 1,
+            BatchRequest::Directory(_) => 2,
+        }];
+        if queue.byte_count >= MAX_QUEUE_BYTES {
+            return Err(Error::Overloaded(format!(
+                "the placement member has {} bytes of requests queued; retry later",
+                queue.byte_count
+            )));
+        }
+        let (entry, byte_count) = ((requester, request.count_results()), request.count_bytes());
+        queue.byte_count += byte_count;
+        if let Some(batch) = queue.batches.back_mut()
+            && batch.last_sent.is_none()
+            && now < batch.created_at + MAX_MERGE_AGE
+            && batch.request.try_merge(&request)
+        {
+            batch.requesters.push(entry);
+            batch.byte_count += byte_count;
+            return Ok(());
+        }
+        self.next_id.sequence += 1;
+        let (id, requesters) = (self.next_id, vec![entry]);
+        let batch = Batch { id, request, requesters, byte_count, created_at: now, last_sent: None };
+        queue.batches.push_back(batch);
+        Ok(())
+    }
+
+    /// Returns the batches to send to the leader of `term`: new ones, and those whose answer is
+    /// overdue or was expected from an earlier leader.
+    pub fn take_due_batches(
+        &mut self,
+        now: RunningTime,
+        term: Term,
+    ) -> Vec<(BatchId, BatchRequest)> {
+        let mut due_batches = Vec::new();
+        for queue in &mut self.queues {
+            for batch in queue.batches.iter_mut().take(MAX_BATCHES_IN_FLIGHT) {
+                let is_due = batch.last_sent.is_none_or(|(sent_term, sent_at)| {
+                    sent_term != term || now >= sent_at + queue.resend_interval
+                });
+                if is_due {
+                    batch.last_sent = Some((term, now));
+                    due_batches.push((batch.id, batch.request.clone()));
+                }
+            }
+        }
+        due_batches
+    }
+
+    pub fn has_sendable_batch(&self) -> bool {
+        let mut in_window =
+            self.queues.iter().flat_map(|queue| queue.batches.iter().take(MAX_BATCHES_IN_FLIGHT));
+        in_window.any(|batch| batch.last_sent.is_none())
+    }
+
+    /// Divides a result among the requesters of its batch. Only the first result of a batch counts.
+    pub fn handle_result(&mut self, id: BatchId, result: BatchResult, actions: &mut Vec<Action>) {
+        let Some(batch) = self.remove_batch(id) else { return };
+        let mut offset = 0;
+        for (requester, result_count) in batch.requesters {
+            actions.push(make_answer(requester, &result, offset..offset + result_count));
+            offset += result_count;
+        }
+    }
+
+    /// Drops the batches that the leader has not answered in time. Stores retry by themselves.
+    pub fn expire_batches(
+        &mut self,
+        now: RunningTime,
+        actions: &mut Vec<Action>,
+        counters: &mut Counters,
+    ) {
+        for queue in &mut self.queues {
+            while queue.batches.front().is_some_and(|batch| now >= batch.created_at + queue.timeout)
+            {
+                for (requester, _) in queue.remove_batch(0).requesters {
+                    counters.add(Counter::RequestsExpired, 1);
+                    let Requester::Local(token) = requester else { continue };
+                    let error = Error::Unavailable(format!(
+                        "no leader of the placement service answered within {:?}; check that at \
+                         least 2 of its 3 members are running and connected",
+                        queue.timeout
+                    ));
+                    actions.push(Action::Reply { token, reply: Err(error) });
+                }
+            }
+        }
+    }
+
+    fn remove_batch(&mut self, id: BatchId) -> Option<Batch> {
+        self.queues.iter_mut().find_map(|queue| {
+            let mut in_window = queue.batches.iter().take(MAX_BATCHES_IN_FLIGHT);
+            let index = in_window.position(|batch| batch.id == id)?;
+            Some(queue.remove_batch(index))
+        })
+    }
+}
+
+fn make_answer(requester: Requester, result: &BatchResult, part: std::ops::Range<usize>) -> Action {
+    let get_timestamp = |first: &Timestamp| Timestamp(first.0 + part.start as u64);
+    let send = |to, message| Action::Send {
+        to,
+        lane: Lane::Interactive,
+        message: NodeMessage::FromPlacement(message),
+    };
+    match (requester, result) {
+        (Requester::Store { store, id }, BatchResult::Timestamps { first }) => {
+            send(store, FromPlacement::Timestamps { id, first: get_timestamp(first) })
+        }
+        (Requester::Store { store, id }, BatchResult::Decisions(decisions)) => {
+            send(store, FromPlacement::Decisions { id, decisions: decisions[part].to_vec() })
+        }
+        (Requester::Local(token), BatchResult::Timestamps { first }) => {
+            Action::Reply { token, reply: Ok(Response::Timestamp(get_timestamp(first))) }
+        }
+        (Requester::Local(token), BatchResult::Directory(result)) => {
+            let reply = result.clone().map(|response| Response::Placement(Box::new(response)));
+            Action::Reply { token, reply }
+        }
+        _ => unreachable!("{requester:?} made no request that gives {result:?}"),
+    }
+}

@@ -1,0 +1,86 @@
+//! A member's view of time: its own running time for timeouts, and the members' median wall clock.
+
+use std::time::Duration;
+
+use torpor_proto::{MonotonicTime, NodeId};
+
+/// The time for which this process has been running, without its pauses.
+pub(crate) type RunningTime = Duration;
+
+/// The member asks to be flushed at least this often, so that it can tell a pause from idleness.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(60);
+/// The part of a gap between two calls that counts as running time. The rest was a pause.
+const MAX_RUNNING_GAP: Duration = Duration::from_millis(80);
+
+pub(crate) struct Clock {
+    pub monotonic: MonotonicTime,
+    pub running: RunningTime,
+    pub unix_ms: u64,
+}
+
+impl Clock {
+    pub fn new(monotonic: MonotonicTime, unix_ms: u64) -> Self {
+        Self { monotonic, running: RunningTime::ZERO, unix_ms }
+    }
+
+    pub fn advance(&mut self, monotonic: MonotonicTime, unix_ms: u64) {
+        self.running += (monotonic - self.monotonic).min(MAX_RUNNING_GAP);
+        self.monotonic = self.monotonic.max(monotonic);
+        self.unix_ms = unix_ms;
+    }
+
+    /// Returns when the driver must call again for `deadline` to be met.
+    pub fn get_poll_time(&self, deadline: RunningTime) -> MonotonicTime {
+        self.monotonic + deadline.saturating_sub(self.running).min(MAX_POLL_INTERVAL)
+    }
+}
+
+/// What another member said about itself in its latest message.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerSample {
+    pub received_at: MonotonicTime,
+    pub unix_ms: u64,
+    pub sync_latency: Duration,
+}
+
+/// The latest sample of each other member.
+#[derive(Default)]
+pub(crate) struct PeerSamples([Option<PeerSample>; 3]);
+
+impl PeerSamples {
+    pub fn record(&mut self, member: NodeId, sample: PeerSample) {
+        self.0[member.0 as usize - 1] = Some(sample);
+    }
+
+    pub fn get(&self, member: NodeId) -> Option<PeerSample> {
+        self.0[member.0 as usize - 1]
+    }
+
+    /// Returns the sync latencies of the members that were heard within `max_age`.
+    pub fn get_sync_latencies(
+        &self,
+        now: MonotonicTime,
+        max_age: Duration,
+    ) -> impl Iterator<Item = Duration> {
+        let recent = self.0.iter().flatten().filter(move |peer| now - peer.received_at < max_age);
+        recent.map(|peer| peer.sync_latency)
+    }
+
+    /// Returns the median of the members' wall clocks.
+    ///
+    /// A peer's clock is extrapolated from its latest sample, also when it is down. The transit time
+    /// is ignored, so the estimate is never ahead. Of only two clocks the lower one counts, because
+    /// a timestamp that is too high cannot be taken back.
+    pub fn get_median_unix_ms(&self, clock: &Clock) -> u64 {
+        let mut estimates = self.0.iter().flatten().map(|peer| {
+            peer.unix_ms.saturating_add((clock.monotonic - peer.received_at).as_millis() as u64)
+        });
+        match (estimates.next(), estimates.next()) {
+            (Some(first), Some(second)) => {
+                clock.unix_ms.clamp(first.min(second), first.max(second))
+            }
+            (Some(only), None) => clock.unix_ms.min(only),
+            (None, _) => clock.unix_ms,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! When a member that is not the leader campaigns, and whose pre-vote it considers.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use torpor_proto::NodeId;
+
+use crate::clock::RunningTime;
+use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
+
+/// Lets a resignation reach both followers before one of them asks the other for a pre-vote.
+const RESIGNATION_DELAY: Duration = Duration::from_millis(10);
+
+/// How long log syncs currently take.
+#[derive(Clone, Copy)]
+pub(crate) struct SyncLatencies {
+    pub own: Duration,
+    pub fastest_peer: Duration,
+}
+
+pub(crate) struct ElectionTimer {
+    id: NodeId,
+    tuning: Tuning,
+    /// The other member that leads the current term, and when it was last heard.
+    leader: Option<(NodeId, RunningTime)>,
+    deadline: RunningTime,
+    /// This member has campaigned or supported a candidate since it last had a leader.
+    is_election_running: bool,
+    rng: SmallRng,
+}
+
+impl ElectionTimer {
+    /// A starting member campaigns early. If there is a leader, the others ignore its pre-vote.
+    pub fn new(config: &MemberConfig) -> Self {
+        let mut timer = Self {
+            id: config.id,
+            tuning: config.tuning.clone(),
+            leader: None,
+            deadline: RunningTime::ZERO,
+            is_election_running: false,
+            rng: SmallRng::seed_from_u64(config.seed ^ u64::from(config.id.0)),
+        };
+        timer.deadline = timer.tuning.rank_delay + timer.get_rank_delay(MEMBER_IDS[2]);
+        timer
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        self.leader.map(|(leader, _)| leader)
+    }
+
+    pub fn is_election_running(&self) -> bool {
+        self.is_election_running
+    }
+
+    /// A member with a live leader ignores pre-votes, so one cut link deposes nobody. The limit is
+    /// below the election timeout, because the followers last heard the leader at different times.
+    pub fn has_live_leader(&self, now: RunningTime) -> bool {
+        let max_silence = self.tuning.election_timeout * 2 / 3;
+        self.leader.is_some_and(|(_, heard_at)| now < heard_at + max_silence)
+    }
+
+    /// A member with a slow disk waits longer, and one whose disk hangs never campaigns. A running
+    /// election is allowed the two syncs that it needs, however slow they are.
+    pub fn get_deadline(&self, latencies: SyncLatencies) -> RunningTime {
+        if self.is_election_running {
+            self.deadline + 2 * (latencies.own + latencies.fastest_peer)
+        } else if latencies.own > self.tuning.slow_sync_latency {
+            self.deadline + 2 * latencies.own
+        } else {
+            self.deadline
+        }
+    }
+
+    pub fn handle_leader_contact(&mut self, now: RunningTime, leader: NodeId) {
+        self.leader = Some((leader, now));
+        self.is_election_running = false;
+        self.deadline = now + self.tuning.election_timeout + self.get_rank_delay(leader);
+    }
+
+    /// `leader` can be this member, which then ranks last.
+    pub fn handle_resignation(&mut self, now: RunningTime, leader: NodeId) {
+        self.leader = None;
+        self.is_election_running = false;
+        self.deadline = now + RESIGNATION_DELAY + self.get_rank_delay(leader);
+    }
+
+    /// This member campaigns, or has seen a new term whose leader it does not know.
+    pub fn restart_election(&mut self, now: RunningTime) {
+        self.leader = None;
+        self.is_election_running = true;
+        self.deadline = now + self.tuning.rank_delay.mul_f64(self.rng.random_range(1.5..3.0));
+    }
+
+    /// Yields to a candidate that can win, and otherwise campaigns at once. Only the first pre-vote
+    /// counts, or a candidate that cannot hear the answers would postpone all others forever.
+    pub fn handle_pre_vote_request(&mut self, now: RunningTime, is_log_up_to_date: bool) {
+        match (self.is_election_running, is_log_up_to_date) {
+            (true, _) => {}
+            (false, true) => self.restart_election(now),
+            (false, false) => self.deadline = self.deadline.min(now),
+        }
+    }
+
+    /// The members rank in the cyclic order of their IDs, starting after the previous leader.
+    fn get_rank_delay(&self, previous_leader: NodeId) -> Duration {
+        self.tuning.rank_delay * ((self.id.0 + 2 - previous_leader.0) % 3)
+    }
+}

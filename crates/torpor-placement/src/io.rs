@@ -1,0 +1,45 @@
+//! The inputs and actions through which a driver runs a member.
+
+use bytes::Bytes;
+use torpor_proto::NodeId;
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::placement::{PlacementRequest, ToPlacement};
+use torpor_proto::request::Reply;
+
+/// The driver's handle for a request. The member replies to each token exactly once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Token(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    /// The content of a [`NodeMessage::ToPlacement`].
+    FromStore { from: NodeId, message: ToPlacement },
+    /// The content of a [`NodeMessage::Member`].
+    FromMember { from: NodeId, payload: Bytes },
+    /// Gives `Response::Placement`.
+    Request { token: Token, request: PlacementRequest },
+    /// Gives `Response::Timestamp`, issued after this input.
+    GetTimestamp { token: Token },
+    /// Every [`Action::AppendLog`] up to `sequence` is durable.
+    LogSynced { sequence: u64 },
+    /// The new log segment that [`Action::RequestCheckpoint`] asked for has been started.
+    Checkpoint,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// The transport may lose, delay or reorder the message.
+    Send { to: NodeId, lane: Lane, message: NodeMessage },
+    /// Answers [`Input::Request`] or [`Input::GetTimestamp`].
+    Reply { token: Token, reply: Reply },
+    /// Appends one record to the log, and syncs it. After a restart the driver passes the records
+    /// to [`Recovery::replay`](crate::Recovery::replay) in order.
+    AppendLog { sequence: u64, record: Vec<u8> },
+    /// The driver starts a new log segment, which takes every later append, and then gives
+    /// [`Input::Checkpoint`].
+    RequestCheckpoint,
+    /// The checkpoint is durable. The driver deletes the segments before the new one.
+    CheckpointReady,
+    /// [`Member::get_topology`](crate::Member::get_topology) may list new stores or addresses.
+    TopologyChanged,
+}

@@ -1,0 +1,70 @@
+//! Issues timestamps below a replicated bound.
+
+use std::time::Duration;
+
+use torpor_proto::Timestamp;
+
+const BOUND_LEAD: Duration = Duration::from_millis(250);
+/// The bound is renewed when the clock is this close to it, so that no request waits for a sync.
+const RENEWAL_LEAD: Duration = Duration::from_millis(150);
+/// The space that is kept above the last timestamp, which is ahead of the clock after a quick leader
+/// change. It is small, so that repeated leader changes do not push timestamps further ahead.
+const MIN_HEADROOM: Duration = Duration::from_millis(4);
+/// While a renewal is late, timestamps stay just below the bound, up to this far behind the clock.
+const MAX_LAG: Duration = Duration::from_secs(1);
+
+/// Lives for one term, so nothing from an earlier leadership of this process can leak into it.
+pub(crate) struct TimestampAllocator {
+    last_issued: Timestamp,
+    committed_bound: Timestamp,
+    proposed_bound: Timestamp,
+    /// The smallest timestamp of the current physical millisecond.
+    clock: Timestamp,
+}
+
+impl TimestampAllocator {
+    /// `bound` reflects every entry of earlier terms, so no earlier leader issued anything above it.
+    pub fn new(bound: Timestamp) -> Self {
+        Self {
+            last_issued: bound,
+            committed_bound: bound,
+            proposed_bound: bound,
+            clock: Timestamp::ZERO,
+        }
+    }
+
+    pub fn update(&mut self, physical_ms: u64, committed_bound: Timestamp) {
+        self.clock = Timestamp::from_physical_ms(physical_ms);
+        self.committed_bound = committed_bound;
+    }
+
+    pub fn get_last_issued(&self) -> Timestamp {
+        self.last_issued
+    }
+
+    /// Returns the first of `count` consecutive timestamps, or `None` until the bound is renewed.
+    pub fn allocate_timestamps(&mut self, count: u64) -> Option<Timestamp> {
+        if self.clock > self.committed_bound.saturating_add(MAX_LAG) {
+            return None;
+        }
+        let floor = self.clock.min(self.committed_bound.saturating_sub(MIN_HEADROOM));
+        let first = self.last_issued.next().max(floor);
+        let last = Timestamp(first.0 + count - 1);
+        (last <= self.committed_bound).then(|| {
+            self.last_issued = last;
+            first
+        })
+    }
+
+    /// Returns the next bound to replicate, when one is due.
+    pub fn take_renewal(&mut self) -> Option<Timestamp> {
+        let get_bound = |lead, headroom| {
+            self.clock.saturating_add(lead).max(self.last_issued.saturating_add(headroom))
+        };
+        if self.proposed_bound >= get_bound(RENEWAL_LEAD, MIN_HEADROOM) {
+            return None;
+        }
+        self.proposed_bound = get_bound(BOUND_LEAD, 2 * MIN_HEADROOM);
+        Some(self.proposed_bound)
+    }
+}

@@ -1,0 +1,26 @@
+//! One member of the placement service: timestamps, commit decisions and the region directory.
+//!
+//! A [`Member`] is a deterministic state machine without I/O. [`Recovery`] builds it from the records
+//! of its log. `docs/placement.md` describes the protocols and why they are safe.
+
+mod batcher;
+mod clock;
+mod config;
+mod counters;
+mod decisions;
+mod directory;
+mod election;
+mod io;
+mod leader;
+mod log;
+mod member;
+mod message;
+mod recovery;
+mod state;
+mod status;
+
+pub use config::{MEMBER_IDS, MemberConfig, Tuning};
+pub use counters::{Counter, Counters};
+pub use io::{Action, Input, Token};
+pub use member::Member;
+pub use recovery::{Recovery, RecoveryError};

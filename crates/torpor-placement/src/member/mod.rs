@@ -1,0 +1,184 @@
+//! One placement member: the state that its parts share, and the order in which they run.
+
+mod images;
+mod peers;
+mod replication;
+mod requests;
+
+use std::collections::VecDeque;
+
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
+use torpor_raft::RaftGroup;
+
+use self::images::Images;
+use crate::batcher::Batcher;
+use crate::clock::{Clock, PeerSamples, RunningTime};
+use crate::config::{MEMBER_IDS, MemberConfig, to_replica_id};
+use crate::counters::{Counter, Counters};
+use crate::election::ElectionTimer;
+use crate::io::{Action, Input};
+use crate::leader::Leadership;
+use crate::log::{LogWriter, Record};
+use crate::message::{Body, Outbox};
+use crate::recovery::RecoveredState;
+use crate::state::State;
+use crate::status::StoreReports;
+
+/// The driver calls [`Self::handle_input`] any number of times, then [`Self::flush`], and then
+/// performs [`Self::drain_actions`]. Batching comes from handling many inputs per flush.
+pub struct Member {
+    config: MemberConfig,
+    clock: Clock,
+    raft: RaftGroup,
+    /// The state at the applied position of `raft`.
+    state: State,
+    log: LogWriter,
+    /// The end of the Raft log at the latest sync.
+    synced_index: LogIndex,
+    /// The entries up to this one have been dropped from memory.
+    discarded_index: LogIndex,
+    /// Messages that may be sent once the log is synced up to their sequence.
+    unsynced_messages: VecDeque<(u64, NodeId, Body)>,
+    images: Images,
+    election: ElectionTimer,
+    /// Present exactly while `raft` is the leader.
+    leadership: Option<Leadership>,
+    batcher: Batcher,
+    peer_samples: PeerSamples,
+    /// When each member is due to get a message, by index in [`MEMBER_IDS`].
+    presence_deadlines: [RunningTime; 3],
+    store_reports: StoreReports,
+    /// The last flush stopped early to stay short.
+    has_unfinished_work: bool,
+    outbox: Outbox,
+    actions: Vec<Action>,
+    counters: Counters,
+}
+
+impl Member {
+    pub(crate) fn new(
+        config: MemberConfig,
+        clock: Clock,
+        recovered: RecoveredState,
+        log_bytes: usize,
+    ) -> Self {
+        let discarded_index = recovered.raft.applied.index;
+        let voters = MEMBER_IDS.map(to_replica_id);
+        let mut member = Self {
+            clock,
+            raft: RaftGroup::new(to_replica_id(config.id), voters, recovered.raft),
+            state: recovered.state,
+            log: LogWriter::default(),
+            synced_index: discarded_index,
+            discarded_index,
+            unsynced_messages: VecDeque::new(),
+            images: Images::new(log_bytes, recovered.image_bytes),
+            election: ElectionTimer::new(&config),
+            leadership: None,
+            batcher: Batcher::new(config.incarnation),
+            peer_samples: PeerSamples::default(),
+            presence_deadlines: Default::default(),
+            store_reports: StoreReports::default(),
+            has_unfinished_work: true,
+            outbox: Outbox::new(),
+            actions: Vec::new(),
+            counters: Counters::default(),
+            config,
+        };
+        if log_bytes == 0 {
+            member.write_record(&Record::Genesis);
+        }
+        while member.apply_committed_entries() {}
+        member
+    }
+
+    /// `unix_ms` is the local wall clock, which may step in either direction.
+    pub fn handle_input(&mut self, now: MonotonicTime, unix_ms: u64, input: Input) {
+        self.clock.advance(now, unix_ms);
+        match input {
+            Input::FromStore { from, message } => self.handle_store_message(from, message),
+            Input::FromMember { from, payload } => self.handle_member_message(from, &payload),
+            Input::Request { token, request } => self.handle_request(token, request),
+            Input::GetTimestamp { token } => self.handle_timestamp_request(token),
+            Input::LogSynced { sequence } => self.handle_log_synced(sequence),
+            Input::Checkpoint => self.start_checkpoint(),
+        }
+    }
+
+    pub fn flush(&mut self, now: MonotonicTime, unix_ms: u64) {
+        self.clock.advance(now, unix_ms);
+        self.check_leadership();
+        self.write_raft_log();
+        let has_unapplied_entries = self.apply_committed_entries();
+        self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
+        self.send_batches();
+        self.run_leader();
+        self.write_raft_log();
+        self.drain_raft_messages();
+        self.send_messages();
+
+        self.advance_images();
+        self.discard_log_tail();
+        let has_garbage = self.state.decisions.collect_garbage();
+        let has_batches = self.get_leader().is_some() && self.batcher.has_sendable_batch();
+        self.has_unfinished_work = has_unapplied_entries || has_garbage || has_batches;
+    }
+
+    pub fn drain_actions(&mut self) -> impl Iterator<Item = Action> {
+        self.actions.drain(..)
+    }
+
+    /// Returns when [`Self::flush`] is due, if no input arrives before.
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let deadline = match &self.leadership {
+            _ if self.has_unfinished_work => RunningTime::ZERO,
+            Some(leadership) => leadership.followers.get_deadline(),
+            None => self.election.get_deadline(self.get_sync_latencies()),
+        };
+        Some(self.clock.get_poll_time(deadline))
+    }
+
+    pub fn get_counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub fn get_term(&self) -> Term {
+        self.raft.get_term()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leadership.is_some()
+    }
+
+    /// Returns the leader that this member knows of. No majority has confirmed it.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        if self.is_leader() { Some(self.config.id) } else { self.election.get_leader() }
+    }
+
+    fn send_batches(&mut self) {
+        let Some(leader) = self.get_leader() else { return };
+        for (id, request) in self.batcher.take_due_batches(self.clock.running, self.get_term()) {
+            self.counters.add(Counter::BatchesSent, 1);
+            match &mut self.leadership {
+                Some(leadership) => leadership.add_batch(leader, id, request),
+                None => self.outbox.push((leader, Body::Batch { id, request })),
+            }
+        }
+    }
+
+    fn run_leader(&mut self) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (now, raft) = (self.clock.running, &mut self.raft);
+        let physical_ms = self.peer_samples.get_median_unix_ms(&self.clock);
+        leadership.run_batches(raft, &self.state, physical_ms, &self.config, &mut self.counters);
+        leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
+        for (origin, result) in leadership.take_confirmed_answers() {
+            if origin.member == self.config.id {
+                self.batcher.handle_result(origin.id, result, &mut self.actions);
+            } else {
+                self.outbox.push((origin.member, Body::BatchResult { id: origin.id, result }));
+            }
+        }
+        leadership.followers.repair_logs(now, raft, &mut self.outbox);
+    }
+}

@@ -1,0 +1,181 @@
+//! Messages between members, and the changes of role that they and the timers cause.
+
+use std::time::Duration;
+
+use torpor_proto::message::NodeMessage;
+use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::{NodeId, Term, codec};
+
+use super::Member;
+use crate::clock::PeerSample;
+use crate::config::{get_peer_ids, to_replica_id};
+use crate::counters::Counter;
+use crate::election::SyncLatencies;
+use crate::io::Action;
+use crate::leader::Leadership;
+use crate::message::{Body, Envelope};
+
+/// The longest silence toward another member, which needs this one's liveness and clock.
+const PRESENCE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
+
+impl Member {
+    pub(super) fn handle_member_message(&mut self, from: NodeId, payload: &[u8]) {
+        let envelope = match codec::decode::<Envelope>(payload) {
+            Ok(envelope) if get_peer_ids(self.config.id).contains(&from) => envelope,
+            _ => return self.counters.add(Counter::InvalidMessages, 1),
+        };
+        let Envelope { term, unix_ms, sync_latency, body } = envelope;
+        let sample = PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency };
+        self.peer_samples.record(from, sample);
+        if term > self.get_term() {
+            self.raft.observe_term(term);
+            self.leadership = None;
+            self.election.restart_election(self.clock.running);
+        }
+        self.handle_body(from, body);
+    }
+
+    fn handle_body(&mut self, from: NodeId, body: Body) {
+        let now = self.clock.running;
+        match (body, &mut self.leadership) {
+            (Body::Raft(message), _) => self.handle_raft_message(from, message),
+            (Body::Heartbeat { id, commit }, _) => {
+                if self.accept_leader(from, id.term) {
+                    self.raft.observe_commit(commit);
+                }
+                // A deposed leader learns the newer term from the envelope.
+                self.outbox.push((from, Body::HeartbeatAck { id }));
+            }
+            (Body::Resignation { term }, None) if term == self.raft.get_term() => {
+                self.election.handle_resignation(now, from);
+            }
+            (Body::BatchResult { id, result }, _) => {
+                self.batcher.handle_result(id, result, &mut self.actions);
+            }
+            (Body::SnapshotChunk(chunk), _) => {
+                if self.accept_leader(from, chunk.transfer.term) {
+                    self.handle_snapshot_chunk(from, chunk);
+                }
+            }
+            (Body::HeartbeatAck { id }, Some(leadership)) => {
+                leadership.followers.handle_heartbeat_ack(now, from, id);
+            }
+            (Body::Batch { id, request }, Some(leadership)) => {
+                leadership.add_batch(from, id, request);
+            }
+            (Body::SnapshotAck { transfer, chunk_index }, Some(leadership)) => {
+                if let Some(snapshot) = leadership.followers.get_snapshot(from) {
+                    snapshot.handle_ack(now, transfer, chunk_index);
+                }
+            }
+            (Body::Presence | Body::Resignation { .. }, _)
+            | (Body::HeartbeatAck { .. } | Body::Batch { .. } | Body::SnapshotAck { .. }, None) => {
+            }
+        }
+    }
+
+    /// Follows `leader` if `term` is the current one, and returns whether it is.
+    fn accept_leader(&mut self, leader: NodeId, term: Term) -> bool {
+        if term != self.get_term() {
+            return false;
+        }
+        assert!(!self.is_leader(), "members {leader} and {} lead term {term}", self.config.id);
+        if self.election.is_election_running() {
+            self.raft.step_down();
+        }
+        self.election.handle_leader_contact(self.clock.running, leader);
+        true
+    }
+
+    fn handle_raft_message(&mut self, from: NodeId, message: RaftMessage) {
+        let now = self.clock.running;
+        match message.body {
+            RaftBody::Append { .. } => _ = self.accept_leader(from, message.term),
+            RaftBody::PreVoteRequest { last } => {
+                if self.is_leader() || self.election.has_live_leader(now) {
+                    return;
+                }
+                self.election.handle_pre_vote_request(now, self.raft.is_log_up_to_date(last));
+            }
+            _ => {}
+        }
+        let previous_term = self.get_term();
+        self.raft.handle_message(to_replica_id(from), message);
+        if self.get_term() > previous_term {
+            self.leadership = None;
+            self.election.restart_election(now);
+        }
+        if self.raft.is_leader() && !self.is_leader() {
+            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft));
+            self.counters.add(Counter::ElectionsWon, 1);
+        }
+    }
+
+    /// Campaigns or resigns when that is due.
+    pub(super) fn check_leadership(&mut self) {
+        let now = self.clock.running;
+        let Some(leadership) = &self.leadership else {
+            if now >= self.election.get_deadline(self.get_sync_latencies()) {
+                self.election.restart_election(now);
+                self.raft.campaign();
+                self.counters.add(Counter::Campaigns, 1);
+            }
+            return;
+        };
+        let reachable_count = leadership.followers.count_reachable(now);
+        if reachable_count == 0 || (reachable_count == 2 && self.is_only_slow_disk()) {
+            let term = leadership.term;
+            let resignations =
+                get_peer_ids(self.config.id).map(|to| (to, Body::Resignation { term }));
+            self.outbox.extend(resignations);
+            self.raft.step_down();
+            self.leadership = None;
+            self.election.handle_resignation(now, self.config.id);
+            self.counters.add(Counter::Resignations, 1);
+        }
+    }
+
+    /// Resigning helps only if the other two members form a majority with much faster disks.
+    fn is_only_slow_disk(&self) -> bool {
+        let own_latency = self.log.get_sync_latency(self.clock.running);
+        let mut latencies =
+            self.peer_samples.get_sync_latencies(self.clock.monotonic, MAX_SAMPLE_AGE);
+        own_latency > self.config.tuning.slow_sync_latency
+            && latencies.all(|latency| latency < own_latency / 4)
+    }
+
+    pub(super) fn get_sync_latencies(&self) -> SyncLatencies {
+        let latencies = self.peer_samples.get_sync_latencies(self.clock.monotonic, MAX_SAMPLE_AGE);
+        SyncLatencies {
+            own: self.log.get_sync_latency(self.clock.running),
+            fastest_peer: latencies.min().unwrap_or_default(),
+        }
+    }
+
+    pub(super) fn send_messages(&mut self) {
+        let now = self.clock.running;
+        for peer in get_peer_ids(self.config.id) {
+            let deadline = &mut self.presence_deadlines[peer.0 as usize - 1];
+            let has_message = self.outbox.iter().any(|(to, _)| *to == peer);
+            if !has_message && now >= *deadline {
+                self.outbox.push((peer, Body::Presence));
+            }
+            if has_message || now >= *deadline {
+                *deadline = now + PRESENCE_INTERVAL;
+            }
+        }
+        let (term, unix_ms) = (self.get_term(), self.clock.unix_ms);
+        let sync_latency = self.log.get_sync_latency(now);
+        self.counters.add(Counter::MemberMessagesSent, self.outbox.len() as u64);
+        for (to, body) in self.outbox.drain(..) {
+            let lane = body.get_lane();
+            let payload = codec::encode(&Envelope { term, unix_ms, sync_latency, body });
+            self.actions.push(Action::Send {
+                to,
+                lane,
+                message: NodeMessage::Member(payload.into()),
+            });
+        }
+    }
+}

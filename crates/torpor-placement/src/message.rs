@@ -1,0 +1,106 @@
+//! Messages between members. Enum variants are encoded by position: append, and never reorder.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_proto::message::Lane;
+use torpor_proto::placement::{BatchId, Decision, DecisionRequest, PlacementResponse};
+use torpor_proto::raft::{LogPosition, RaftMessage};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{Error, NodeId, Term, Timestamp};
+
+use crate::directory::DirectoryRequest;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// The sender's term when it sent the message. The receiver adopts a higher term before it reads
+    /// `body`, so every message that a leader handles as the leader confirms its term.
+    pub term: Term,
+    pub unix_ms: u64,
+    pub sync_latency: Duration,
+    pub body: Body,
+}
+
+/// A number chosen by a leader. Never reused, because one process at most leads a term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LeaderSequence {
+    pub term: Term,
+    pub sequence: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Raft(RaftMessage),
+    Heartbeat {
+        id: LeaderSequence,
+        commit: LogPosition,
+    },
+    HeartbeatAck {
+        id: LeaderSequence,
+    },
+    /// Carries only the envelope, between members that have nothing else to say.
+    Presence,
+    /// The leader of `term` has stepped down.
+    Resignation {
+        term: Term,
+    },
+    Batch {
+        id: BatchId,
+        request: BatchRequest,
+    },
+    BatchResult {
+        id: BatchId,
+        result: BatchResult,
+    },
+    SnapshotChunk(SnapshotChunk),
+    SnapshotAck {
+        transfer: LeaderSequence,
+        chunk_index: u64,
+    },
+}
+
+impl Body {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::SnapshotChunk(_)
+            | Self::Batch {
+                request: BatchRequest::Directory(DirectoryRequest::StageSplitKeys { .. }),
+                ..
+            } => Lane::Bulk,
+            _ => Lane::Interactive,
+        }
+    }
+}
+
+/// The messages that one flush sends.
+pub(crate) type Outbox = Vec<(NodeId, Body)>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum BatchRequest {
+    Timestamps { count: u32 },
+    Decisions(DecisionBatch),
+    Directory(DirectoryRequest),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DecisionBatch {
+    pub requests: Vec<DecisionRequest>,
+    pub finalized: Vec<AttemptId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum BatchResult {
+    Timestamps { first: Timestamp },
+    Decisions(Vec<Decision>),
+    Directory(Result<PlacementResponse, Error>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk {
+    pub transfer: LeaderSequence,
+    pub applied: LogPosition,
+    pub index: u64,
+    /// An encoded [`Chunk`](crate::state::Chunk). `None` ends the snapshot.
+    pub data: Option<Bytes>,
+}

@@ -1,0 +1,130 @@
+//! The replicated state, the commands that change it, and its image as a sequence of chunks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{Timestamp, codec};
+
+use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
+use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage};
+
+/// The content of a log entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Advance { timestamp_bound: Timestamp, collection_point: Timestamp },
+    Decide { records: Vec<DecisionRecord>, finalized: Vec<AttemptId> },
+    Directory(DirectoryCommand),
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+}
+
+/// One part of an image. The header comes first.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Chunk {
+    Header { timestamp_bound: Timestamp, collection_point: Timestamp, directory: DirectoryHeader },
+    SplitKeys(Vec<Arc<KeyPage>>),
+    Decisions(Vec<DecisionPage>),
+}
+
+pub(crate) struct State {
+    /// No timestamp above this one has been issued.
+    pub timestamp_bound: Timestamp,
+    pub decisions: DecisionTable,
+    pub directory: Directory,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self {
+            timestamp_bound: Timestamp::ZERO,
+            decisions: DecisionTable::new(Timestamp::ZERO),
+            directory: Directory::default(),
+        }
+    }
+}
+
+impl State {
+    pub fn apply_command(&mut self, command: Command) {
+        match command {
+            Command::Advance { timestamp_bound, collection_point } => {
+                self.timestamp_bound = self.timestamp_bound.max(timestamp_bound);
+                self.decisions.advance_collection_point(collection_point);
+            }
+            Command::Decide { records, finalized } => {
+                records.into_iter().for_each(|record| self.decisions.decide(record));
+                finalized.into_iter().for_each(|attempt| self.decisions.finalize(attempt));
+            }
+            Command::Directory(command) => self.directory.apply_command(command),
+        }
+    }
+
+    /// Takes a consistent image, at the cost of one pointer per page.
+    pub fn take_image(&self, chunk_bytes: usize) -> Image {
+        let header = Chunk::Header {
+            timestamp_bound: self.timestamp_bound,
+            collection_point: self.decisions.get_collection_point(),
+            directory: self.directory.get_header(),
+        };
+        let key_chunks =
+            group_pages(self.directory.list_key_pages(), chunk_bytes, |page| page.count_bytes());
+        let decision_chunks = group_pages(self.decisions.list_pages(), chunk_bytes, |page| {
+            size_of::<DecisionPage>() + size_of_val(&page.1[..])
+        });
+        let mut chunks = VecDeque::from([header]);
+        chunks.extend(key_chunks.into_iter().map(Chunk::SplitKeys));
+        chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
+        Image(chunks)
+    }
+
+    /// Adds the next chunk of an image to a state that started as the default.
+    pub fn load_chunk(&mut self, encoded_chunk: &[u8]) -> Result<(), codec::DecodeError> {
+        match codec::decode(encoded_chunk)? {
+            Chunk::Header { timestamp_bound, collection_point, directory } => {
+                self.timestamp_bound = timestamp_bound;
+                self.decisions = DecisionTable::new(collection_point);
+                self.directory = Directory::from_header(directory);
+            }
+            Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
+            Chunk::Decisions(pages) => self.decisions.load_pages(pages),
+        }
+        Ok(())
+    }
+}
+
+/// The state at one log position. It shares its pages with the live state until they change.
+pub(crate) struct Image(VecDeque<Chunk>);
+
+impl Image {
+    pub fn encode_next_chunk(&mut self) -> Option<Bytes> {
+        Some(codec::encode(&self.0.pop_front()?).into())
+    }
+}
+
+/// Groups consecutive pages. A group exceeds `max_bytes` only if it has a single page.
+fn group_pages<Page>(
+    pages: impl Iterator<Item = Page>,
+    max_bytes: usize,
+    count_bytes: impl Fn(&Page) -> usize,
+) -> Vec<Vec<Page>> {
+    let mut groups: Vec<Vec<Page>> = Vec::new();
+    let mut group_bytes = 0;
+    for page in pages {
+        let page_bytes = count_bytes(&page);
+        group_bytes += page_bytes;
+        match groups.last_mut() {
+            Some(group) if group_bytes <= max_bytes => group.push(page),
+            _ => {
+                group_bytes = page_bytes;
+                groups.push(vec![page]);
+            }
+        }
+    }
+    groups
+}
