@@ -30,6 +30,8 @@ pub struct CheckMessage {
     pub acknowledged: Option<RoundAcknowledgement>,
     /// The receiver's claims whose acceptance changed, up to and including that examination.
     pub verdicts: Vec<Verdict>,
+    /// The sender has won elections or reset the session, so the receiver runs an extra round.
+    pub is_urgent: bool,
     pub health: Health,
     /// The neighbors that the sender suspects, in ascending order.
     pub suspects: Vec<NodeId>,

@@ -86,9 +86,10 @@ pub enum RegionBody {
         since: Timestamp,
         cursor: Bytes,
     },
+    /// `chunk` is `None` if the sender cannot serve the pull.
     SnapshotChunk {
         id: QueryId,
-        chunk: Box<DataChunk>,
+        chunk: Option<Box<DataChunk>>,
     },
 }
 

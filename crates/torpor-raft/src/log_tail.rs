@@ -10,7 +10,8 @@ use torpor_proto::{LogIndex, ReplicaId, Term};
 
 use crate::convert::to_library_entry;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Of two hard states of one replica, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HardState {
     pub term: Term,
     pub vote: Option<ReplicaId>,
@@ -58,10 +59,7 @@ impl DurableState {
 
     /// Replays one write. Writes older than `applied` and `hard_state` are harmless.
     pub fn replay(&mut self, append: LogAppend) -> Result<(), LogGap> {
-        let rank = |state: HardState| (state.term, state.vote.is_some());
-        if rank(append.hard_state) > rank(self.hard_state) {
-            self.hard_state = append.hard_state;
-        }
+        self.hard_state = self.hard_state.max(append.hard_state);
         let first_index = self.applied.index.next();
         let last_index = LogIndex(self.applied.index.0 + self.entries.len() as u64);
         if append.first_index > last_index.next() {

@@ -42,7 +42,7 @@ pub struct Tuning {
     pub max_claims_per_round: usize,
     /// The most requests that wait in one worker. Further ones are refused as overloaded.
     pub max_pending_requests: usize,
-    /// The most bytes of applied entries that a leader keeps for a slow follower.
+    /// The bytes of log entries above which one worker stops keeping them for slow followers.
     pub max_log_tail_bytes: usize,
     /// The bytes of recent writes that one worker keeps in memory for feeds and validation.
     pub recent_write_bytes: usize,
@@ -61,7 +61,7 @@ impl Default for Tuning {
             max_campaigns: 2048,
             max_claims_per_round: 16_384,
             max_pending_requests: 16_384,
-            max_log_tail_bytes: 16 << 20,
+            max_log_tail_bytes: 64 << 20,
             recent_write_bytes: 64 << 20,
             snapshot_chunk_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,

@@ -21,15 +21,26 @@ pub struct Token(pub u64);
 #[derive(Debug)]
 pub enum WorkerInput {
     /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).
-    Request { token: Token, request: RegionRequest },
+    Request {
+        token: Token,
+        request: RegionRequest,
+    },
     /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).
-    Message { from: NodeId, message: RegionMessage },
+    Message {
+        from: NodeId,
+        message: RegionMessage,
+    },
     /// Every worker gets every poll, with `added` and `removed` narrowed to its own regions. The
     /// frames are merged into one.
-    PollFeed { token: Token, poll: Box<FeedPoll> },
+    PollFeed {
+        token: Token,
+        poll: Box<FeedPoll>,
+    },
     FromControl(ToWorker),
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
-    LogSynced { sequence: u64 },
+    LogSynced {
+        sequence: u64,
+    },
     TaskFinished(TaskResult),
     /// Starts a checkpoint, which truncates the log. One at a time, the driver:
     ///
@@ -42,12 +53,21 @@ pub enum WorkerInput {
 
 #[derive(Debug)]
 pub enum WorkerAction {
-    Send { to: NodeId, message: RegionMessage },
-    Reply { token: Token, reply: Reply },
+    Send {
+        to: NodeId,
+        message: RegionMessage,
+    },
+    Reply {
+        token: Token,
+        reply: Reply,
+    },
     ToControl(ToControl),
     /// Appends one record to the store's log, and syncs it. Recovery passes the records to
     /// [`Recovery::replay`](crate::Recovery::replay), those of one worker in order.
-    AppendLog { sequence: u64, record: Vec<u8> },
+    AppendLog {
+        sequence: u64,
+        record: Vec<u8>,
+    },
     /// Runs [`Task::run`] on a thread that may block.
     RunTask(Task),
     CheckpointReady,
@@ -55,23 +75,46 @@ pub enum WorkerAction {
 
 #[derive(Debug)]
 pub enum ControlInput {
-    Check { from: NodeId, message: Box<CheckMessage> },
-    FromPlacement { from: NodeId, message: FromPlacement },
+    Check {
+        from: NodeId,
+        message: Box<CheckMessage>,
+    },
+    FromPlacement {
+        from: NodeId,
+        message: FromPlacement,
+    },
     FromWorker(ToControl),
     /// Gives [`ControlAction::Timestamp`], issued after this input.
-    GetTimestamp { token: Token },
+    GetTimestamp {
+        token: Token,
+    },
     /// Gives [`ControlAction::Decision`].
-    Decide { token: Token, request: DecisionRequest },
+    Decide {
+        token: Token,
+        request: DecisionRequest,
+    },
     /// Every lock of this committed attempt has been resolved through its region's log.
     Finalize(AttemptId),
 }
 
 #[derive(Debug)]
 pub enum ControlAction {
-    Send { to: NodeId, message: NodeMessage },
-    ToWorker { worker_index: usize, message: ToWorker },
+    Send {
+        to: NodeId,
+        message: NodeMessage,
+    },
+    ToWorker {
+        worker_index: usize,
+        message: ToWorker,
+    },
     /// `None` if the timestamp service did not answer in time.
-    Timestamp { token: Token, timestamp: Option<Timestamp> },
+    Timestamp {
+        token: Token,
+        timestamp: Option<Timestamp>,
+    },
     /// `None` if the timestamp service did not answer in time. The request may still take effect.
-    Decision { token: Token, decision: Option<Decision> },
+    Decision {
+        token: Token,
+        decision: Option<Decision>,
+    },
 }

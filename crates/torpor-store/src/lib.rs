@@ -1,6 +1,31 @@
-//! The protocol logic of a store, free of I/O.
+//! The protocol logic of a store: synchronous, deterministic and free of I/O.
+//!
+//! A store is one [`Control`], which holds the check sessions and talks to the placement service,
+//! and a few [`Worker`]s, which share nothing and own the replicas. The server and the simulator
+//! drive both through the types in [`io`]. `docs/architecture.md` gives the safety arguments.
 
 mod config;
+mod control;
+mod counters;
+mod election;
 pub mod engine;
+mod feed;
+mod internal;
+pub mod io;
+mod leader_check;
+mod read;
+mod recovery;
+mod region;
+mod replica;
+mod task;
+mod txn;
+mod worker;
 
 pub use config::{StoreConfig, Tuning};
+pub use control::Control;
+pub use counters::{Counter, Counters};
+pub use internal::{ToControl, ToWorker};
+pub use io::{ControlAction, ControlInput, Token, WorkerAction, WorkerInput};
+pub use recovery::{Recovery, RecoveryError, create_replicas};
+pub use task::{Task, TaskOutput, TaskResult};
+pub use worker::Worker;

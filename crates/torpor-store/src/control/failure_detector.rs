@@ -1,0 +1,122 @@
+//! Decides which neighbors answer, and whether this store is healthy.
+//!
+//! It measures *running time*, which advances only from round to round and by a bounded step. So a
+//! store that was paused, or whose worker was stuck, does not blame its neighbors.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use torpor_proto::check::{CheckMessage, Health};
+use torpor_proto::{MonotonicTime, NodeId};
+
+use crate::election::{Liveness, NeighborLiveness};
+use crate::{StoreConfig, Tuning};
+
+struct Neighbor {
+    /// It answers until this running time, unless it acknowledges a later round.
+    answers_until: Duration,
+    health: Health,
+    suspects: Vec<NodeId>,
+}
+
+pub(super) struct FailureDetector {
+    store: NodeId,
+    tuning: Tuning,
+    running_time: Duration,
+    last_round_at: MonotonicTime,
+    /// The rounds sent within `leader_timeout`, with their running times.
+    sent_rounds: VecDeque<(u64, Duration)>,
+    neighbors: BTreeMap<NodeId, Neighbor>,
+    last_timestamp_at: Duration,
+    sync_wait: Duration,
+    /// Since when neither timestamps nor log syncs have been late.
+    stable_since: Duration,
+}
+
+impl FailureDetector {
+    pub fn new(config: &StoreConfig, now: MonotonicTime) -> Self {
+        Self {
+            store: config.store,
+            tuning: config.tuning.clone(),
+            running_time: Duration::ZERO,
+            last_round_at: now,
+            sent_rounds: VecDeque::new(),
+            neighbors: BTreeMap::new(),
+            last_timestamp_at: Duration::ZERO,
+            sync_wait: Duration::ZERO,
+            stable_since: Duration::ZERO,
+        }
+    }
+
+    /// A new neighbor counts as answering for `leader_timeout` plus `grace`.
+    pub fn add_neighbor(&mut self, id: NodeId, grace: Duration) {
+        let answers_until = self.running_time + self.tuning.leader_timeout + grace;
+        let neighbor = Neighbor { answers_until, health: Health::Healthy, suspects: Vec::new() };
+        self.neighbors.insert(id, neighbor);
+    }
+
+    /// Returns whether the neighbor's health or suspects changed.
+    pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
+        let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
+        if let Some(acknowledged) = message.acknowledged
+            && let Ok(index) =
+                self.sent_rounds.binary_search_by_key(&acknowledged.round, |(round, _)| *round)
+        {
+            neighbor.answers_until = self.sent_rounds[index].1 + self.tuning.leader_timeout;
+        }
+        let is_changed = neighbor.health != message.health || neighbor.suspects != message.suspects;
+        (neighbor.health, neighbor.suspects) = (message.health, message.suspects);
+        is_changed
+    }
+
+    pub fn handle_timestamp(&mut self) {
+        self.last_timestamp_at = self.running_time;
+    }
+
+    pub fn set_sync_wait(&mut self, sync_wait: Duration) {
+        self.sync_wait = sync_wait;
+    }
+
+    /// Advances the running time to the start of `round`, and returns it.
+    pub fn start_round(&mut self, round: u64, now: MonotonicTime) -> Duration {
+        self.running_time += (now - self.last_round_at).min(2 * self.tuning.round_interval);
+        self.last_round_at = now;
+        let oldest_time = self.running_time.saturating_sub(self.tuning.leader_timeout);
+        while self.sent_rounds.pop_front_if(|(_, sent_at)| *sent_at < oldest_time).is_some() {}
+        self.sent_rounds.push_back((round, self.running_time));
+        // Half the timeout, so that an outage that makes any neighbor suspect itself counts here too.
+        let longest_wait = self.sync_wait.max(self.running_time - self.last_timestamp_at);
+        if longest_wait > self.tuning.leader_timeout / 2 {
+            self.stable_since = self.running_time;
+        }
+        self.running_time
+    }
+
+    pub fn get_health(&self) -> Health {
+        if self.sync_wait > self.tuning.leader_timeout {
+            Health::DiskStalled
+        } else if self.running_time - self.last_timestamp_at > self.tuning.leader_timeout {
+            Health::NoTimestamps
+        } else {
+            Health::Healthy
+        }
+    }
+
+    pub fn get_liveness(&self, is_synchronized: impl Fn(NodeId) -> bool) -> Liveness {
+        let neighbors = self.neighbors.iter().map(|(&id, neighbor)| {
+            let is_answering = self.running_time <= neighbor.answers_until;
+            let liveness = is_answering.then(|| NeighborLiveness {
+                health: neighbor.health,
+                is_synchronized: is_synchronized(id),
+                suspects: neighbor.suspects.clone(),
+            });
+            (id, liveness)
+        });
+        Liveness {
+            store: self.store,
+            health: self.get_health(),
+            is_stable: self.running_time - self.stable_since >= self.tuning.leader_timeout,
+            neighbors: neighbors.collect(),
+        }
+    }
+}

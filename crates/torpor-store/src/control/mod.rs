@@ -1,0 +1,342 @@
+//! The part of a store that is not sharded: check rounds, liveness and the placement client.
+//!
+//! A round takes a timestamp and passes it to every worker, together with all that the neighbors
+//! have sent since the previous round. When every worker has reported, it sends one message to each
+//! neighbor. So an idle worker runs once per round, whatever the number of neighbors.
+
+mod failure_detector;
+mod placement_client;
+mod session;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_proto::check::{CheckMessage, Health};
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::{FromPlacement, StoreReport};
+use torpor_proto::{MonotonicTime, NodeId, Timestamp};
+
+use self::failure_detector::FailureDetector;
+use self::placement_client::{DecisionWaiter, PlacementClient, TimestampWaiter};
+use self::session::{RoundSummary, Session};
+use crate::election::Liveness;
+use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
+use crate::io::{ControlAction, ControlInput};
+use crate::{Counter, Counters, StoreConfig};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Output {
+    actions: Vec<ControlAction>,
+    counters: Counters,
+}
+
+impl Output {
+    fn send(&mut self, to: NodeId, message: NodeMessage) {
+        self.actions.push(ControlAction::Send { to, message });
+    }
+
+    fn send_to_worker(&mut self, worker_index: usize, event: WorkerEvent) {
+        self.actions.push(ControlAction::ToWorker { worker_index, message: ToWorker(event) });
+    }
+}
+
+enum Phase {
+    Idle,
+    AwaitingTimestamp { deadline: MonotonicTime },
+    Running(RunningRound),
+}
+
+struct RunningRound {
+    round_ts: Timestamp,
+    started_at: MonotonicTime,
+    is_urgent: bool,
+    remaining_report_count: usize,
+    sync_wait: Duration,
+    counts: StoreReport,
+}
+
+pub struct Control {
+    config: StoreConfig,
+    sessions: BTreeMap<NodeId, Session>,
+    detector: FailureDetector,
+    liveness: Arc<Liveness>,
+    placement: PlacementClient,
+    round: u64,
+    phase: Phase,
+    next_round_at: MonotonicTime,
+    /// The earliest time for an extra round.
+    next_extra_round_at: MonotonicTime,
+    needs_extra_round: bool,
+    /// The next round asks the neighbors for an extra round.
+    is_next_round_urgent: bool,
+    is_round_timestamp_requested: bool,
+    next_report_at: MonotonicTime,
+    output: Output,
+}
+
+impl Control {
+    /// The `neighbors` are not suspected until `leader_timeout` plus `grace` has passed.
+    pub(crate) fn new(
+        config: StoreConfig,
+        neighbors: impl IntoIterator<Item = NodeId>,
+        grace: Duration,
+        now: MonotonicTime,
+    ) -> Self {
+        let mut detector = FailureDetector::new(&config, now);
+        let mut sessions = BTreeMap::new();
+        for neighbor in neighbors {
+            detector.add_neighbor(neighbor, grace);
+            sessions.insert(neighbor, Session::new(config.incarnation));
+        }
+        Self {
+            sessions,
+            liveness: Arc::new(detector.get_liveness(|_| false)),
+            detector,
+            placement: PlacementClient::new(&config, now),
+            round: 0,
+            phase: Phase::Idle,
+            next_round_at: now,
+            next_extra_round_at: now,
+            needs_extra_round: false,
+            is_next_round_urgent: false,
+            is_round_timestamp_requested: false,
+            next_report_at: now,
+            output: Output::default(),
+            config,
+        }
+    }
+
+    pub(crate) fn get_liveness(&self) -> &Arc<Liveness> {
+        &self.liveness
+    }
+
+    /// Returns the newest timestamp that this store has received.
+    pub fn get_newest_timestamp(&self) -> Timestamp {
+        self.placement.newest_ts
+    }
+
+    pub fn get_counters(&self) -> &Counters {
+        &self.output.counters
+    }
+
+    pub fn handle_input(&mut self, now: MonotonicTime, input: ControlInput) {
+        match input {
+            ControlInput::Check { from, message } => self.handle_check(from, *message),
+            ControlInput::FromPlacement { from, message } => {
+                self.handle_placement_message(now, from, message);
+            }
+            ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
+            ControlInput::GetTimestamp { token } => {
+                if self.liveness.health == Health::NoTimestamps {
+                    self.output.actions.push(ControlAction::Timestamp { token, timestamp: None });
+                } else {
+                    self.placement.request_timestamp(TimestampWaiter::Driver(Some(token)));
+                }
+            }
+            ControlInput::Decide { token, request } => {
+                let waiter = DecisionWaiter::Driver(token);
+                self.placement.request_decision(waiter, request, &mut self.output);
+            }
+            ControlInput::Finalize(attempt) => self.placement.finalize(attempt),
+        }
+    }
+
+    pub fn flush(&mut self, now: MonotonicTime) {
+        if self.get_round_deadline().is_some_and(|deadline| now >= deadline) {
+            match self.phase {
+                Phase::Idle => self.request_round_timestamp(now),
+                _ => self.start_round(now),
+            }
+        }
+        self.placement.flush(now, &mut self.output);
+    }
+
+    pub fn drain_actions(&mut self) -> impl Iterator<Item = ControlAction> {
+        self.output.actions.drain(..)
+    }
+
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        self.get_round_deadline().into_iter().chain(self.placement.poll_timeout()).min()
+    }
+
+    fn get_round_deadline(&self) -> Option<MonotonicTime> {
+        match self.phase {
+            Phase::Idle if self.needs_extra_round => {
+                Some(self.next_round_at.min(self.next_extra_round_at))
+            }
+            Phase::Idle => Some(self.next_round_at),
+            Phase::AwaitingTimestamp { deadline } => Some(deadline),
+            Phase::Running(_) => None,
+        }
+    }
+
+    fn handle_check(&mut self, from: NodeId, mut message: CheckMessage) {
+        let Some(session) = self.sessions.get_mut(&from) else { return };
+        let has_verdicts = !message.verdicts.is_empty();
+        let receipt = session.handle_message(&mut message);
+        if receipt.is_reset {
+            self.output.counters.increment(Counter::SessionResets);
+            self.request_urgent_round();
+        }
+        if receipt.is_accepted {
+            self.needs_extra_round |= message.is_urgent || has_verdicts;
+            self.needs_extra_round |= self.detector.handle_message(from, message);
+        }
+    }
+
+    fn request_urgent_round(&mut self) {
+        self.needs_extra_round = true;
+        self.is_next_round_urgent = true;
+    }
+
+    fn handle_placement_message(
+        &mut self,
+        now: MonotonicTime,
+        from: NodeId,
+        message: FromPlacement,
+    ) {
+        match message {
+            FromPlacement::Decisions { id, decisions } => {
+                self.placement.handle_decisions(id, decisions, &mut self.output);
+            }
+            FromPlacement::Timestamps { id, first } => {
+                let served = self.placement.handle_timestamps(from, id, first, &mut self.output);
+                let Some(waiters) = served else { return };
+                self.detector.handle_timestamp();
+                if waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round)) {
+                    self.is_round_timestamp_requested = false;
+                    // A round that went without its timestamp is repeated at once.
+                    match self.phase {
+                        Phase::Running(_) => self.needs_extra_round = true,
+                        Phase::Idle | Phase::AwaitingTimestamp { .. } => self.start_round(now),
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_worker_message(&mut self, now: MonotonicTime, message: ToControl) {
+        let worker_index = message.worker_index;
+        match message.event {
+            ControlEvent::RoundFinished(report) => self.handle_round_report(now, report),
+            ControlEvent::RequestExtraRound => self.request_urgent_round(),
+            ControlEvent::RequestTimestamps { count } => {
+                self.placement.request_timestamp(TimestampWaiter::Worker { worker_index, count });
+            }
+            ControlEvent::RequestDecisions(requests) => {
+                for (asker, request) in requests {
+                    let waiter = DecisionWaiter::Worker { worker_index, asker };
+                    self.placement.request_decision(waiter, request, &mut self.output);
+                }
+            }
+        }
+    }
+
+    fn request_round_timestamp(&mut self, now: MonotonicTime) {
+        let interval = self.config.tuning.round_interval;
+        self.next_round_at = now + interval;
+        if mem::replace(&mut self.is_round_timestamp_requested, true) {
+            // The previous round's request is still unanswered, so waiting would not help.
+            return self.start_round(now);
+        }
+        self.placement.request_timestamp(TimestampWaiter::Round);
+        self.phase = Phase::AwaitingTimestamp { deadline: now + interval / 2 };
+    }
+
+    fn start_round(&mut self, now: MonotonicTime) {
+        self.round += 1;
+        self.needs_extra_round = false;
+        self.output.counters.increment(Counter::CheckRounds);
+        let running_time = self.detector.start_round(self.round, now);
+        self.update_liveness();
+        // Every timestamp up to this one is already on its way to its worker, ahead of this round.
+        let round_ts = self.placement.newest_ts;
+        let mut inputs: Vec<_> = (0..self.config.worker_count)
+            .map(|_| {
+                let liveness = Arc::clone(&self.liveness);
+                RoundInput { round_ts, running_time, liveness, sessions: Vec::new() }
+            })
+            .collect();
+        for (&neighbor, session) in &mut self.sessions {
+            let session_inputs = session.take_inputs(neighbor, &self.config);
+            for (input, session_input) in inputs.iter_mut().zip(session_inputs) {
+                input.sessions.push(session_input);
+            }
+        }
+        for (worker_index, input) in inputs.into_iter().enumerate() {
+            self.output.send_to_worker(worker_index, WorkerEvent::Round(input));
+        }
+        self.phase = Phase::Running(RunningRound {
+            round_ts,
+            started_at: now,
+            is_urgent: mem::take(&mut self.is_next_round_urgent),
+            remaining_report_count: self.config.worker_count,
+            sync_wait: Duration::ZERO,
+            counts: StoreReport { health: self.liveness.health, ..StoreReport::default() },
+        });
+    }
+
+    fn update_liveness(&mut self) {
+        let liveness = self.detector.get_liveness(|id| self.sessions[&id].is_remote_synchronized());
+        if liveness.health == Health::NoTimestamps {
+            self.placement.fail_driver_timestamps(&mut self.output);
+        }
+        if liveness != *self.liveness {
+            for _ in liveness.list_suspects().filter(|id| !self.liveness.is_suspected(*id)) {
+                self.output.counters.increment(Counter::Suspicions);
+            }
+            self.liveness = Arc::new(liveness);
+        }
+    }
+
+    fn handle_round_report(&mut self, now: MonotonicTime, report: RoundReport) {
+        let Phase::Running(running) = &mut self.phase else {
+            unreachable!("a worker reported round {}, which is not running", self.round)
+        };
+        for session_report in report.sessions {
+            self.is_next_round_urgent |= session_report.has_unsent_claims;
+            self.needs_extra_round |= session_report.has_unsent_claims;
+            if let Some(session) = self.sessions.get_mut(&session_report.neighbor) {
+                session.handle_report(session_report);
+            }
+        }
+        running.sync_wait = running.sync_wait.max(report.sync_wait);
+        running.counts.replica_count += report.counts.replica_count;
+        running.counts.leader_count += report.counts.leader_count;
+        running.counts.awake_replica_count += report.counts.awake_replica_count;
+        running.counts.awake_leader_count += report.counts.awake_leader_count;
+        running.remaining_report_count -= 1;
+        if running.remaining_report_count == 0
+            && let Phase::Running(running) = mem::replace(&mut self.phase, Phase::Idle)
+        {
+            self.finish_round(now, running);
+        }
+    }
+
+    fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
+        self.detector.set_sync_wait(running.sync_wait);
+        let summary = RoundSummary {
+            round: self.round,
+            round_ts: running.round_ts,
+            is_urgent: running.is_urgent,
+            health: self.liveness.health,
+            suspects: self.liveness.list_suspects().collect(),
+        };
+        for (&neighbor, session) in &mut self.sessions {
+            self.output.counters.increment(Counter::CheckMessages);
+            self.output
+                .send(neighbor, NodeMessage::Check(Box::new(session.take_message(&summary))));
+        }
+        // Extra rounds take at most a quarter of the workers' time.
+        let pause = (3 * (now - running.started_at)).max(self.config.tuning.round_interval / 10);
+        self.next_extra_round_at = now + pause;
+        if now >= self.next_report_at {
+            self.next_report_at = now + REPORT_INTERVAL;
+            self.placement.send_report(running.counts, &mut self.output);
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Batches a store's requests for timestamps and decisions, and fails over between members.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use torpor_proto::message::{NodeMessage, QueryId};
+use torpor_proto::placement::{
+    BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
+};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{MonotonicTime, NodeId, Timestamp};
+
+use super::Output;
+use crate::internal::{Asker, DecisionAnswer, WorkerEvent};
+use crate::io::{ControlAction, Token};
+use crate::{Counter, StoreConfig};
+
+/// A batch without an answer for this long goes to the next member.
+const MEMBER_TIMEOUT: Duration = Duration::from_millis(150);
+/// How often a batch also goes to the nearest member, while another one is in use.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const DECISION_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_DECISION_BATCHES: usize = 2;
+const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH as usize;
+/// Finalized attempts wait for a batch with requests, unless there are this many or a report is due.
+const FINALIZED_BATCH_LENGTH: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub(super) enum TimestampWaiter {
+    Worker {
+        worker_index: usize,
+        count: u32,
+    },
+    /// `None` once the request has been answered as unavailable.
+    Driver(Option<Token>),
+    Round,
+}
+
+impl TimestampWaiter {
+    fn get_count(self) -> u32 {
+        match self {
+            Self::Worker { count, .. } => count,
+            Self::Driver(_) | Self::Round => 1,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum DecisionWaiter {
+    Worker { worker_index: usize, asker: Asker },
+    Driver(Token),
+}
+
+struct Batch<Waiter> {
+    id: BatchId,
+    message: ToPlacement,
+    waiters: Vec<Waiter>,
+    created_at: MonotonicTime,
+    retry_at: MonotonicTime,
+}
+
+/// Chooses the member that batches go to.
+struct MemberChoice {
+    members: Vec<NodeId>,
+    current_index: usize,
+    changed_at: MonotonicTime,
+    next_probe_at: MonotonicTime,
+}
+
+impl MemberChoice {
+    fn send<Waiter>(&mut self, batch: &mut Batch<Waiter>, now: MonotonicTime, output: &mut Output) {
+        if now < batch.retry_at {
+            return;
+        }
+        // Several batches can time out at one member; only the first moves on to the next.
+        if now > batch.created_at && now - self.changed_at >= MEMBER_TIMEOUT {
+            self.current_index = (self.current_index + 1) % self.members.len();
+            self.changed_at = now;
+        }
+        batch.retry_at = now + MEMBER_TIMEOUT;
+        let is_probe = self.current_index != 0 && now >= self.next_probe_at;
+        if is_probe {
+            self.next_probe_at = now + PROBE_INTERVAL;
+        }
+        for index in [self.current_index].into_iter().chain(is_probe.then_some(0)) {
+            output.counters.increment(match batch.message {
+                ToPlacement::Timestamps { .. } => Counter::TimestampRequests,
+                _ => Counter::DecisionRequests,
+            });
+            output.send(self.members[index], NodeMessage::ToPlacement(batch.message.clone()));
+        }
+    }
+
+    /// Prefers the nearest member if it answers at all, and otherwise the first to answer.
+    fn handle_answer(&mut self, from: NodeId, is_first_answer: bool) {
+        match self.members.iter().position(|member| *member == from) {
+            Some(index) if index == 0 || is_first_answer => self.current_index = index,
+            _ => {}
+        }
+    }
+}
+
+pub(super) struct PlacementClient {
+    choice: MemberChoice,
+    last_batch_id: BatchId,
+    timestamp_queue: VecDeque<TimestampWaiter>,
+    /// One at a time, so that each worker receives its timestamps in the order of its requests.
+    timestamp_batch: Option<Batch<TimestampWaiter>>,
+    decision_queue: VecDeque<(DecisionWaiter, DecisionRequest)>,
+    decision_batches: Vec<Batch<(DecisionWaiter, DecisionRequest)>>,
+    finalized: Vec<AttemptId>,
+    is_finalized_due: bool,
+    pub newest_ts: Timestamp,
+}
+
+impl PlacementClient {
+    pub fn new(config: &StoreConfig, now: MonotonicTime) -> Self {
+        let members = config.placement_members.clone();
+        Self {
+            choice: MemberChoice { members, current_index: 0, changed_at: now, next_probe_at: now },
+            last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
+            timestamp_queue: VecDeque::new(),
+            timestamp_batch: None,
+            decision_queue: VecDeque::new(),
+            decision_batches: Vec::new(),
+            finalized: Vec::new(),
+            is_finalized_due: false,
+            newest_ts: Timestamp::ZERO,
+        }
+    }
+
+    pub fn request_timestamp(&mut self, waiter: TimestampWaiter) {
+        self.timestamp_queue.push_back(waiter);
+    }
+
+    pub fn request_decision(
+        &mut self,
+        waiter: DecisionWaiter,
+        request: DecisionRequest,
+        output: &mut Output,
+    ) {
+        if self.decision_queue.len() >= MAX_QUEUE_LENGTH {
+            return answer_decisions([((waiter, request), None)], output);
+        }
+        self.decision_queue.push_back((waiter, request));
+    }
+
+    /// Dropping an attempt only makes the service keep its record.
+    pub fn finalize(&mut self, attempt: AttemptId) {
+        if self.finalized.len() < MAX_QUEUE_LENGTH {
+            self.finalized.push(attempt);
+        }
+    }
+
+    pub fn send_report(&mut self, report: StoreReport, output: &mut Output) {
+        self.is_finalized_due = !self.finalized.is_empty();
+        for &member in &self.choice.members {
+            output.send(member, NodeMessage::ToPlacement(ToPlacement::Report(report)));
+        }
+    }
+
+    /// Answers the driver's waiting requests as unavailable.
+    pub fn fail_driver_timestamps(&mut self, output: &mut Output) {
+        let in_flight = self.timestamp_batch.iter_mut().flat_map(|batch| &mut batch.waiters);
+        for waiter in in_flight.chain(&mut self.timestamp_queue) {
+            if let TimestampWaiter::Driver(token) = waiter
+                && let Some(token) = token.take()
+            {
+                output.actions.push(ControlAction::Timestamp { token, timestamp: None });
+            }
+        }
+    }
+
+    /// Returns the waiters that were served, or `None` for a stale answer.
+    pub fn handle_timestamps(
+        &mut self,
+        from: NodeId,
+        id: BatchId,
+        mut first: Timestamp,
+        output: &mut Output,
+    ) -> Option<Vec<TimestampWaiter>> {
+        let batch = self.timestamp_batch.take_if(|batch| batch.id == id);
+        self.choice.handle_answer(from, batch.is_some());
+        let waiters = batch?.waiters;
+        for &waiter in &waiters {
+            match waiter {
+                TimestampWaiter::Worker { worker_index, count } => {
+                    output.send_to_worker(worker_index, WorkerEvent::Timestamps { first, count });
+                }
+                TimestampWaiter::Driver(Some(token)) => {
+                    output.actions.push(ControlAction::Timestamp { token, timestamp: Some(first) });
+                }
+                TimestampWaiter::Driver(None) | TimestampWaiter::Round => {}
+            }
+            first.0 += u64::from(waiter.get_count());
+        }
+        self.newest_ts = self.newest_ts.max(first.previous());
+        Some(waiters)
+    }
+
+    pub fn handle_decisions(&mut self, id: BatchId, decisions: Vec<Decision>, output: &mut Output) {
+        let is_match = |batch: &Batch<_>| batch.id == id && batch.waiters.len() == decisions.len();
+        if let Some(index) = self.decision_batches.iter().position(is_match) {
+            let waiters = self.decision_batches.remove(index).waiters;
+            answer_decisions(waiters.into_iter().zip(decisions.into_iter().map(Some)), output);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        let decision_retries = self.decision_batches.iter().map(|batch| batch.retry_at);
+        self.timestamp_batch.iter().map(|batch| batch.retry_at).chain(decision_retries).min()
+    }
+
+    pub fn flush(&mut self, now: MonotonicTime, output: &mut Output) {
+        if self.timestamp_batch.is_none() && !self.timestamp_queue.is_empty() {
+            self.timestamp_batch = Some(self.take_timestamp_batch(now));
+        }
+        if let Some(batch) = &mut self.timestamp_batch {
+            self.choice.send(batch, now, output);
+        }
+        let is_expired = |batch: &mut Batch<_>| now - batch.created_at >= DECISION_TIMEOUT;
+        for batch in self.decision_batches.extract_if(.., is_expired) {
+            answer_decisions(batch.waiters.into_iter().map(|waiter| (waiter, None)), output);
+        }
+        let is_due = self.is_finalized_due || self.finalized.len() >= FINALIZED_BATCH_LENGTH;
+        if self.decision_batches.len() < MAX_DECISION_BATCHES
+            && (is_due || !self.decision_queue.is_empty())
+        {
+            let batch = self.take_decision_batch(now);
+            self.decision_batches.push(batch);
+        }
+        for batch in &mut self.decision_batches {
+            self.choice.send(batch, now, output);
+        }
+    }
+
+    fn take_timestamp_batch(&mut self, now: MonotonicTime) -> Batch<TimestampWaiter> {
+        let (mut waiters, mut count) = (Vec::new(), 0);
+        while let Some(waiter) =
+            self.timestamp_queue.pop_front_if(|next| count + next.get_count() <= MAX_BATCH_LENGTH)
+        {
+            count += waiter.get_count();
+            waiters.push(waiter);
+        }
+        let id = self.take_batch_id();
+        let message = ToPlacement::Timestamps { id, count };
+        Batch { id, message, waiters, created_at: now, retry_at: now }
+    }
+
+    fn take_decision_batch(
+        &mut self,
+        now: MonotonicTime,
+    ) -> Batch<(DecisionWaiter, DecisionRequest)> {
+        let length = self.decision_queue.len().min(MAX_BATCH_LENGTH as usize);
+        let waiters: Vec<_> = self.decision_queue.drain(..length).collect();
+        let requests = waiters.iter().map(|(_, request)| *request).collect();
+        let finalized_count = self.finalized.len().min(MAX_BATCH_LENGTH as usize);
+        let finalized = self.finalized.drain(..finalized_count).collect();
+        self.is_finalized_due = false;
+        let id = self.take_batch_id();
+        let message = ToPlacement::Decisions { id, requests, finalized };
+        Batch { id, message, waiters, created_at: now, retry_at: now }
+    }
+
+    fn take_batch_id(&mut self) -> BatchId {
+        self.last_batch_id.sequence += 1;
+        self.last_batch_id
+    }
+}
+
+fn answer_decisions(
+    results: impl IntoIterator<Item = ((DecisionWaiter, DecisionRequest), Option<Decision>)>,
+    output: &mut Output,
+) {
+    let mut worker_answers: Vec<Vec<DecisionAnswer>> = Vec::new();
+    for ((waiter, request), decision) in results {
+        match waiter {
+            DecisionWaiter::Driver(token) => {
+                output.actions.push(ControlAction::Decision { token, decision });
+            }
+            DecisionWaiter::Worker { worker_index, asker } => {
+                worker_answers.resize(worker_answers.len().max(worker_index + 1), Vec::new());
+                let answer = DecisionAnswer { asker, attempt: request.attempt, decision };
+                worker_answers[worker_index].push(answer);
+            }
+        }
+    }
+    for (worker_index, answers) in worker_answers.into_iter().enumerate() {
+        if !answers.is_empty() {
+            output.send_to_worker(worker_index, WorkerEvent::Decisions(answers));
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! One check session: the ordered exchange of claims and verdicts with one neighbor.
+//!
+//! Messages carry only changes, so both ends must have seen exactly the same ones. A session is
+//! named by the nonces of its two ends, and its messages are numbered. After a gap or a restart one
+//! end takes a new nonce, and both start again with no claims.
+
+use std::mem;
+
+use torpor_proto::check::{CheckMessage, Health, RoundAcknowledgement, SessionNonce};
+use torpor_proto::{NodeId, Timestamp};
+
+use crate::StoreConfig;
+use crate::internal::{Deltas, SessionInput, SessionReport, Watermarks};
+
+/// The part of a round's message that is the same for every neighbor.
+pub(super) struct RoundSummary {
+    pub round: u64,
+    pub round_ts: Timestamp,
+    pub is_urgent: bool,
+    pub health: Health,
+    pub suspects: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub(super) struct Receipt {
+    pub is_reset: bool,
+    /// The message was the next one of the current session.
+    pub is_accepted: bool,
+}
+
+pub(super) struct Session {
+    local_nonce: SessionNonce,
+    /// The default until the neighbor has been heard.
+    remote_nonce: SessionNonce,
+    stream: Stream,
+}
+
+/// Everything that a reset discards.
+#[derive(Default)]
+struct Stream {
+    next_sent_sequence: u64,
+    next_received_sequence: u64,
+    /// The workers have not been told of this session, so their reports belong to the previous one.
+    is_new: bool,
+    watermarks: Watermarks,
+    is_remote_synchronized: bool,
+    /// Received, and not yet passed to the workers.
+    received_deltas: Deltas,
+    received_round: Option<RoundAcknowledgement>,
+    /// The newest round passed to the workers. It is acknowledged when they have all reported.
+    examined_round: Option<RoundAcknowledgement>,
+    outgoing_deltas: Deltas,
+    has_unsent_claims: bool,
+}
+
+impl Session {
+    pub fn new(incarnation: u64) -> Self {
+        Self {
+            local_nonce: SessionNonce { incarnation, reset_count: 0 },
+            remote_nonce: SessionNonce::default(),
+            stream: Stream::default(),
+        }
+    }
+
+    pub fn is_remote_synchronized(&self) -> bool {
+        self.stream.is_remote_synchronized
+    }
+
+    /// Takes the claims and verdicts out of `message`, if it continues the session.
+    pub fn handle_message(&mut self, message: &mut CheckMessage) -> Receipt {
+        let mut receipt = Receipt::default();
+        if message.sender_nonce < self.remote_nonce {
+            return receipt;
+        }
+        if message.sender_nonce > self.remote_nonce {
+            self.remote_nonce = message.sender_nonce;
+            self.reset(&mut receipt);
+        }
+        if message.receiver_nonce != self.local_nonce {
+            return receipt;
+        }
+        if message.sequence != self.stream.next_received_sequence {
+            self.local_nonce.reset_count += 1;
+            self.reset(&mut receipt);
+            return receipt;
+        }
+        let stream = &mut self.stream;
+        stream.next_received_sequence += 1;
+        stream.received_deltas.claims.append(&mut message.claims);
+        stream.received_deltas.verdicts.append(&mut message.verdicts);
+        stream.received_round =
+            Some(RoundAcknowledgement { round: message.round, round_ts: message.round_ts });
+        stream.watermarks.received = message.round_ts;
+        if let Some(acknowledged) = message.acknowledged {
+            stream.watermarks.acknowledged = acknowledged.round_ts;
+        }
+        stream.is_remote_synchronized = message.is_synchronized;
+        receipt.is_accepted = true;
+        receipt
+    }
+
+    fn reset(&mut self, receipt: &mut Receipt) {
+        self.stream = Stream { is_new: true, ..Stream::default() };
+        receipt.is_reset = true;
+    }
+
+    /// Returns one input for each worker, or none if nothing arrived since the previous round.
+    pub fn take_inputs(&mut self, neighbor: NodeId, config: &StoreConfig) -> Vec<SessionInput> {
+        let stream = &mut self.stream;
+        let is_reset = mem::take(&mut stream.is_new);
+        match stream.received_round.take() {
+            Some(round) => stream.examined_round = Some(round),
+            None if is_reset => {}
+            None => return Vec::new(),
+        }
+        let watermarks = stream.watermarks;
+        let mut inputs: Vec<_> = (0..config.worker_count)
+            .map(|_| SessionInput { neighbor, is_reset, deltas: Deltas::default(), watermarks })
+            .collect();
+        let deltas = mem::take(&mut stream.received_deltas);
+        for update in deltas.claims {
+            inputs[config.get_worker_index(update.region)].deltas.claims.push(update);
+        }
+        for verdict in deltas.verdicts {
+            inputs[config.get_worker_index(verdict.region)].deltas.verdicts.push(verdict);
+        }
+        inputs
+    }
+
+    pub fn handle_report(&mut self, mut report: SessionReport) {
+        if self.stream.is_new {
+            return;
+        }
+        self.stream.outgoing_deltas.claims.append(&mut report.deltas.claims);
+        self.stream.outgoing_deltas.verdicts.append(&mut report.deltas.verdicts);
+        self.stream.has_unsent_claims |= report.has_unsent_claims;
+    }
+
+    /// Builds the round's message. Every worker must have reported.
+    pub fn take_message(&mut self, summary: &RoundSummary) -> CheckMessage {
+        let stream = &mut self.stream;
+        let deltas = mem::take(&mut stream.outgoing_deltas);
+        let sequence = stream.next_sent_sequence;
+        stream.next_sent_sequence += 1;
+        CheckMessage {
+            sender_nonce: self.local_nonce,
+            receiver_nonce: self.remote_nonce,
+            sequence,
+            round: summary.round,
+            round_ts: summary.round_ts,
+            claims: deltas.claims,
+            is_synchronized: !mem::take(&mut stream.has_unsent_claims) && !stream.is_new,
+            acknowledged: stream.examined_round,
+            verdicts: deltas.verdicts,
+            is_urgent: summary.is_urgent,
+            health: summary.health,
+            suspects: summary.suspects.clone(),
+        }
+    }
+}

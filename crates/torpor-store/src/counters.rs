@@ -1,0 +1,117 @@
+//! Event counts. The server exports them as metrics, and the simulator reports them as coverage.
+
+use strum::{EnumCount, EnumIter, EnumMessage, IntoEnumIterator, IntoStaticStr};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, EnumMessage, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    /// Hibernated replicas that woke.
+    Wakeups,
+    /// Replicas that hibernated.
+    Hibernations,
+    /// Campaigns started, each with a pre-vote.
+    Campaigns,
+    /// Campaigns started because a candidate's log was shorter.
+    ForcedCampaigns,
+    /// Elections won.
+    Elections,
+    /// Leaders that stepped down.
+    StepDowns,
+    /// Pre-votes ignored because of a live claim.
+    PreVotesIgnored,
+    /// Per-region Raft and snapshot messages sent.
+    RegionMessages,
+    /// Messages sent to confirm reads.
+    ReadMessages,
+    /// Appends sent again after a follower made no progress.
+    Retransmissions,
+    /// Check rounds run.
+    CheckRounds,
+    /// Check messages sent.
+    CheckMessages,
+    /// Check sessions reset by a gap or a restart.
+    SessionResets,
+    /// Claims sent.
+    Claims,
+    /// Claims rejected or revoked.
+    ClaimRejections,
+    /// Times that a neighbor became suspected.
+    Suspicions,
+    /// Timestamp batches sent to the placement service, retries included.
+    TimestampRequests,
+    /// Decision batches sent to the placement service, retries included.
+    DecisionRequests,
+    /// Commit timestamps discarded and requested again.
+    TimestampsDiscarded,
+    /// Reads answered with data.
+    Reads,
+    /// Reads answered from the resolved timestamp, with no message.
+    LocalPastReads,
+    /// Reads that waited for writes in flight at the leader.
+    ReadBarriers,
+    /// Reads that asked for the decision of a lock.
+    ReadLockQueries,
+    /// Reads that found a lock's attempt committed, and used its values.
+    ReadsThroughLocks,
+    /// Reads refused as unavailable.
+    ReadsRefused,
+    /// One-region transactions committed.
+    Commits,
+    /// Locks proposed.
+    Locks,
+    /// Requests that waited for a lock.
+    LockWaits,
+    /// Abort decisions requested for an older transaction.
+    Wounds,
+    /// Abort decisions requested for an abandoned lock.
+    LockTimeouts,
+    /// Locks whose minimum commit timestamp was raised.
+    LockPushes,
+    /// Locks dropped because their attempt had already committed.
+    LateLocksDropped,
+    /// Transactions or lock requests that met a conflicting write.
+    Conflicts,
+    /// Retries answered from their retry record.
+    RetriesDeduplicated,
+    /// Requests refused as overloaded.
+    Overloads,
+    /// Log entries applied.
+    EntriesApplied,
+    /// Snapshots installed.
+    Snapshots,
+    /// Snapshot chunks received.
+    SnapshotChunks,
+    /// Feed frames sent.
+    FeedFrames,
+    /// Feed batches read from the change index.
+    FeedCatchUpBatches,
+}
+
+impl Counter {
+    pub fn get_help(self) -> &'static str {
+        self.get_documentation().unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Counters([u64; Counter::COUNT]);
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self([0; Counter::COUNT])
+    }
+}
+
+impl Counters {
+    pub(crate) fn increment(&mut self, counter: Counter) {
+        self.0[counter as usize] += 1;
+    }
+
+    pub fn get(&self, counter: Counter) -> u64 {
+        self.0[counter as usize]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Counter, u64)> {
+        Counter::iter().zip(self.0)
+    }
+}

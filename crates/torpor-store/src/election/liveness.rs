@@ -1,0 +1,119 @@
+//! A store's view of who is alive, and the rules that decide from it when a region campaigns.
+
+use std::collections::BTreeMap;
+
+use torpor_proto::NodeId;
+use torpor_proto::check::Health;
+use torpor_proto::region::RegionDescriptor;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct NeighborLiveness {
+    pub health: Health,
+    /// This store has received all of the neighbor's claims.
+    pub is_synchronized: bool,
+    pub suspects: Vec<NodeId>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Liveness {
+    pub store: NodeId,
+    pub health: Health,
+    /// This store has had timestamps and log syncs throughout the last `leader_timeout`.
+    pub is_stable: bool,
+    /// `None` for a neighbor that does not answer.
+    pub neighbors: BTreeMap<NodeId, Option<NeighborLiveness>>,
+}
+
+impl Liveness {
+    fn find_answering(&self, store: NodeId) -> Option<&NeighborLiveness> {
+        self.neighbors.get(&store)?.as_ref()
+    }
+
+    pub fn is_answering(&self, store: NodeId) -> bool {
+        self.find_answering(store).is_some()
+    }
+
+    /// Returns whether appends to `store` can be expected to be acknowledged.
+    pub fn can_replicate_to(&self, store: NodeId) -> bool {
+        self.find_answering(store).is_some_and(|neighbor| neighbor.health != Health::DiskStalled)
+    }
+
+    pub fn is_suspected(&self, store: NodeId) -> bool {
+        if store == self.store {
+            return self.health != Health::Healthy;
+        }
+        self.find_answering(store).is_none_or(|neighbor| neighbor.health != Health::Healthy)
+    }
+
+    pub fn list_suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.neighbors.keys().copied().filter(|neighbor| self.is_suspected(*neighbor))
+    }
+
+    /// Only the opinions of answering stores count, so an isolated store finds no majority.
+    fn is_suspected_by_majority(&self, region: &RegionDescriptor, suspect: NodeId) -> bool {
+        let is_accuser = |voter: NodeId| match self.find_answering(voter) {
+            Some(neighbor) if voter == suspect => neighbor.health != Health::Healthy,
+            Some(neighbor) => neighbor.suspects.contains(&suspect),
+            None => voter == self.store && self.is_suspected(suspect),
+        };
+        let accuser_count = region.voters.iter().filter(|voter| is_accuser(voter.store)).count();
+        2 * accuser_count > region.voters.len()
+    }
+
+    /// Returns whether this store's follower of `region` should campaign. `claimant` is the store
+    /// whose claim it holds.
+    pub fn needs_election(&self, region: &RegionDescriptor, claimant: Option<NodeId>) -> bool {
+        match claimant {
+            // An outage of the timestamp service makes every leader suspect itself. Electing another
+            // store that has no timestamps would gain nothing.
+            Some(leader) => {
+                (self.is_stable || !self.is_answering(leader))
+                    && self.is_suspected_by_majority(region, leader)
+            }
+            None => region.voters.iter().filter(|voter| voter.store != self.store).all(|voter| {
+                self.find_answering(voter.store).is_some_and(|neighbor| neighbor.is_synchronized)
+                    || self.is_suspected_by_majority(region, voter.store)
+            }),
+        }
+    }
+
+    /// Counts the answering voters, other than `claimant`, that may campaign before this store.
+    /// Healthy stores rank first. A hash breaks ties, which spreads a failed store's regions evenly.
+    pub fn get_rank(&self, region: &RegionDescriptor, claimant: Option<NodeId>) -> u32 {
+        let get_order = |store: NodeId| {
+            let seed = region.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(store.0);
+            let hash = (seed ^ (seed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            (self.is_suspected(store), hash, store)
+        };
+        let rivals = region.voters.iter().map(|voter| voter.store);
+        let rivals =
+            rivals.filter(|&store| Some(store) != claimant && self.can_replicate_to(store));
+        rivals.filter(|&store| get_order(store) < get_order(self.store)).count() as u32
+    }
+
+    /// Lists the neighbors whose shared regions may need an election now and did not in `previous`.
+    pub fn list_affected_neighbors(&self, previous: &Self) -> impl Iterator<Item = NodeId> {
+        let is_synchronized = |liveness: &Self, store| {
+            liveness.find_answering(store).is_some_and(|neighbor| neighbor.is_synchronized)
+        };
+        self.neighbors.keys().copied().filter(move |&store| {
+            if is_synchronized(self, store) && !is_synchronized(previous, store) {
+                return true;
+            }
+            // No majority suspects a store that this one does not suspect: a store that suspects
+            // itself tells everyone.
+            let is_accuser = |liveness: &Self, accuser| {
+                liveness.find_answering(accuser).is_some_and(|view| view.suspects.contains(&store))
+            };
+            let has_new_accuser = || {
+                let mut accusers = self.neighbors.keys();
+                accusers.any(|&accuser| is_accuser(self, accuser) && !is_accuser(previous, accuser))
+            };
+            self.is_suspected(store)
+                && (!previous.is_suspected(store)
+                    || self.is_stable != previous.is_stable
+                    || self.is_answering(store) != previous.is_answering(store)
+                    || has_new_accuser())
+        })
+    }
+}

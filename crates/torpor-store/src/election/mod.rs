@@ -1,0 +1,84 @@
+//! Elections without ticks. The check sessions are the only liveness signal, and a replica has a
+//! timer only while it lacks a leader.
+
+mod liveness;
+mod queue;
+
+use std::time::Duration;
+
+use rand::Rng;
+use torpor_proto::check::Health;
+use torpor_proto::raft::LogPosition;
+
+pub(crate) use self::liveness::{Liveness, NeighborLiveness};
+pub(crate) use self::queue::CampaignQueue;
+use crate::Counter;
+use crate::replica::Replica;
+use crate::worker::Context;
+
+impl Replica {
+    fn needs_election(&self, context: &Context) -> bool {
+        !self.is_leader()
+            && context.liveness.needs_election(&self.state.descriptor, self.get_claimant())
+    }
+
+    fn get_rank_delay(&self, context: &Context) -> Duration {
+        let rank = context.liveness.get_rank(&self.state.descriptor, self.get_claimant());
+        rank * context.config.tuning.election_duration
+    }
+
+    /// Starts the timer if the region needs an election. It wakes nothing yet.
+    pub(crate) fn consider_campaign(&self, context: &mut Context) {
+        let region = self.get_region_id();
+        if self.needs_election(context) && !context.campaigns.is_scheduled(region) {
+            context.campaigns.schedule(region, context.now + self.get_rank_delay(context));
+        }
+    }
+
+    /// Gives another replica `delay` to win its election and to claim this one.
+    pub(crate) fn postpone_campaign(&self, delay: Duration, context: &mut Context) {
+        let deadline = context.now + delay + self.get_rank_delay(context);
+        context.campaigns.schedule(self.get_region_id(), deadline);
+    }
+
+    /// A timer that is not restarted here is started again by a change of claim or of liveness.
+    pub(crate) fn handle_campaign_timeout(&mut self, context: &mut Context) {
+        if self.needs_election(context) {
+            self.campaign(context);
+        }
+    }
+
+    fn campaign(&mut self, context: &mut Context) {
+        let region = self.get_region_id();
+        let duration = context.config.tuning.election_duration;
+        let retry_delay = duration + duration.mul_f32(context.random.random());
+        context.campaigns.schedule(region, context.now + retry_delay);
+        if context.liveness.health == Health::DiskStalled {
+            return;
+        }
+        context.counters.increment(Counter::Campaigns);
+        context.campaigns.start_campaign(region, context.now + duration);
+        self.update_group(context, |group| group.campaign());
+    }
+
+    /// Returns whether Raft should see a pre-vote request from a candidate whose log ends at `last`.
+    pub(crate) fn admit_pre_vote(&mut self, last: LogPosition, context: &mut Context) -> bool {
+        let leader =
+            if self.is_leader() { Some(context.config.store) } else { self.get_claimant() };
+        if leader.is_some_and(|store| !context.liveness.is_suspected(store)) {
+            context.counters.increment(Counter::PreVotesIgnored);
+            return false;
+        }
+        if self.is_leader() || context.campaigns.is_in_progress(self.get_region_id()) {
+            return true;
+        }
+        if self.wake(context).group.is_log_up_to_date(last) {
+            self.postpone_campaign(context.config.tuning.election_duration, context);
+        } else {
+            // The candidate cannot win this vote, and this may be the only replica that can win.
+            context.counters.increment(Counter::ForcedCampaigns);
+            self.campaign(context);
+        }
+        true
+    }
+}

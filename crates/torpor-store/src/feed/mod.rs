@@ -1,0 +1,145 @@
+//! Serves the change feed from any replica. Writes never wait for it: it reads what is applied, up to
+//! the resolved timestamp, and only when the consumer polls.
+
+mod catch_up;
+mod recent_writes;
+mod subscription;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_proto::feed::{FeedPoll, SubscriptionId};
+use torpor_proto::request::Response;
+use torpor_proto::{Error, MonotonicTime, RegionId};
+
+pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
+pub(crate) use self::recent_writes::RecentWrites;
+use self::subscription::{PollState, Source, Subscription};
+use crate::Counter;
+use crate::io::Token;
+use crate::leader_check::Attachment;
+use crate::task::Job;
+use crate::worker::{Context, Worker};
+
+const MAX_SUBSCRIPTIONS: usize = 1024;
+/// A subscription that has not been polled for this long is dropped.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Feeds {
+    subscriptions: BTreeMap<SubscriptionId, Subscription>,
+}
+
+impl Feeds {
+    pub fn detach_region(&mut self, region: RegionId, attachment: Attachment) {
+        for subscription in self.subscriptions.values_mut() {
+            subscription.detach_region(region, attachment);
+        }
+    }
+
+    fn admit_poll(
+        &mut self,
+        poll: &mut FeedPoll,
+        now: MonotonicTime,
+    ) -> Result<&mut Subscription, Error> {
+        let id = poll.subscription;
+        if poll.sequence == 0 && !self.subscriptions.contains_key(&id) {
+            if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
+                let message = format!("the store already serves {MAX_SUBSCRIPTIONS} feeds");
+                return Err(Error::Overloaded(message));
+            }
+            self.subscriptions.insert(id, Subscription::new(mem::take(&mut poll.ranges), now));
+        }
+        let is_expected = |subscription: &&mut Subscription| {
+            subscription.next_sequence == poll.sequence
+                && matches!(subscription.poll_state, PollState::Answered)
+        };
+        let subscription =
+            self.subscriptions.get_mut(&id).filter(is_expected).ok_or_else(|| {
+                Error::Unavailable(format!(
+                    "subscription {} does not expect poll {}",
+                    id.0, poll.sequence
+                ))
+            })?;
+        subscription.next_sequence += 1;
+        subscription.last_poll_at = now;
+        Ok(subscription)
+    }
+}
+
+impl Context {
+    fn send_frame(&mut self, id: SubscriptionId, token: Token) {
+        let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
+        subscription.poll_state = PollState::Answered;
+        subscription.last_poll_at = self.now;
+        let frame = Box::new(mem::take(&mut subscription.frame));
+        self.counters.increment(Counter::FeedFrames);
+        self.reply(token, Ok(Response::Feed(frame)));
+    }
+}
+
+impl Worker {
+    pub(crate) fn handle_feed_poll(&mut self, token: Token, mut poll: FeedPoll) {
+        let (id, is_immediate) = (poll.subscription, poll.is_immediate);
+        match self.context.feeds.admit_poll(&mut poll, self.context.now) {
+            Ok(subscription) => {
+                subscription.apply_poll(poll, &self.replicas);
+                subscription.poll_state = PollState::AwaitingRound(token);
+            }
+            Err(error) => return self.context.reply(token, Err(error)),
+        }
+        if is_immediate {
+            self.answer_poll(id);
+        }
+    }
+
+    /// Once a round: answers the waiting polls, and drops the abandoned subscriptions.
+    pub(crate) fn send_feed_frames(&mut self) {
+        let (now, subscriptions) = (self.context.now, &mut self.context.feeds.subscriptions);
+        subscriptions.retain(|_, subscription| {
+            !matches!(subscription.poll_state, PollState::Answered)
+                || now - subscription.last_poll_at < SUBSCRIPTION_TIMEOUT
+        });
+        for id in Vec::from_iter(subscriptions.keys().copied()) {
+            self.answer_poll(id);
+        }
+    }
+
+    fn answer_poll(&mut self, id: SubscriptionId) {
+        let context = &mut self.context;
+        let Some(subscription) = context.feeds.subscriptions.get_mut(&id) else { return };
+        let PollState::AwaitingRound(token) = subscription.poll_state else { return };
+        let (intervals, byte_limit) = subscription.build_frame(&Source {
+            replicas: &self.replicas,
+            sessions: &context.sessions,
+            config: &context.config,
+            worker_index: context.worker_index,
+        });
+        if intervals.is_empty() {
+            return context.send_frame(id, token);
+        }
+        subscription.poll_state = PollState::AwaitingCatchUp;
+        let ranges = Arc::clone(&subscription.ranges);
+        context.run_task(Job::CatchUp(CatchUp {
+            subscription: id,
+            token,
+            ranges,
+            intervals,
+            byte_limit,
+        }));
+    }
+
+    pub(crate) fn handle_catch_up_result(&mut self, result: CatchUpResult) {
+        let context = &mut self.context;
+        let subscription = context.feeds.subscriptions.get_mut(&result.subscription);
+        let subscription = subscription.expect("a subscription with an open poll is kept");
+        subscription.frame.has_more |= result.has_more;
+        for batch in result.batches {
+            context.counters.increment(Counter::FeedCatchUpBatches);
+            subscription.advance_cursor(batch);
+        }
+        context.send_frame(result.subscription, result.token);
+    }
+}

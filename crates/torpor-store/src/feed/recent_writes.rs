@@ -1,0 +1,76 @@
+//! The last writes of an awake replica, so that a live feed never reads the engine.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use torpor_proto::Timestamp;
+use torpor_proto::txn::CommittedWrite;
+
+use crate::replica::{Activity, Replica};
+use crate::worker::Context;
+
+/// How many rounds of writes are kept while memory allows. It covers a failover, during which an
+/// ordered consumer's ceiling can hold every region back.
+const RETAINED_ROUNDS: u32 = 25;
+
+pub(crate) struct RecentWrites {
+    /// `writes` holds every applied write above this timestamp.
+    floor_ts: Timestamp,
+    /// Ascending by commit timestamp, which locks make differ from log order.
+    writes: VecDeque<Arc<CommittedWrite>>,
+    byte_count: usize,
+}
+
+impl RecentWrites {
+    pub fn new(floor_ts: Timestamp) -> Self {
+        Self { floor_ts, writes: VecDeque::new(), byte_count: 0 }
+    }
+
+    pub fn get_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn insert(&mut self, write: &Arc<CommittedWrite>) {
+        if write.commit_ts > self.floor_ts {
+            let later =
+                self.writes.iter().rev().take_while(|other| other.commit_ts > write.commit_ts);
+            self.writes.insert(self.writes.len() - later.count(), Arc::clone(write));
+            self.byte_count += write.count_bytes();
+        }
+    }
+
+    /// Lists the applied writes in `(from, to]`, or returns `None` if some may have been dropped.
+    pub fn list_writes(
+        &self,
+        from: Timestamp,
+        to: Timestamp,
+    ) -> Option<impl Iterator<Item = &Arc<CommittedWrite>>> {
+        let first_index = self.writes.partition_point(|write| write.commit_ts <= from);
+        let writes =
+            self.writes.range(first_index..).take_while(move |write| write.commit_ts <= to);
+        (from >= self.floor_ts).then_some(writes)
+    }
+
+    fn drop_through(&mut self, timestamp: Timestamp) {
+        while let Some(write) = self.writes.pop_front_if(|write| write.commit_ts <= timestamp) {
+            self.floor_ts = write.commit_ts;
+            self.byte_count -= write.count_bytes();
+        }
+    }
+}
+
+impl Replica {
+    /// `load` is the worker's recent-write bytes divided by its budget, rounded down.
+    pub(crate) fn trim_recent_writes(&mut self, load: usize, context: &Context) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        let round_count = match load {
+            0 => RETAINED_ROUNDS,
+            1 => 4,
+            _ => 0,
+        };
+        let current_ts = context.round_ts.max(self.state.newest_commit_ts);
+        awake
+            .recent_writes
+            .drop_through(current_ts.saturating_sub(context.get_rounds(round_count)));
+    }
+}

@@ -1,0 +1,202 @@
+//! One consumer's position in each region of one worker, and the frames that advance it.
+//!
+//! An attached region with no unsent change follows a *group*, whose one watermark stands for all its
+//! members. Only the other regions are visited for a frame, so its cost follows change.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId};
+use torpor_proto::{Error, KeyRange, MonotonicTime, RegionId, Timestamp};
+
+use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS, select_writes};
+use crate::StoreConfig;
+use crate::io::Token;
+use crate::leader_check::{Attachment, SessionViews};
+use crate::replica::Replica;
+use crate::worker::Replicas;
+
+struct Cursor {
+    /// Every change at or below this timestamp has been sent.
+    sent_ts: Timestamp,
+    /// The consumer still believes that the region follows a group.
+    has_left_group: bool,
+}
+
+struct Group {
+    id: GroupId,
+    member_count: usize,
+    sent_ts: Timestamp,
+}
+
+pub(super) enum PollState {
+    Answered,
+    AwaitingRound(Token),
+    /// The frame lacks only the batches that a task is reading.
+    AwaitingCatchUp,
+}
+
+/// What a frame is built from.
+pub(super) struct Source<'a> {
+    pub replicas: &'a Replicas,
+    pub sessions: &'a SessionViews,
+    pub config: &'a StoreConfig,
+    pub worker_index: usize,
+}
+
+pub(super) struct Subscription {
+    pub ranges: Arc<[KeyRange]>,
+    pub next_sequence: u64,
+    pub last_poll_at: MonotonicTime,
+    pub poll_state: PollState,
+    /// The frame under construction.
+    pub frame: FeedFrame,
+    ceiling: Timestamp,
+    cursors: BTreeMap<RegionId, Cursor>,
+    /// For each member of a group, its `sent_ts` when it joined. The group is that of its attachment.
+    members: FxHashMap<RegionId, Timestamp>,
+    groups: BTreeMap<Attachment, Group>,
+    created_group_count: u32,
+}
+
+impl Subscription {
+    pub fn new(ranges: Vec<KeyRange>, now: MonotonicTime) -> Self {
+        Self {
+            ranges: ranges.into(),
+            next_sequence: 0,
+            last_poll_at: now,
+            poll_state: PollState::Answered,
+            frame: FeedFrame::default(),
+            ceiling: Timestamp::ZERO,
+            cursors: BTreeMap::new(),
+            members: FxHashMap::default(),
+            groups: BTreeMap::new(),
+            created_group_count: 0,
+        }
+    }
+
+    pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas) {
+        self.ceiling = poll.ceiling;
+        for region in poll.removed.into_iter().chain(poll.added.iter().map(|added| added.region)) {
+            if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
+                self.detach_region(region, attachment);
+            }
+            self.cursors.remove(&region);
+        }
+        for added in poll.added {
+            let epoch = replicas.get(&added.region).map(|replica| replica.state.descriptor.epoch);
+            if epoch == Some(added.epoch) {
+                self.cursors
+                    .insert(added.region, Cursor { sent_ts: added.from, has_left_group: false });
+            } else {
+                self.frame.dropped.push((added.region, Error::StaleRoute(added.region)));
+            }
+        }
+    }
+
+    pub fn detach_region(&mut self, region: RegionId, attachment: Attachment) {
+        let Some(joined_ts) = self.members.remove(&region) else { return };
+        let group = self.groups.get_mut(&attachment).expect("a member's attachment has a group");
+        let sent_ts = joined_ts.max(group.sent_ts);
+        self.cursors.insert(region, Cursor { sent_ts, has_left_group: true });
+        // A session reset lowers the watermark and detaches every member, so no group's value falls.
+        group.member_count -= 1;
+        if group.member_count == 0 {
+            self.groups.remove(&attachment);
+        }
+    }
+
+    pub fn advance_cursor(&mut self, batch: FeedBatch) {
+        if let Some(cursor) = self.cursors.get_mut(&batch.region) {
+            *cursor = Cursor { sent_ts: batch.to, has_left_group: false };
+        }
+        self.frame.batches.push(batch);
+    }
+
+    /// Fills `frame` from memory. Returns the intervals that must be read from the engine, and the
+    /// bytes that are left for them.
+    pub fn build_frame(&mut self, source: &Source<'_>) -> (Vec<Interval>, usize) {
+        let mut changed = self.advance_unchanged_regions(source);
+        // The regions that are furthest behind hold the consumer back, so they go first.
+        changed.sort_unstable_by_key(|&(from, _, replica)| (from, replica.get_region_id()));
+        let mut remaining_bytes = source.config.tuning.feed_frame_bytes;
+        let mut intervals = Vec::new();
+        for (from, to, replica) in changed {
+            if remaining_bytes == 0 || intervals.len() == MAX_CATCH_UP_REGIONS {
+                self.frame.has_more = true;
+                break;
+            }
+            let (region, range) = (replica.get_region_id(), &replica.state.descriptor.range);
+            match replica.get_awake().and_then(|awake| awake.recent_writes.list_writes(from, to)) {
+                Some(writes) => {
+                    let writes = select_writes(writes, range, &self.ranges);
+                    let batch_bytes = writes.iter().map(|write| write.count_bytes()).sum();
+                    remaining_bytes = remaining_bytes.saturating_sub(batch_bytes);
+                    self.advance_cursor(FeedBatch { region, from, to, writes });
+                }
+                None => {
+                    let (range, newest_commit_ts) = (range.clone(), replica.state.newest_commit_ts);
+                    intervals.push(Interval { region, range, from, to, newest_commit_ts });
+                }
+            }
+        }
+        for (attachment, group) in &mut self.groups {
+            group.sent_ts = attachment.get_watermark(source.sessions);
+            self.frame.groups.push((group.id, group.sent_ts));
+        }
+        (intervals, remaining_bytes.max(1))
+    }
+
+    /// Returns the regions that may have changes to send, each with its interval.
+    fn advance_unchanged_regions<'a>(
+        &mut self,
+        source: &Source<'a>,
+    ) -> Vec<(Timestamp, Timestamp, &'a Replica)> {
+        let mut changed = Vec::new();
+        let mut joined = BTreeMap::<Attachment, Vec<RegionId>>::new();
+        self.cursors.retain(|&region, cursor| {
+            let Some(replica) = source.replicas.get(&region) else {
+                self.frame.dropped.push((region, Error::StaleRoute(region)));
+                return false;
+            };
+            let (from, newest_commit_ts) = (cursor.sent_ts, replica.state.newest_commit_ts);
+            let is_unchanged = newest_commit_ts <= from;
+            if is_unchanged && let Some(attachment) = replica.get_attachment() {
+                joined.entry(attachment).or_default().push(region);
+                self.members.insert(region, from);
+                return false;
+            }
+            let resolved_ts = replica.get_resolved_ts(source.sessions).max(from);
+            let is_limited = !is_unchanged && newest_commit_ts > self.ceiling;
+            let to = if is_limited { resolved_ts.min(self.ceiling).max(from) } else { resolved_ts };
+            if !is_unchanged && to > from {
+                changed.push((from, to, &**replica));
+            }
+            // The consumer must learn of a departure before it sees the group's next timestamp.
+            let empty_to = if is_unchanged { to } else { from };
+            if cursor.has_left_group || empty_to > from {
+                self.frame.batches.push(FeedBatch {
+                    region,
+                    from,
+                    to: empty_to,
+                    writes: Vec::new(),
+                });
+                *cursor = Cursor { sent_ts: empty_to, has_left_group: false };
+            }
+            true
+        });
+        for (attachment, regions) in joined {
+            let group = self.groups.entry(attachment).or_insert_with(|| {
+                self.created_group_count += 1;
+                let worker_count = source.config.worker_count as u32;
+                let id =
+                    GroupId(self.created_group_count * worker_count + source.worker_index as u32);
+                Group { id, member_count: 0, sent_ts: Timestamp::ZERO }
+            });
+            group.member_count += regions.len();
+            self.frame.joined.push((group.id, regions));
+        }
+        changed
+    }
+}

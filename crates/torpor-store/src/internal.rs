@@ -1,0 +1,108 @@
+//! The messages between a store's control and its workers. They are opaque to the driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_proto::check::{ClaimUpdate, Verdict};
+use torpor_proto::placement::{Decision, DecisionRequest, StoreReport};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{NodeId, RegionId, Timestamp};
+
+use crate::election::Liveness;
+use crate::read::ReadId;
+
+#[derive(Debug)]
+pub struct ToWorker(pub(crate) WorkerEvent);
+
+#[derive(Debug)]
+pub struct ToControl {
+    pub(crate) worker_index: usize,
+    pub(crate) event: ControlEvent,
+}
+
+#[derive(Debug)]
+pub(crate) enum WorkerEvent {
+    Round(RoundInput),
+    /// Answers the worker's oldest `count` timestamp requests with consecutive timestamps.
+    Timestamps {
+        first: Timestamp,
+        count: u32,
+    },
+    Decisions(Vec<DecisionAnswer>),
+}
+
+#[derive(Debug)]
+pub(crate) enum ControlEvent {
+    RoundFinished(RoundReport),
+    RequestExtraRound,
+    RequestTimestamps { count: u32 },
+    RequestDecisions(Vec<(Asker, DecisionRequest)>),
+}
+
+/// What a worker needs a decision for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Asker {
+    Read(ReadId),
+    Leader(RegionId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DecisionAnswer {
+    pub asker: Asker,
+    pub attempt: AttemptId,
+    /// `None` if the timestamp service did not answer in time.
+    pub decision: Option<Decision>,
+}
+
+#[derive(Debug)]
+pub(crate) struct RoundInput {
+    /// The newest timestamp that the store has received. It repeats while none arrives.
+    pub round_ts: Timestamp,
+    /// The time that the store has run, without its pauses.
+    pub running_time: Duration,
+    pub liveness: Arc<Liveness>,
+    /// The sessions that were reset or have received a message since the previous round.
+    pub sessions: Vec<SessionInput>,
+}
+
+/// What one neighbor has sent about one worker's regions, since the previous round.
+#[derive(Debug)]
+pub(crate) struct SessionInput {
+    pub neighbor: NodeId,
+    /// A new session began before the rest.
+    pub is_reset: bool,
+    pub deltas: Deltas,
+    pub watermarks: Watermarks,
+}
+
+/// The newest timestamps confirmed in a session. Both are zero in a new one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Watermarks {
+    /// Of the neighbor's rounds. It counts for the claims that this store accepts.
+    pub received: Timestamp,
+    /// Of this store's rounds. It counts for the claims that the neighbor accepts.
+    pub acknowledged: Timestamp,
+}
+
+/// Changes in one direction of a session, in order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Deltas {
+    pub claims: Vec<ClaimUpdate>,
+    pub verdicts: Vec<Verdict>,
+}
+
+#[derive(Debug)]
+pub(crate) struct RoundReport {
+    /// The sessions that have deltas or unsent claims.
+    pub sessions: Vec<SessionReport>,
+    /// How long the oldest unsynced log write has waited.
+    pub sync_wait: Duration,
+    pub counts: StoreReport,
+}
+
+#[derive(Debug)]
+pub(crate) struct SessionReport {
+    pub neighbor: NodeId,
+    pub deltas: Deltas,
+    pub has_unsent_claims: bool,
+}

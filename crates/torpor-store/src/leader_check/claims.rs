@@ -1,0 +1,159 @@
+//! Making, accepting and revoking claims.
+
+use torpor_proto::check::{Claim, ClaimIndexes, Verdict};
+use torpor_proto::message::RegionBody;
+use torpor_proto::raft::LogPosition;
+use torpor_proto::{NodeId, Term};
+
+use crate::Counter;
+use crate::replica::{AcceptedClaim, Activity, FollowerLink, Replica, Role};
+use crate::worker::Context;
+
+impl Replica {
+    /// Until the leader has committed an entry in its term, its log can hold entries of earlier terms
+    /// whose fate is open, and its commit index can be behind an earlier leader's.
+    pub(super) fn get_claim_indexes(&self) -> Option<ClaimIndexes> {
+        match &self.activity {
+            Activity::Hibernated { applied, .. } => {
+                Some(ClaimIndexes { last: applied.index, commit: applied.index })
+            }
+            Activity::Awake(awake) => {
+                let (last, commit) = (awake.group.get_last_index(), awake.group.get_commit());
+                (commit.term == awake.group.get_term())
+                    .then_some(ClaimIndexes { last, commit: commit.index })
+            }
+        }
+    }
+
+    /// Sends the current claim to the follower on `neighbor`, if this replica leads.
+    pub(super) fn announce_claim(&self, neighbor: NodeId, context: &mut Context) {
+        let Some(link) = self.get_links().iter().find(|link| link.peer.store == neighbor) else {
+            return;
+        };
+        let claim = Claim {
+            recipient: link.peer.replica,
+            term: self.get_term(),
+            epoch: self.state.descriptor.epoch,
+            indexes: self.get_claim_indexes(),
+        };
+        context.counters.increment(Counter::Claims);
+        context.sessions.send_claim(neighbor, self.get_region_id(), Some(claim));
+    }
+
+    /// Ends this term's claims. The withdrawal travels in the next round, before its timestamp counts.
+    pub(crate) fn withdraw_claims(&mut self, context: &mut Context) {
+        for link in self.get_links() {
+            context.sessions.send_claim(link.peer.store, self.get_region_id(), None);
+        }
+        self.wake(context).barriers.end_leadership();
+    }
+
+    /// Tells the followers that the last index of the standing claim is committed, so that they can
+    /// use that round's timestamp without waiting for the next append or round.
+    pub(crate) fn send_commit_notice(&mut self, context: &mut Context) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        let commit = awake.group.get_commit();
+        if !awake.barriers.take_due_notice(commit.index) {
+            return;
+        }
+        for FollowerLink { peer, .. } in self.get_links() {
+            if context.liveness.can_replicate_to(peer.store) {
+                context.counters.increment(Counter::RegionMessages);
+                context.send(
+                    peer.store,
+                    self.address_message(*peer, RegionBody::CommitNotice(commit)),
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_claim(
+        &mut self,
+        from: NodeId,
+        claim: Option<Claim>,
+        context: &mut Context,
+    ) {
+        let region = self.get_region_id();
+        let Some(claim) = claim.filter(|claim| claim.recipient == self.id) else {
+            if self.get_claimant() == Some(from) {
+                self.set_claim(None, context);
+                self.postpone_campaign(context.config.tuning.election_duration, context);
+            }
+            return;
+        };
+        let held = self.get_claim();
+        let newest_term = held.map_or(self.get_term(), |held| held.term);
+        if claim.term < newest_term {
+            context.counters.increment(Counter::ClaimRejections);
+            let verdict = Verdict { region, term: newest_term, is_accepted: false };
+            return context.sessions.send_verdict(from, verdict);
+        }
+        // This also ends a campaign for a lower term, so a replica that holds a claim never wins.
+        if self.is_leader() || (self.get_awake().is_some() && claim.term > self.get_term()) {
+            self.update_group(context, |group| group.observe_term(claim.term));
+        }
+        let is_new = held.is_none_or(|held| held.term != claim.term);
+        if is_new {
+            self.revoke_claim(claim.term, context);
+            context
+                .sessions
+                .send_verdict(from, Verdict { region, term: claim.term, is_accepted: true });
+        }
+        let accepted = AcceptedClaim { store: from, term: claim.term, indexes: claim.indexes };
+        self.set_claim(Some(accepted), context);
+        if is_new {
+            context.campaigns.cancel(region);
+            context.campaigns.finish_campaign(region);
+            self.consider_campaign(context);
+        }
+        if let Some(indexes) = claim.indexes {
+            self.observe_commit(LogPosition { index: indexes.commit, term: claim.term }, context);
+        }
+    }
+
+    /// Rejects the held claim, if any. The verdict travels with the next acknowledgement, so the
+    /// leader counts no round that this store examines from now on.
+    pub(crate) fn revoke_claim(&mut self, superseding_term: Term, context: &mut Context) {
+        if let Some(store) = self.get_claimant() {
+            context.counters.increment(Counter::ClaimRejections);
+            let region = self.get_region_id();
+            let verdict = Verdict { region, term: superseding_term, is_accepted: false };
+            context.sessions.send_verdict(store, verdict);
+            self.set_claim(None, context);
+        }
+    }
+
+    fn set_claim(&mut self, claim: Option<AcceptedClaim>, context: &mut Context) {
+        assert!(!self.is_leader(), "the leader of region {} got a claim", self.get_region_id());
+        self.detach(context);
+        self.role = Role::Follower { claim };
+    }
+
+    pub(super) fn handle_verdict(&mut self, from: NodeId, verdict: Verdict, context: &mut Context) {
+        let term = self.get_term();
+        if self.is_leader() && verdict.term > term {
+            self.update_group(context, |group| group.observe_term(verdict.term));
+        } else {
+            self.set_acceptance(from, verdict.is_accepted && verdict.term == term, context);
+        }
+    }
+
+    fn set_acceptance(&mut self, follower: NodeId, is_accepting: bool, context: &mut Context) {
+        let is_changed =
+            |link: &FollowerLink| link.peer.store == follower && link.is_accepting != is_accepting;
+        let Some(index) = self.get_links().iter().position(is_changed) else { return };
+        self.detach(context);
+        if let Role::Leader { links } = &mut self.role {
+            links[index].is_accepting = is_accepting;
+        }
+    }
+
+    /// Discards the claims and verdicts of the session with `neighbor`.
+    pub(super) fn end_session(&mut self, neighbor: NodeId, context: &mut Context) {
+        self.set_acceptance(neighbor, false, context);
+        if self.get_claimant() == Some(neighbor) {
+            self.set_claim(None, context);
+        }
+        self.consider_campaign(context);
+    }
+}

@@ -1,0 +1,50 @@
+//! A worker's side of the batched leader check: claims, verdicts and resolved timestamps.
+//!
+//! A claim that stands in a round is a barrier for that round's timestamp T. A follower that accepts
+//! it was at the claim's term or lower after T was issued, and so was the leader. They are a majority,
+//! so any later leader is elected after T was issued, and commits above it.
+
+mod barriers;
+mod claims;
+mod resolved;
+mod session_views;
+
+pub(crate) use self::barriers::Barriers;
+pub(crate) use self::resolved::Attachment;
+pub(crate) use self::session_views::SessionViews;
+use crate::internal::SessionInput;
+use crate::worker::Worker;
+
+impl Worker {
+    /// Every change detaches its replica before the new watermarks count.
+    pub(crate) fn examine_session(&mut self, input: SessionInput) {
+        let neighbor = input.neighbor;
+        if input.is_reset {
+            for region in self.context.sessions.list_shared_regions(neighbor) {
+                self.with_replica(region, |replica, context| {
+                    replica.end_session(neighbor, context)
+                });
+            }
+            self.context.sessions.reset(neighbor);
+        }
+        for update in input.deltas.claims {
+            self.with_replica(update.region, |replica, context| {
+                replica.handle_claim(neighbor, update.claim, context);
+            });
+        }
+        for verdict in input.deltas.verdicts {
+            self.with_replica(verdict.region, |replica, context| {
+                replica.handle_verdict(neighbor, verdict, context);
+            });
+        }
+        self.context.sessions.set_watermarks(neighbor, input.watermarks);
+    }
+
+    /// Adds the next chunk of claims to each new session.
+    pub(crate) fn announce_unsent_claims(&mut self) {
+        let limit = self.context.config.tuning.max_claims_per_round;
+        for (neighbor, region) in self.context.sessions.take_unsent_regions(limit) {
+            self.with_replica(region, |replica, context| replica.announce_claim(neighbor, context));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What one worker keeps for each check session.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use torpor_proto::check::{Claim, ClaimUpdate, Verdict};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{NodeId, RegionId};
+
+use crate::election::Liveness;
+use crate::internal::{Deltas, SessionReport, Watermarks};
+
+#[derive(Default)]
+struct SessionView {
+    /// The worker's regions that have a replica on the neighbor.
+    shared_regions: BTreeSet<RegionId>,
+    /// Hibernated leaders whose follower on the neighbor lacks entries.
+    lagging_regions: BTreeSet<RegionId>,
+    /// False until the neighbor has been heard.
+    is_open: bool,
+    /// The claims of the regions from this one on may not have been sent in this session.
+    first_unsent_region: Option<RegionId>,
+    watermarks: Watermarks,
+    outgoing: Deltas,
+}
+
+#[derive(Default)]
+pub(crate) struct SessionViews(BTreeMap<NodeId, SessionView>);
+
+impl SessionViews {
+    pub fn add_region(&mut self, descriptor: &RegionDescriptor, local_store: NodeId) {
+        for voter in descriptor.voters.iter().filter(|voter| voter.store != local_store) {
+            self.0.entry(voter.store).or_default().shared_regions.insert(descriptor.id);
+        }
+    }
+
+    pub fn list_shared_regions(&self, neighbor: NodeId) -> Vec<RegionId> {
+        self.0
+            .get(&neighbor)
+            .map_or(Vec::new(), |view| view.shared_regions.iter().copied().collect())
+    }
+
+    pub fn get_watermarks(&self, neighbor: NodeId) -> Watermarks {
+        self.0.get(&neighbor).map_or(Watermarks::default(), |view| view.watermarks)
+    }
+
+    pub(super) fn set_watermarks(&mut self, neighbor: NodeId, watermarks: Watermarks) {
+        self.0.entry(neighbor).or_default().watermarks = watermarks;
+    }
+
+    pub(super) fn reset(&mut self, neighbor: NodeId) {
+        let view = self.0.entry(neighbor).or_default();
+        view.is_open = true;
+        view.first_unsent_region = view.shared_regions.first().copied();
+        view.watermarks = Watermarks::default();
+        view.outgoing = Deltas::default();
+    }
+
+    fn get_outgoing(&mut self, neighbor: NodeId) -> Option<&mut Deltas> {
+        self.0.get_mut(&neighbor).filter(|view| view.is_open).map(|view| &mut view.outgoing)
+    }
+
+    pub(super) fn send_claim(&mut self, neighbor: NodeId, region: RegionId, claim: Option<Claim>) {
+        if let Some(outgoing) = self.get_outgoing(neighbor) {
+            outgoing.claims.push(ClaimUpdate { region, claim });
+        }
+    }
+
+    pub(super) fn send_verdict(&mut self, neighbor: NodeId, verdict: Verdict) {
+        if let Some(outgoing) = self.get_outgoing(neighbor) {
+            outgoing.verdicts.push(verdict);
+        }
+    }
+
+    /// Returns up to `limit` regions per session whose claims may not have been sent.
+    pub(super) fn take_unsent_regions(&mut self, limit: usize) -> Vec<(NodeId, RegionId)> {
+        let mut unsent = Vec::new();
+        for (&neighbor, view) in &mut self.0 {
+            let Some(first) = view.first_unsent_region else { continue };
+            let mut regions = view.shared_regions.range(first..).copied();
+            unsent.extend(regions.by_ref().take(limit).map(|region| (neighbor, region)));
+            view.first_unsent_region = regions.next();
+        }
+        unsent
+    }
+
+    pub fn add_lagging_region(&mut self, neighbor: NodeId, region: RegionId) {
+        self.0.entry(neighbor).or_default().lagging_regions.insert(region);
+    }
+
+    /// Returns up to `limit` regions per neighbor whose lagging follower can be reached again.
+    pub fn take_lagging_regions(&mut self, liveness: &Liveness, limit: usize) -> Vec<RegionId> {
+        let mut regions = Vec::new();
+        for (&neighbor, view) in &mut self.0 {
+            if !view.lagging_regions.is_empty() && liveness.can_replicate_to(neighbor) {
+                regions.extend(std::iter::from_fn(|| view.lagging_regions.pop_first()).take(limit));
+            }
+        }
+        regions
+    }
+
+    pub fn take_reports(&mut self) -> Vec<SessionReport> {
+        let reports = self.0.iter_mut().filter_map(|(&neighbor, view)| {
+            let deltas = mem::take(&mut view.outgoing);
+            let has_unsent_claims = view.first_unsent_region.is_some();
+            (has_unsent_claims || !deltas.claims.is_empty() || !deltas.verdicts.is_empty())
+                .then_some(SessionReport { neighbor, deltas, has_unsent_claims })
+        });
+        reports.collect()
+    }
+}

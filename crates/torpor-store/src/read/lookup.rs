@@ -1,0 +1,148 @@
+//! The engine read at the end of a read, merged with the values of committed locks.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
+use torpor_proto::read::{ReadResponse, ReadTarget, Row};
+use torpor_proto::txn::Mutation;
+use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
+
+use crate::engine::{Engine, Version};
+
+/// A scan returns after this many keys, so that deleted keys cannot make one page slow.
+const MAX_VISITED_KEYS: usize = 100_000;
+/// A read of more keys always goes to a task, so that it does not delay the worker.
+const MAX_INLINE_KEYS: usize = 16;
+
+#[derive(Debug)]
+pub(crate) struct Lookup {
+    pub target: ReadTarget,
+    /// `None` reads the newest version.
+    pub read_ts: Option<Timestamp>,
+    /// Versions that are committed, but may still be locks.
+    overlay: BTreeMap<Key, Version>,
+    store: NodeId,
+}
+
+/// Collects rows until a limit is reached.
+struct Page {
+    response: ReadResponse,
+    row_limit: usize,
+    byte_count: usize,
+    visited_count: usize,
+}
+
+impl Page {
+    /// Returns whether the page can take more.
+    fn add(&mut self, key: Key, version: Option<Version>) -> bool {
+        self.visited_count += 1;
+        if let Some(Version { commit_ts, value: Some(value) }) = version {
+            self.byte_count += key.len() + value.len();
+            self.response.rows.push(Row { key: key.clone(), value, commit_ts });
+        }
+        let is_full = self.response.rows.len() >= self.row_limit
+            || self.byte_count >= MAX_READ_BYTES
+            || self.visited_count >= MAX_VISITED_KEYS;
+        self.response.last_covered_key = is_full.then_some(key);
+        !is_full
+    }
+}
+
+fn pick_newer(left: Option<Version>, right: Option<Version>) -> Option<Version> {
+    left.into_iter().chain(right).max_by_key(|version| version.commit_ts)
+}
+
+impl Lookup {
+    pub fn new(target: ReadTarget, store: NodeId) -> Self {
+        Self { target, read_ts: None, overlay: BTreeMap::new(), store }
+    }
+
+    fn get_upper_ts(&self) -> Timestamp {
+        self.read_ts.unwrap_or(Timestamp::MAX)
+    }
+
+    /// At most one lock writes a key at a time, so no key is added twice.
+    pub fn add_committed(&mut self, mutation: &Mutation, commit_ts: Timestamp) {
+        if commit_ts <= self.get_upper_ts() {
+            let version = Version { commit_ts, value: mutation.value().cloned() };
+            self.overlay.insert(mutation.key().clone(), version);
+        }
+    }
+
+    pub fn try_run_cached(&self, engine: &dyn Engine) -> Option<ReadResponse> {
+        match &self.target {
+            ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS => {
+                self.read_keys(keys, |key| engine.get_cached(key, self.get_upper_ts())).ok()
+            }
+            _ => None,
+        }
+    }
+
+    pub fn run(&self, engine: &dyn Engine) -> ReadResponse {
+        match &self.target {
+            ReadTarget::Keys(keys) => {
+                let get = |key: &Key| Ok::<_, Infallible>(engine.get(key, self.get_upper_ts()));
+                let Ok(response) = self.read_keys(keys, get);
+                response
+            }
+            ReadTarget::Scan { range, is_reverse, row_limit } => {
+                self.scan(engine, range, *is_reverse, *row_limit as usize)
+            }
+        }
+    }
+
+    fn start_page(&self, row_limit: usize) -> Page {
+        let (read_ts, store) = (self.read_ts, self.store);
+        let response =
+            ReadResponse { rows: Default::default(), last_covered_key: None, read_ts, store };
+        Page { response, row_limit, byte_count: 0, visited_count: 0 }
+    }
+
+    fn read_keys<E>(
+        &self,
+        keys: &[Key],
+        get: impl Fn(&Key) -> Result<Option<Version>, E>,
+    ) -> Result<ReadResponse, E> {
+        let mut page = self.start_page(usize::MAX);
+        for key in keys {
+            if !page.add(key.clone(), pick_newer(get(key)?, self.overlay.get(key).cloned())) {
+                break;
+            }
+        }
+        page.response.last_covered_key.take_if(|key| keys.last() == Some(key));
+        Ok(page.response)
+    }
+
+    fn scan(
+        &self,
+        engine: &dyn Engine,
+        range: &KeyRange,
+        is_reverse: bool,
+        row_limit: usize,
+    ) -> ReadResponse {
+        let mut page = self.start_page(row_limit.min(MAX_READ_KEYS));
+        // The next key of the overlay is last.
+        let mut overlay = Vec::from_iter(self.overlay.clone());
+        if !is_reverse {
+            overlay.reverse();
+        }
+        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
+            let is_before =
+                |(next, _): &mut (Key, _)| if is_reverse { *next > key } else { *next < key };
+            while let Some((earlier_key, earlier_version)) = overlay.pop_if(is_before) {
+                if !page.add(earlier_key, Some(earlier_version)) {
+                    return false;
+                }
+            }
+            let locked = overlay.pop_if(|(next, _)| *next == key).map(|(_, version)| version);
+            page.add(key, pick_newer(Some(version), locked))
+        });
+        while page.response.last_covered_key.is_none()
+            && let Some((key, version)) = overlay.pop()
+        {
+            page.add(key, Some(version));
+        }
+        page.response
+    }
+}

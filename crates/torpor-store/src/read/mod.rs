@@ -1,0 +1,236 @@
+//! Reads at any replica, by ReadIndex. None of this wakes a hibernated replica.
+//!
+//! A read takes a timestamp if it needs one, gets a read index from a confirmed leader
+//! ([`read_index`]), waits until that index is applied, asks for the decisions of the locks in its
+//! way, and then reads the engine ([`lookup`]).
+
+mod lookup;
+mod read_index;
+
+use std::mem;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::check::Health;
+use torpor_proto::message::QueryId;
+use torpor_proto::placement::{Decision, DecisionIntent};
+use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
+use torpor_proto::request::Response;
+use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
+
+pub(crate) use self::lookup::Lookup;
+pub(crate) use self::read_index::{IndexRequester, hash_key};
+use crate::Counter;
+use crate::internal::Asker;
+use crate::io::Token;
+use crate::region::Lock;
+use crate::replica::{Activity, Replica};
+use crate::task::Job;
+use crate::worker::{Context, TicketHolder, Worker};
+
+/// A read that has waited this many rounds is refused, so that the client tries another replica.
+const READ_TIMEOUT_ROUNDS: u32 = 4;
+
+pub(crate) type ReadId = QueryId;
+
+#[derive(Default)]
+pub(crate) struct PendingReads {
+    reads: FxHashMap<ReadId, PendingRead>,
+    /// The reads whose read index has been applied. They run once the engine has been written.
+    pub indexed: Vec<ReadId>,
+}
+
+struct PendingRead {
+    region: RegionId,
+    token: Token,
+    started_at: MonotonicTime,
+    lookup: Lookup,
+    awaiting: Awaiting,
+}
+
+/// What a read waits for.
+enum Awaiting {
+    Timestamp,
+    /// The request for a read index, or a leader's request for a term, has been sent.
+    Confirmation,
+    Apply,
+    Decisions(Vec<Lock>),
+}
+
+impl Context {
+    fn refuse_read(&mut self, id: ReadId, cause: &str) {
+        if let Some(read) = self.reads.reads.remove(&id) {
+            self.counters.increment(Counter::ReadsRefused);
+            let (store, region) = (self.config.store, read.region);
+            let message =
+                format!("store {store} cannot confirm a read of region {region}: {cause}");
+            self.reply(read.token, Err(Error::Unavailable(message)));
+        }
+    }
+
+    /// Answers from memory, or hands the read to a thread that may block.
+    fn run_lookup(&mut self, token: Token, lookup: Lookup) {
+        self.counters.increment(Counter::Reads);
+        match lookup.try_run_cached(&*self.engine) {
+            Some(response) => self.reply(token, Ok(Response::Read(response))),
+            None => self.run_task(Job::Read { token, lookup }),
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn start_read(&self, token: Token, request: ReadRequest, context: &mut Context) {
+        let ReadRequest { target, consistency } = request;
+        let region = self.get_region_id();
+        if let Err(error) = target.validate() {
+            return context.reply(token, Err(error));
+        }
+        if !target.is_within(&self.state.descriptor.range) {
+            return context.reply(token, Err(Error::StaleRoute(region)));
+        }
+        let is_single_key = matches!(&target, ReadTarget::Keys(keys) if keys.len() == 1);
+        let mut lookup = Lookup::new(target, context.config.store);
+        let needs_timestamp = match consistency {
+            Consistency::Fresh => !is_single_key,
+            Consistency::FreshSnapshot => true,
+            Consistency::At(timestamp) | Consistency::NotBefore(timestamp) => {
+                let is_exact = matches!(consistency, Consistency::At(_));
+                let resolved_ts = self.get_resolved_ts(&context.sessions);
+                if timestamp <= resolved_ts {
+                    context.counters.increment(Counter::LocalPastReads);
+                    lookup.read_ts = Some(if is_exact { timestamp } else { resolved_ts });
+                    return context.run_lookup(token, lookup);
+                }
+                // A barrier holds only for a timestamp that was issued before it.
+                lookup.read_ts = is_exact.then_some(timestamp);
+                !is_exact || timestamp > context.newest_ts
+            }
+        };
+        let id = context.take_query_id();
+        let awaiting = Awaiting::Timestamp;
+        let read = PendingRead { region, token, started_at: context.now, lookup, awaiting };
+        context.reads.reads.insert(id, read);
+        if !needs_timestamp {
+            self.request_read_index(id, context);
+        } else if context.liveness.health == Health::NoTimestamps {
+            context.refuse_read(id, "the timestamp service does not answer");
+        } else {
+            context.tickets.request(TicketHolder::Read(id));
+        }
+    }
+
+    /// A lock can stand for a transaction that is already acknowledged, so the read needs its
+    /// decision. It does not wait for an undecided one, which can only commit later.
+    fn run_indexed_read(&self, id: ReadId, mut read: PendingRead, context: &mut Context) {
+        let Lookup { target, read_ts, .. } = &read.lookup;
+        let is_in_the_way = |lock: &&Lock| {
+            read_ts.is_none_or(|read_ts| lock.min_commit_ts <= read_ts)
+                && !select_mutations(&lock.content.mutations, target).is_empty()
+        };
+        let locks: Vec<_> = self.state.locks.iter().filter(is_in_the_way).cloned().collect();
+        if locks.is_empty() {
+            return context.run_lookup(read.token, read.lookup);
+        }
+        context.counters.increment(Counter::ReadLockQueries);
+        for lock in &locks {
+            context.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
+        }
+        read.awaiting = Awaiting::Decisions(locks);
+        context.reads.reads.insert(id, read);
+    }
+}
+
+fn select_mutations<'a>(mutations: &'a [Mutation], target: &ReadTarget) -> Vec<&'a Mutation> {
+    match target {
+        ReadTarget::Keys(keys) => {
+            keys.iter().filter_map(|key| find_mutation(mutations, key)).collect()
+        }
+        ReadTarget::Scan { range, .. } => slice_mutations(mutations, range).iter().collect(),
+    }
+}
+
+impl Worker {
+    pub(crate) fn handle_read_timestamp(&mut self, id: ReadId, fresh_ts: Timestamp) {
+        let Some(read) = self.context.reads.reads.get_mut(&id) else { return };
+        let (region, token) = (read.region, read.token);
+        let read_ts = *read.lookup.read_ts.get_or_insert(fresh_ts);
+        if read_ts > fresh_ts {
+            self.context.reads.reads.remove(&id);
+            let message = format!(
+                "timestamp {read_ts} is in the future; the current timestamp is {fresh_ts}"
+            );
+            return self.context.reply(token, Err(Error::InvalidArgument(message)));
+        }
+        self.with_replica(region, |replica, context| replica.request_read_index(id, context));
+    }
+
+    pub(crate) fn run_indexed_reads(&mut self) {
+        let mut ids = mem::take(&mut self.context.reads.indexed);
+        for id in ids.drain(..) {
+            let Some(read) = self.context.reads.reads.remove(&id) else { continue };
+            match self.replicas.get(&read.region) {
+                Some(replica) if read.lookup.target.is_within(&replica.state.descriptor.range) => {
+                    replica.run_indexed_read(id, read, &mut self.context);
+                }
+                _ => self.context.reply(read.token, Err(Error::StaleRoute(read.region))),
+            }
+        }
+        self.context.reads.indexed = ids;
+    }
+
+    pub(crate) fn handle_read_decision(
+        &mut self,
+        id: ReadId,
+        attempt: AttemptId,
+        decision: Option<Decision>,
+    ) {
+        let context = &mut self.context;
+        let Some(read) = context.reads.reads.get_mut(&id) else { return };
+        let Awaiting::Decisions(locks) = &mut read.awaiting else { return };
+        let Some(lock) = locks.extract_if(.., |lock| lock.attempt == attempt).next() else {
+            return;
+        };
+        match decision {
+            Some(Decision::Committed(commit_ts)) if commit_ts >= lock.min_commit_ts => {
+                context.counters.increment(Counter::ReadsThroughLocks);
+                for mutation in select_mutations(&lock.content.mutations, &read.lookup.target) {
+                    read.lookup.add_committed(mutation, commit_ts);
+                }
+            }
+            Some(Decision::Committed(_) | Decision::Aborted | Decision::Undecided { .. }) => {}
+            // The attempt may have committed, and been resolved beyond this replica's applied index.
+            Some(Decision::Expired) => return context.refuse_read(id, "a lock has expired"),
+            None => return context.refuse_read(id, "the timestamp service does not answer"),
+        }
+        if locks.is_empty()
+            && let Some(read) = context.reads.reads.remove(&id)
+        {
+            context.run_lookup(read.token, read.lookup);
+        }
+    }
+
+    /// Once a round: refuses the reads that timed out, and lets leaders ask their other follower.
+    pub(crate) fn check_pending_reads(&mut self) {
+        let (now, interval) = (self.context.now, self.context.get_rounds(1));
+        let reads = &mut self.context.reads.reads;
+        reads.shrink_to(2 * reads.len() + 256);
+        let slow_reads = reads.iter().filter(|(_, read)| now - read.started_at >= interval);
+        let mut slow_reads: Vec<_> =
+            slow_reads.map(|(&id, read)| (id, read.region, now - read.started_at)).collect();
+        slow_reads.sort_unstable();
+        for (id, region, age) in slow_reads {
+            if age < READ_TIMEOUT_ROUNDS * interval {
+                self.with_replica(region, |replica, context| {
+                    replica.repeat_term_request(id, context)
+                });
+                continue;
+            }
+            self.context.refuse_read(id, "timed out");
+            self.with_replica(region, |replica, _| {
+                if let Activity::Awake(awake) = &mut replica.activity {
+                    awake.apply_waiters.retain(|(_, waiter)| *waiter != id);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Getting a read index in one round trip.
+//!
+//! A leader and one follower are a majority. So the leader's term is confirmed for a read when it
+//! learns that one follower was at that term or lower after the read began. A follower's request
+//! carries its own term, and a leader asks a follower for it.
+
+use torpor_proto::Term;
+use torpor_proto::message::{QueryId, ReadScope, RegionBody};
+use torpor_proto::raft::LogPosition;
+use torpor_proto::read::ReadTarget;
+use torpor_proto::region::Peer;
+
+use super::{Awaiting, PendingRead, ReadId};
+use crate::Counter;
+use crate::replica::{Activity, Replica};
+use crate::worker::Context;
+
+/// A follower whose log ends this far before the read index refuses the read at once.
+const MAX_MISSING_ENTRIES: u64 = 256;
+
+#[derive(Clone, Copy)]
+pub(crate) enum IndexRequester {
+    Local(ReadId),
+    Follower(Peer, QueryId),
+}
+
+/// The hash in [`ReadScope::KeyHash`]. It is part of the protocol between stores.
+pub(crate) fn hash_key(key: &[u8]) -> u32 {
+    crc32fast::hash(key)
+}
+
+impl PendingRead {
+    fn get_scope(&self) -> ReadScope {
+        match &self.lookup.target {
+            ReadTarget::Keys(keys) if self.lookup.read_ts.is_none() => {
+                ReadScope::KeyHash(hash_key(&keys[0]))
+            }
+            _ => ReadScope::Barrier,
+        }
+    }
+}
+
+impl Context {
+    /// Returns the scope of a read that awaits its confirmation, and moves it on. An ID is never
+    /// reused, so a delayed reply cannot confirm a later read.
+    fn confirm_read(&mut self, id: ReadId) -> Option<ReadScope> {
+        let read = self.reads.reads.get_mut(&id)?;
+        matches!(read.awaiting, Awaiting::Confirmation).then(|| {
+            read.awaiting = Awaiting::Apply;
+            read.get_scope()
+        })
+    }
+}
+
+impl Replica {
+    fn send_read_message(&self, to: Peer, body: RegionBody, context: &mut Context) {
+        context.counters.increment(Counter::ReadMessages);
+        context.send(to.store, self.address_message(to, body));
+    }
+
+    /// Runs after the read began, and after its timestamp was issued.
+    pub(super) fn request_read_index(&self, id: ReadId, context: &mut Context) {
+        let Some(read) = context.reads.reads.get_mut(&id) else { return };
+        read.awaiting = Awaiting::Confirmation;
+        let scope = read.get_scope();
+        let is_answering = |peer: &Peer| context.liveness.is_answering(peer.store);
+        if self.is_leader() {
+            // The follower that acknowledged the newest round is the least likely to have failed.
+            let followers = self.get_links().iter().map(|link| link.peer).filter(is_answering);
+            match followers
+                .max_by_key(|peer| context.sessions.get_watermarks(peer.store).acknowledged)
+            {
+                Some(follower) => {
+                    self.send_read_message(follower, RegionBody::TermRequest { id }, context)
+                }
+                None => context.refuse_read(id, "no follower answers"),
+            }
+        } else if self.is_pulling() {
+            context.refuse_read(id, "the replica is catching up");
+        } else if let Some(leader) = self.find_leader().filter(is_answering) {
+            let body = RegionBody::ReadIndexRequest { id, term: self.get_term(), scope };
+            self.send_read_message(leader, body, context);
+        } else {
+            context.campaigns.prioritize(self.get_region_id(), context.now);
+            context.refuse_read(id, "no leader answers");
+        }
+    }
+
+    pub(super) fn repeat_term_request(&self, id: ReadId, context: &mut Context) {
+        let awaiting = context.reads.reads.get(&id).map(|read| &read.awaiting);
+        if matches!(awaiting, Some(Awaiting::Confirmation)) {
+            for link in self.get_links() {
+                self.send_read_message(link.peer, RegionBody::TermRequest { id }, context);
+            }
+        }
+    }
+
+    pub(crate) fn handle_term_request(&self, from: Peer, id: QueryId, context: &mut Context) {
+        self.send_read_message(from, RegionBody::TermReply { id, term: self.get_term() }, context);
+    }
+
+    pub(crate) fn handle_term_reply(&mut self, id: ReadId, term: Term, context: &mut Context) {
+        if let Some(scope) = context.confirm_read(id) {
+            self.find_read_index(IndexRequester::Local(id), term, scope, context);
+        }
+    }
+
+    pub(crate) fn handle_read_index_request(
+        &mut self,
+        from: Peer,
+        id: QueryId,
+        term: Term,
+        scope: ReadScope,
+        context: &mut Context,
+    ) {
+        self.find_read_index(IndexRequester::Follower(from, id), term, scope, context);
+    }
+
+    fn find_read_index(
+        &mut self,
+        requester: IndexRequester,
+        follower_term: Term,
+        scope: ReadScope,
+        context: &mut Context,
+    ) {
+        if !self.is_leader() || follower_term > self.get_term() {
+            return self.send_read_index(requester, None, context);
+        }
+        let commit = match &mut self.activity {
+            Activity::Hibernated { applied, .. } => Some(*applied),
+            Activity::Awake(awake) => match &mut awake.pipeline {
+                // Without an entry of its own term, the commit index can be behind an earlier leader's.
+                None => None,
+                Some(pipeline) if pipeline.has_writes_in_flight(scope) => {
+                    context.counters.increment(Counter::ReadBarriers);
+                    pipeline.add_read(requester, awake.group.get_last_index());
+                    return;
+                }
+                // Acknowledgements are sent at apply, so every acknowledged write is applied.
+                Some(_) => Some(awake.group.get_applied()),
+            },
+        };
+        self.send_read_index(requester, commit, context);
+    }
+
+    /// Answers with a position that this leader has applied, or refuses.
+    pub(crate) fn send_read_index(
+        &self,
+        requester: IndexRequester,
+        commit: Option<LogPosition>,
+        context: &mut Context,
+    ) {
+        match (requester, commit) {
+            (IndexRequester::Follower(peer, id), _) => {
+                self.send_read_message(peer, RegionBody::ReadIndexReply { id, commit }, context);
+            }
+            (IndexRequester::Local(id), Some(_)) => context.reads.indexed.push(id),
+            (IndexRequester::Local(id), None) => context.refuse_read(id, "leadership is changing"),
+        }
+    }
+
+    pub(crate) fn handle_read_index_reply(
+        &mut self,
+        id: ReadId,
+        commit: Option<LogPosition>,
+        context: &mut Context,
+    ) {
+        if context.confirm_read(id).is_none() {
+            return;
+        }
+        let Some(commit) = commit else { return context.refuse_read(id, "leadership is changing") };
+        if commit.index <= self.get_applied().index {
+            return context.reads.indexed.push(id);
+        }
+        match &mut self.activity {
+            Activity::Awake(awake)
+                if commit.index.0 <= awake.group.get_last_index().0 + MAX_MISSING_ENTRIES =>
+            {
+                awake.apply_waiters.push((commit, id));
+                self.observe_commit(commit, context);
+            }
+            _ => context.refuse_read(id, "the replica is catching up"),
+        }
+    }
+}

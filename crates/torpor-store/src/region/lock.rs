@@ -1,0 +1,76 @@
+//! The lock that one attempt of a cross-region transaction holds in one region.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::txn::{
+    AttemptId, CommittedWrite, LockRequest, Mutation, Outcome, RetryKey, RetryRecord, Txn,
+    TxnHeader, find_mutation, slice_mutations,
+};
+use torpor_proto::{Key, KeyRange, Timestamp};
+
+use super::Effects;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Lock {
+    pub attempt: AttemptId,
+    /// The attempt commits at or above this timestamp, or this lock is a late duplicate.
+    pub min_commit_ts: Timestamp,
+    pub content: Arc<LockContent>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LockContent {
+    pub header: TxnHeader,
+    pub first_try_ms: u64,
+    /// Set in the region that keeps the transaction's retry record.
+    pub anchor_key: Option<Key>,
+    /// The read set and the keys of the conditions.
+    pub read_spans: Vec<KeyRange>,
+    pub mutations: Vec<Mutation>,
+}
+
+impl Lock {
+    pub fn new(request: LockRequest, min_commit_ts: Timestamp) -> Self {
+        let Txn { header, first_try_ms, conditions, read_set, mutations } = request.part;
+        let mut read_spans = read_set.spans;
+        read_spans.extend(conditions.iter().map(|condition| KeyRange::from_key(&condition.key)));
+        let anchor_key = request.anchor_key;
+        let content = LockContent { header, first_try_ms, anchor_key, read_spans, mutations };
+        Self { attempt: request.attempt, min_commit_ts, content: Arc::new(content) }
+    }
+
+    /// Returns whether `txn` writes what this lock reads or writes, or reads what it writes. Two
+    /// attempts of one transaction always conflict, because both would write its retry record.
+    pub fn conflicts_with(&self, txn: &Txn) -> bool {
+        let LockContent { header, read_spans, mutations, .. } = &*self.content;
+        let is_written = |key: &Key| find_mutation(mutations, key).is_some();
+        header.id == txn.header.id
+            || txn.mutations.iter().any(|mutation| is_written(mutation.key()))
+            || txn.conditions.iter().any(|condition| is_written(&condition.key))
+            || txn.read_set.spans.iter().any(|span| !slice_mutations(mutations, span).is_empty())
+            || read_spans.iter().any(|span| !slice_mutations(&txn.mutations, span).is_empty())
+    }
+
+    /// Returns what committing this lock writes, or `None` if the attempt committed below
+    /// `min_commit_ts`: the lock is then a duplicate, taken after the original was resolved.
+    pub fn get_commit_effects(&self, commit_ts: Timestamp) -> Option<Effects> {
+        if commit_ts < self.min_commit_ts {
+            return None;
+        }
+        let LockContent { header, first_try_ms, anchor_key, mutations, .. } = &*self.content;
+        let write = (!mutations.is_empty()).then(|| {
+            Arc::new(CommittedWrite {
+                commit_ts,
+                header: header.clone(),
+                mutations: mutations.clone(),
+            })
+        });
+        let record = anchor_key.clone().map(|anchor_key| RetryRecord {
+            key: RetryKey { anchor_key, id: header.id, first_try_ms: *first_try_ms },
+            recorded_ts: commit_ts,
+            outcome: Outcome::Committed(commit_ts),
+        });
+        Some(Effects { commit_ts: Some(commit_ts), write, record })
+    }
+}

@@ -1,0 +1,29 @@
+//! What a store writes to its log and to its engine about regions.
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::RegionId;
+use torpor_proto::message::DataChunk;
+use torpor_proto::raft::LogPosition;
+use torpor_raft::{HardState, LogAppend};
+
+use super::RegionState;
+
+/// A replica as of one applied entry. The engine holds all data up to that entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RegionRecord {
+    pub hard_state: HardState,
+    pub applied: LogPosition,
+    pub state: RegionState,
+}
+
+/// One record of the store's log is a list of these.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LogItem {
+    Append {
+        region: RegionId,
+        append: LogAppend,
+    },
+    /// A snapshot replaced the replica's state and log. Its data is in earlier `Import` items.
+    Snapshot(Box<RegionRecord>),
+    Import(Box<DataChunk>),
+}

@@ -1,0 +1,104 @@
+//! A region's replicated state machine.
+//!
+//! The leader validates, so applying a command never reads the engine. That makes it repeatable:
+//! the state is stored only at checkpoints, and recovery applies the log again from there.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::Timestamp;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::txn::{AttemptId, CommittedWrite, Outcome, RetryKey, RetryRecord};
+
+use super::Lock;
+
+/// The content of a log entry, after the epoch in which it was proposed.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Commits a one-region transaction that has mutations, with its retry record.
+    Write {
+        write: Arc<CommittedWrite>,
+        first_try_ms: u64,
+    },
+    /// Records the outcome of a transaction that writes nothing.
+    Record(RetryRecord),
+    Lock(Lock),
+    /// Turns the attempt's lock into versions at `commit_ts`, or removes it.
+    Resolve {
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+    },
+    /// Raises `min_commit_ts`: the attempt had no decision as of the timestamp before it.
+    Push {
+        attempt: AttemptId,
+        min_commit_ts: Timestamp,
+    },
+}
+
+/// What a command writes to the engine.
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// Also set by a lock that only read, so that later writers commit above it.
+    pub commit_ts: Option<Timestamp>,
+    pub write: Option<Arc<CommittedWrite>>,
+    pub record: Option<RetryRecord>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RegionState {
+    pub descriptor: RegionDescriptor,
+    /// The highest timestamp of any version, retry record or released read span. Every later
+    /// `Write`, `Record` and `Lock` in the log is above it.
+    pub newest_commit_ts: Timestamp,
+    pub locks: Vec<Lock>,
+}
+
+impl RegionState {
+    pub fn new(descriptor: RegionDescriptor) -> Self {
+        Self { descriptor, newest_commit_ts: Timestamp::ZERO, locks: Vec::new() }
+    }
+
+    /// Lowers `timestamp` below everything at which a present lock can commit.
+    pub fn clamp_below_locks(&self, timestamp: Timestamp) -> Timestamp {
+        self.locks.iter().map(|lock| lock.min_commit_ts.previous()).fold(timestamp, Timestamp::min)
+    }
+
+    /// Returns a timestamp such that no later entry writes anything at or below it.
+    pub fn get_complete_ts(&self) -> Timestamp {
+        self.clamp_below_locks(self.newest_commit_ts)
+    }
+
+    pub fn apply(&mut self, command: Command) -> Effects {
+        let effects = match command {
+            Command::Write { write, first_try_ms } => {
+                let commit_ts = write.commit_ts;
+                let anchor_key = write.mutations[0].key().clone();
+                let key = RetryKey { anchor_key, id: write.header.id, first_try_ms };
+                let outcome = Outcome::Committed(commit_ts);
+                let record = RetryRecord { key, recorded_ts: commit_ts, outcome };
+                Effects { commit_ts: Some(commit_ts), write: Some(write), record: Some(record) }
+            }
+            Command::Record(record) => {
+                Effects { commit_ts: Some(record.recorded_ts), write: None, record: Some(record) }
+            }
+            Command::Lock(lock) => {
+                self.locks.push(lock);
+                Effects::default()
+            }
+            Command::Resolve { attempt, commit_ts } => {
+                let lock = self.locks.extract_if(.., |lock| lock.attempt == attempt).next();
+                let effects =
+                    lock.zip(commit_ts).and_then(|(lock, ts)| lock.get_commit_effects(ts));
+                effects.unwrap_or_default()
+            }
+            Command::Push { attempt, min_commit_ts } => {
+                if let Some(lock) = self.locks.iter_mut().find(|lock| lock.attempt == attempt) {
+                    lock.min_commit_ts = lock.min_commit_ts.max(min_commit_ts);
+                }
+                Effects::default()
+            }
+        };
+        self.newest_commit_ts = self.newest_commit_ts.max(effects.commit_ts.unwrap_or_default());
+        effects
+    }
+}

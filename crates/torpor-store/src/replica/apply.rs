@@ -1,0 +1,66 @@
+//! Applies committed entries, and releases what waited for them.
+
+use torpor_proto::{Epoch, LogIndex, codec};
+
+use super::{Activity, Replica};
+use crate::Counter;
+use crate::region::Command;
+use crate::txn::Pipeline;
+use crate::worker::Context;
+
+impl Replica {
+    pub(super) fn apply_committed(&mut self, context: &mut Context) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        // The entries that a waiting read needs can arrive after the leader's reply.
+        if let Some(&(commit, _)) = awake.apply_waiters.last()
+            && !awake.group.is_leader()
+        {
+            awake.group.observe_commit(commit);
+        }
+        while let Activity::Awake(awake) = &mut self.activity
+            && let Some((index, entry)) = awake.group.take_committed_entry()
+        {
+            context.counters.increment(Counter::EntriesApplied);
+            if !entry.data.is_empty() {
+                self.apply_entry(index, &entry.data, context);
+            }
+        }
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        let applied = awake.group.get_applied();
+        let released =
+            awake.apply_waiters.extract_if(.., |(commit, _)| commit.index <= applied.index);
+        context.reads.indexed.extend(released.map(|(_, read)| read));
+        if !awake.group.is_leader() || applied.term < awake.group.get_term() {
+            return;
+        }
+        if awake.pipeline.is_none() {
+            awake.pipeline = Some(Box::new(Pipeline::new(&self.state, context.now)));
+            context.campaigns.finish_campaign(self.state.descriptor.id);
+            context.needs_extra_round = true;
+            self.query_inherited_locks(context);
+        }
+        self.release_applied_requests(context);
+        self.send_commit_notice(context);
+    }
+
+    fn apply_entry(&mut self, index: LogIndex, data: &[u8], context: &mut Context) {
+        let region = self.get_region_id();
+        let (epoch, command): (Epoch, Command) = codec::decode(data)
+            .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
+        assert_eq!(epoch, self.state.descriptor.epoch, "epoch of entry {index} of region {region}");
+        let effects = self.state.apply(command);
+        if let Some(commit_ts) = effects.commit_ts {
+            assert!(
+                commit_ts > self.resolved_ts,
+                "entry {index} of region {region} commits at {commit_ts:?}, which is not above the \
+                 resolved timestamp {:?}",
+                self.resolved_ts
+            );
+        }
+        if let (Some(write), Activity::Awake(awake)) = (&effects.write, &mut self.activity) {
+            awake.recent_writes.insert(write);
+        }
+        context.engine_batch.writes.extend(effects.write);
+        context.engine_batch.retry_records.extend(effects.record);
+    }
+}

@@ -1,0 +1,153 @@
+//! Dropping an idle replica's Raft group, and building it again.
+
+use torpor_proto::RegionId;
+use torpor_proto::{LogIndex, ReplicaId, Timestamp, codec};
+use torpor_raft::{DurableState, RaftGroup};
+
+use super::{Activity, Awake, FollowerLink, Replica, Role};
+use crate::Counter;
+use crate::feed::RecentWrites;
+use crate::leader_check::Barriers;
+use crate::region::{LogItem, RegionRecord};
+use crate::txn::Pipeline;
+use crate::worker::Context;
+
+impl Replica {
+    /// Builds a replica at the store's start. It is hibernated unless it has locks or entries that
+    /// are not known to be committed.
+    pub fn load(
+        id: ReplicaId,
+        record: RegionRecord,
+        log: Option<DurableState>,
+        is_initial_leader: bool,
+        context: &mut Context,
+    ) -> Self {
+        let RegionRecord { hard_state, applied, state } = record;
+        let mut replica = Self {
+            id,
+            state,
+            resolved_ts: Timestamp::ZERO,
+            role: Role::Follower { claim: None },
+            activity: Activity::Hibernated { hard_state, applied },
+        };
+        if is_initial_leader {
+            replica.take_leader_role(applied.index, context);
+        }
+        if log.is_some() || !replica.state.locks.is_empty() {
+            replica.build_group(log.unwrap_or(DurableState::new(hard_state, applied)), context);
+            replica.advance(context);
+            if replica.is_quiescent(context) {
+                replica.hibernate(context);
+            }
+        }
+        replica
+    }
+
+    pub fn take_leader_role(&mut self, matched_index: LogIndex, context: &mut Context) {
+        let followers = self.state.descriptor.voters.iter().filter(|peer| peer.replica != self.id);
+        let links = followers.map(|&peer| FollowerLink {
+            peer,
+            is_accepting: false,
+            matched_index,
+            retransmit_at: None,
+        });
+        self.role = Role::Leader { links: links.collect() };
+        context.leader_count += 1;
+    }
+
+    /// Returns the awake state, after building it if necessary.
+    pub fn wake(&mut self, context: &mut Context) -> &mut Awake {
+        if let Activity::Hibernated { hard_state, applied } = self.activity {
+            context.counters.increment(Counter::Wakeups);
+            self.detach(context);
+            self.build_group(DurableState::new(hard_state, applied), context);
+        }
+        match &mut self.activity {
+            Activity::Awake(awake) => awake,
+            Activity::Hibernated { .. } => unreachable!("the group was just built"),
+        }
+    }
+
+    fn build_group(&mut self, state: DurableState, context: &mut Context) {
+        let applied_index = state.applied.index;
+        let voters = self.state.descriptor.voters.iter().map(|voter| voter.replica);
+        let mut group = RaftGroup::new(self.id, voters, state);
+        let (mut barriers, mut pipeline) = (Barriers::default(), None);
+        if let Role::Leader { links } = &mut self.role {
+            // Leadership is held only in memory, so this process led the term when it hibernated.
+            group.restore_leadership(
+                links.iter().map(|link| (link.peer.replica, link.matched_index)),
+            );
+            for link in links.iter_mut().filter(|link| link.matched_index < applied_index) {
+                link.retransmit_at = Some(context.now);
+            }
+            barriers = Barriers::for_woken_leader(context.round_ts, applied_index);
+            pipeline = Some(Box::new(Pipeline::new(&self.state, context.now)));
+        }
+        self.activity = Activity::Awake(Box::new(Awake {
+            group,
+            is_touched: false,
+            last_active_at: context.now,
+            previous_round_applied_index: applied_index,
+            barriers,
+            recent_writes: RecentWrites::new(self.state.newest_commit_ts),
+            apply_waiters: Vec::new(),
+            pipeline,
+            pull: None,
+        }));
+        context.awake_regions.insert(self.get_region_id());
+        context.dirty_regions.insert(self.get_region_id());
+    }
+
+    /// Runs last in a round, so a leader's standing claim is the one that hibernation implies.
+    pub fn try_hibernate(&mut self, context: &mut Context) {
+        let delay = context.config.tuning.hibernation_delay;
+        if self.get_awake().is_some_and(|awake| context.now - awake.last_active_at >= delay)
+            && self.is_quiescent(context)
+        {
+            context.counters.increment(Counter::Hibernations);
+            self.hibernate(context);
+        }
+    }
+
+    fn is_quiescent(&self, context: &Context) -> bool {
+        let Some(awake) = self.get_awake() else { return true };
+        // A follower that is down does not keep its leader awake.
+        let is_follower_settled = |link: &FollowerLink| {
+            link.matched_index == awake.group.get_last_index()
+                || !context.liveness.can_replicate_to(link.peer.store)
+        };
+        awake.group.is_idle()
+            && !awake.is_touched
+            && self.state.locks.is_empty()
+            && awake.apply_waiters.is_empty()
+            && awake.pull.is_none()
+            && awake.pipeline.as_ref().map_or(!self.is_leader(), |pipeline| pipeline.is_idle())
+            && self.get_links().iter().all(is_follower_settled)
+    }
+
+    fn hibernate(&mut self, context: &mut Context) {
+        let (region, applied) = (self.get_region_id(), self.get_applied());
+        for link in self.get_links().iter().filter(|link| link.matched_index < applied.index) {
+            context.sessions.add_lagging_region(link.peer.store, region);
+        }
+        self.state.locks = Vec::new();
+        self.activity = Activity::Hibernated { hard_state: self.get_hard_state(), applied };
+        context.awake_regions.remove(&region);
+    }
+
+    /// Logs the unapplied entries again, and returns the record that replaces all older log records.
+    pub fn write_checkpoint(&self, context: &mut Context) -> (RegionId, Vec<u8>) {
+        let region = self.get_region_id();
+        let append = self.get_awake().map(|awake| awake.group.get_unapplied_append());
+        if let Some(append) = append.filter(|append| !append.entries.is_empty()) {
+            context.log.items.push(LogItem::Append { region, append });
+        }
+        (region, codec::encode(&self.get_record()))
+    }
+
+    pub(super) fn get_record(&self) -> RegionRecord {
+        let (hard_state, applied) = (self.get_hard_state(), self.get_applied());
+        RegionRecord { hard_state, applied, state: self.state.clone() }
+    }
+}

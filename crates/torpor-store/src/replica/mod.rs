@@ -1,0 +1,156 @@
+//! One replica of a region. Each module of the crate adds the methods for its own topic.
+
+mod apply;
+mod hibernation;
+mod replication;
+mod snapshot;
+mod status;
+
+use smallvec::SmallVec;
+use torpor_proto::check::ClaimIndexes;
+use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::raft::LogPosition;
+use torpor_proto::region::Peer;
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
+use torpor_raft::{HardState, RaftGroup};
+
+use self::snapshot::Pull;
+pub(crate) use self::snapshot::PullQueue;
+use crate::feed::RecentWrites;
+use crate::leader_check::Barriers;
+use crate::read::ReadId;
+use crate::region::RegionState;
+use crate::txn::Pipeline;
+
+pub(crate) struct Replica {
+    pub id: ReplicaId,
+    pub state: RegionState,
+    /// The resolved timestamp, or a lower bound of it while the replica is attached to a watermark.
+    pub resolved_ts: Timestamp,
+    /// Agrees with the Raft group after every input.
+    pub role: Role,
+    pub activity: Activity,
+}
+
+pub(crate) enum Role {
+    /// Includes candidates. A claim is held only while it is accepted.
+    Follower {
+        claim: Option<AcceptedClaim>,
+    },
+    Leader {
+        links: SmallVec<[FollowerLink; 2]>,
+    },
+}
+
+/// Its term is never below the replica's.
+#[derive(Clone, Copy)]
+pub(crate) struct AcceptedClaim {
+    pub store: NodeId,
+    pub term: Term,
+    pub indexes: Option<ClaimIndexes>,
+}
+
+/// What a leader knows about one follower.
+pub(crate) struct FollowerLink {
+    pub peer: Peer,
+    /// The follower accepts this term's claim in the current session.
+    pub is_accepting: bool,
+    /// As of the latest round.
+    pub matched_index: LogIndex,
+    /// When to send again if `matched_index` has not moved. `None` while nothing is outstanding.
+    pub retransmit_at: Option<MonotonicTime>,
+}
+
+pub(crate) enum Activity {
+    /// Every entry is durable and applied, and there is no lock.
+    Hibernated {
+        hard_state: HardState,
+        applied: LogPosition,
+    },
+    Awake(Box<Awake>),
+}
+
+pub(crate) struct Awake {
+    pub group: RaftGroup,
+    /// The region is in the worker's list of touched regions.
+    pub is_touched: bool,
+    /// When the replica last woke or wrote to its log.
+    pub last_active_at: MonotonicTime,
+    pub previous_round_applied_index: LogIndex,
+    pub barriers: Barriers,
+    pub recent_writes: RecentWrites,
+    /// A follower's reads, each waiting until the leader's commit position is applied.
+    pub apply_waiters: Vec<(LogPosition, ReadId)>,
+    /// Present on a leader that has applied an entry of its term.
+    pub pipeline: Option<Box<Pipeline>>,
+    pull: Option<Box<Pull>>,
+}
+
+impl Replica {
+    pub fn get_region_id(&self) -> RegionId {
+        self.state.descriptor.id
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Leader { .. })
+    }
+
+    /// Returns a leader's links, or none for a follower.
+    pub fn get_links(&self) -> &[FollowerLink] {
+        match &self.role {
+            Role::Leader { links } => links,
+            Role::Follower { .. } => &[],
+        }
+    }
+
+    pub fn get_claim(&self) -> Option<AcceptedClaim> {
+        match self.role {
+            Role::Follower { claim } => claim,
+            Role::Leader { .. } => None,
+        }
+    }
+
+    pub fn get_claimant(&self) -> Option<NodeId> {
+        self.get_claim().map(|claim| claim.store)
+    }
+
+    pub fn get_awake(&self) -> Option<&Awake> {
+        match &self.activity {
+            Activity::Awake(awake) => Some(awake),
+            Activity::Hibernated { .. } => None,
+        }
+    }
+
+    pub fn get_hard_state(&self) -> HardState {
+        match &self.activity {
+            Activity::Awake(awake) => awake.group.get_hard_state(),
+            Activity::Hibernated { hard_state, .. } => *hard_state,
+        }
+    }
+
+    pub fn get_term(&self) -> Term {
+        self.get_hard_state().term
+    }
+
+    pub fn get_applied(&self) -> LogPosition {
+        match &self.activity {
+            Activity::Awake(awake) => awake.group.get_applied(),
+            Activity::Hibernated { applied, .. } => *applied,
+        }
+    }
+
+    /// Returns the replica that most recently appeared to lead, which can be this one.
+    pub fn find_leader(&self) -> Option<Peer> {
+        let voters = &self.state.descriptor.voters;
+        if let Some(store) = self.get_claimant() {
+            return self.state.descriptor.find_peer(store);
+        }
+        let leader =
+            if self.is_leader() { self.id } else { self.get_awake()?.group.get_leader()? };
+        voters.iter().copied().find(|voter| voter.replica == leader)
+    }
+
+    pub fn address_message(&self, to: Peer, body: RegionBody) -> RegionMessage {
+        RegionMessage { region: self.get_region_id(), from: self.id, to: to.replica, body }
+    }
+}

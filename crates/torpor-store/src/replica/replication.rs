@@ -1,0 +1,204 @@
+//! Drives a replica's Raft group: messages in, log writes and messages out, and retransmission.
+
+use std::mem;
+use std::time::Duration;
+
+use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
+use torpor_proto::region::Peer;
+use torpor_proto::{LogIndex, RegionId, codec};
+use torpor_raft::{Outgoing, RaftGroup};
+
+use super::{Activity, Awake, Replica, Role};
+use crate::Counter;
+use crate::region::LogItem;
+use crate::worker::Context;
+
+/// A leader sends again to a follower that has acknowledged nothing new for this many rounds.
+const RETRANSMIT_ROUNDS: u32 = 3;
+
+impl Awake {
+    /// Has the worker collect the group's output at its next flush.
+    pub fn touch(&mut self, region: RegionId, context: &mut Context) {
+        if !mem::replace(&mut self.is_touched, true) {
+            context.touched_regions.push(region);
+        }
+    }
+}
+
+impl Replica {
+    pub fn handle_raft_message(&mut self, from: Peer, message: RaftMessage, context: &mut Context) {
+        if let RaftBody::PreVoteRequest { last } = message.body
+            && !self.admit_pre_vote(last, context)
+        {
+            return;
+        }
+        self.update_group(context, |group| group.handle_message(from.replica, message));
+    }
+
+    /// Wakes the replica and runs `update`. Every input that can change the group's term or role goes
+    /// through here, so a claim is revoked or withdrawn in the same step, before any message leaves.
+    pub fn update_group<T>(
+        &mut self,
+        context: &mut Context,
+        update: impl FnOnce(&mut RaftGroup) -> T,
+    ) -> T {
+        let region = self.get_region_id();
+        let awake = self.wake(context);
+        awake.touch(region, context);
+        let group = &mut awake.group;
+        let previous = (group.get_term(), group.get_leader());
+        let result = update(group);
+        let (term, leader) = (group.get_term(), group.get_leader());
+        if (term, leader) == previous {
+            return result;
+        }
+        if self.is_leader() {
+            self.leave_leader_role(context);
+        }
+        if self.get_claim().is_some_and(|claim| claim.term < term) {
+            self.revoke_claim(term, context);
+        }
+        if leader == Some(self.id) {
+            self.win_election(context);
+        } else if leader.is_some() {
+            context.campaigns.finish_campaign(region);
+            self.await_claim(context.config.tuning.leader_timeout, context);
+        } else if term > previous.0 {
+            self.await_claim(context.config.tuning.election_duration, context);
+        }
+        result
+    }
+
+    fn await_claim(&self, timeout: Duration, context: &mut Context) {
+        if self.get_claim().is_none() {
+            self.postpone_campaign(timeout, context);
+        }
+    }
+
+    fn win_election(&mut self, context: &mut Context) {
+        context.counters.increment(Counter::Elections);
+        context.campaigns.cancel(self.get_region_id());
+        context.needs_extra_round = true;
+        self.abandon_pull(context);
+        assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
+        self.take_leader_role(LogIndex(0), context);
+    }
+
+    fn leave_leader_role(&mut self, context: &mut Context) {
+        context.counters.increment(Counter::StepDowns);
+        context.leader_count -= 1;
+        self.withdraw_claims(context);
+        self.role = Role::Follower { claim: None };
+        self.close_pipeline(context);
+    }
+
+    /// On a follower, learns that the entry at `commit` is committed. A hibernated replica has
+    /// applied its whole log, so it has nothing to learn.
+    pub fn observe_commit(&mut self, commit: LogPosition, context: &mut Context) {
+        if let Activity::Awake(awake) = &mut self.activity
+            && commit.index > awake.group.get_commit().index
+            && !awake.group.is_leader()
+        {
+            awake.group.observe_commit(commit);
+            awake.touch(self.state.descriptor.id, context);
+        }
+    }
+
+    pub fn handle_persisted(&mut self, position: LogPosition, context: &mut Context) {
+        if let Activity::Awake(awake) = &mut self.activity {
+            awake.group.handle_persisted(position);
+            if awake.group.is_leader() {
+                awake.touch(self.state.descriptor.id, context);
+            }
+        }
+    }
+
+    /// Writes the group's new entries, sends its messages, and applies what is committed.
+    pub fn advance(&mut self, context: &mut Context) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        let region = self.state.descriptor.id;
+        awake.is_touched = false;
+        if let Some(append) = awake.group.take_log_append() {
+            awake.last_active_at = context.now;
+            context
+                .log
+                .after_sync
+                .persisted
+                .extend(append.get_last_position().map(|last| (region, last)));
+            context.log.items.push(LogItem::Append { region, append });
+        }
+        self.send_outgoing(context);
+        self.apply_committed(context);
+    }
+
+    fn send_outgoing(&mut self, context: &mut Context) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        let descriptor = &self.state.descriptor;
+        let (term, applied) = (awake.group.get_term(), awake.group.get_applied());
+        let is_leader = awake.group.is_leader();
+        for outgoing in awake.group.drain_outgoing() {
+            let (to, body, needs_sync) = match outgoing {
+                Outgoing::Message { to, message, needs_sync } => {
+                    (to, RegionBody::Raft(message), needs_sync)
+                }
+                Outgoing::Snapshot { to } if is_leader => {
+                    let state = codec::encode(&self.state).into();
+                    (to, RegionBody::SnapshotOffer { term, applied, state }, false)
+                }
+                Outgoing::Snapshot { .. } => continue,
+            };
+            let store = descriptor.find_store(to).expect("Raft addresses only voters");
+            let message = RegionMessage { region: descriptor.id, from: self.id, to, body };
+            context.counters.increment(Counter::RegionMessages);
+            if needs_sync {
+                context.log.after_sync.messages.push((store, message));
+            } else {
+                context.send(store, message);
+            }
+        }
+    }
+
+    /// Once a round: retransmits to followers without progress, and frees applied entries.
+    pub fn check_replication(&mut self, is_log_full: bool, context: &mut Context) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        // One round's entries stay, so that a new leader can serve a follower that is just behind.
+        let applied_index = awake.group.get_applied().index;
+        let mut discard_index =
+            mem::replace(&mut awake.previous_round_applied_index, applied_index);
+        let links = match &mut self.role {
+            Role::Leader { links } => &mut links[..],
+            Role::Follower { .. } => &mut [],
+        };
+        for link in links {
+            let follower = link.peer.replica;
+            let matched_index = awake.group.get_matched_index(follower);
+            let has_progress =
+                mem::replace(&mut link.matched_index, matched_index) != matched_index;
+            let next_retransmit_at = context.now + context.get_rounds(RETRANSMIT_ROUNDS);
+            if matched_index == awake.group.get_last_index() {
+                link.retransmit_at = None;
+                continue;
+            }
+            if !context.liveness.can_replicate_to(link.peer.store) {
+                awake.group.pause_replication(follower);
+                link.retransmit_at = Some(context.now);
+                continue;
+            }
+            if !is_log_full {
+                discard_index = discard_index.min(matched_index);
+            }
+            match link.retransmit_at {
+                Some(deadline) if !has_progress && context.now < deadline => continue,
+                Some(_) if !has_progress => {
+                    context.counters.increment(Counter::Retransmissions);
+                    awake.group.retransmit(follower);
+                    awake.touch(self.state.descriptor.id, context);
+                }
+                _ => {}
+            }
+            link.retransmit_at = Some(next_retransmit_at);
+        }
+        awake.group.discard_entries_through(discard_index);
+    }
+}

@@ -1,0 +1,215 @@
+//! What a leader has in flight: proposals that wait for a lock or a timestamp, and unapplied entries.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::message::ReadScope;
+use torpor_proto::request::Response;
+use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
+use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp};
+
+use super::Proposal;
+use super::locks::LeaderLock;
+use crate::io::Token;
+use crate::read::{IndexRequester, hash_key};
+use crate::region::RegionState;
+use crate::worker::Ticket;
+
+/// Longer than a lock can live, so it expires only if the lock's decision cannot be had.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) enum Waiter {
+    /// `response` is sent if the entry is applied.
+    Request {
+        token: Token,
+        response: Response,
+    },
+    Read(IndexRequester),
+}
+
+pub(super) enum Queued {
+    /// Without a ticket, it only waits for its turn.
+    Proposal { token: Token, proposal: Proposal, ticket: Option<Ticket> },
+    /// A read index that must cover every proposal ahead of it.
+    Read(IndexRequester),
+}
+
+pub(super) struct Blocked {
+    pub token: Token,
+    pub proposal: Proposal,
+    pub blocker: AttemptId,
+    pub since: MonotonicTime,
+}
+
+/// An appended entry that writes to the engine.
+pub(super) struct Unapplied {
+    pub index: LogIndex,
+    pub write: Option<Arc<CommittedWrite>>,
+    pub record: Option<RetryRecord>,
+}
+
+impl Unapplied {
+    /// Lists the written keys, or without any the key of the retry record.
+    fn list_keys(&self) -> impl Iterator<Item = &Key> {
+        let written = self.write.iter().flat_map(|write| write.mutations.iter().map(Mutation::key));
+        let record = self.record.as_ref().filter(|_| self.write.is_none());
+        written.chain(record.map(|record| &record.key.anchor_key))
+    }
+}
+
+/// Counts the queued and unapplied writes by key hash. A collision only costs a wait or a search.
+#[derive(Default)]
+pub(super) struct KeyCounts(FxHashMap<u32, u32>);
+
+impl KeyCounts {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        !self.0.is_empty() && self.0.contains_key(&hash_key(key))
+    }
+
+    fn add<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
+        for key in keys {
+            *self.0.entry(hash_key(key)).or_default() += 1;
+        }
+    }
+
+    fn remove<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
+        for key in keys {
+            let Entry::Occupied(mut count) = self.0.entry(hash_key(key)) else {
+                unreachable!("key {key:?} was removed more often than it was added")
+            };
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+}
+
+impl Queued {
+    fn list_keys(&self) -> impl Iterator<Item = &Key> {
+        let mutations = match self {
+            Self::Proposal { proposal: Proposal::Commit(txn), .. } => &txn.mutations[..],
+            _ => &[],
+        };
+        mutations.iter().map(Mutation::key)
+    }
+}
+
+pub(crate) struct Pipeline {
+    /// In order of arrival. Its first element has a ticket.
+    pub(super) queue: VecDeque<Queued>,
+    pub(super) blocked: Vec<Blocked>,
+    pub(super) unapplied: VecDeque<Unapplied>,
+    /// Ascending by index.
+    pub(super) waiters: VecDeque<(LogIndex, Waiter)>,
+    pub(super) keys: KeyCounts,
+    /// The locks as of the end of the log.
+    pub(super) locks: Vec<LeaderLock>,
+    /// [`RegionState::newest_commit_ts`] as of the end of the log.
+    pub(super) newest_commit_ts: Timestamp,
+    /// A timestamp requested by this pipeline has arrived. It is above everything that earlier
+    /// leaders confirmed, so the worker's newest timestamp is a safe floor for locks.
+    pub(super) has_term_timestamp: bool,
+}
+
+impl Pipeline {
+    /// `state` must be the state at the end of the leader's log.
+    pub fn new(state: &RegionState, now: MonotonicTime) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            blocked: Vec::new(),
+            unapplied: VecDeque::new(),
+            waiters: VecDeque::new(),
+            keys: KeyCounts::default(),
+            locks: state.locks.iter().map(|lock| LeaderLock::new(lock.clone(), now)).collect(),
+            newest_commit_ts: state.newest_commit_ts,
+            has_term_timestamp: false,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+            && self.blocked.is_empty()
+            && self.waiters.is_empty()
+            && self.locks.is_empty()
+    }
+
+    /// Returns whether a read of `scope` must wait. A write that has its timestamp, or has requested
+    /// it, can be ordered before the read without having been acknowledged. A lock that is not applied
+    /// cannot: its coordinator has not asked for a commit timestamp yet.
+    pub fn has_writes_in_flight(&self, scope: ReadScope) -> bool {
+        match scope {
+            ReadScope::KeyHash(hash) => self.keys.0.contains_key(&hash),
+            ReadScope::Barrier => !self.keys.0.is_empty(),
+        }
+    }
+
+    pub fn add_read(&mut self, requester: IndexRequester, last_index: LogIndex) {
+        if self.queue.is_empty() {
+            self.waiters.push_back((last_index, Waiter::Read(requester)));
+        } else {
+            self.queue.push_back(Queued::Read(requester));
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, queued: Queued) {
+        self.keys.add(queued.list_keys());
+        self.queue.push_back(queued);
+    }
+
+    /// Removes the first element if it holds `expected_ticket`, where `None` matches no ticket.
+    pub(super) fn dequeue(&mut self, expected_ticket: Option<Ticket>) -> Option<Queued> {
+        let queued = self.queue.pop_front_if(|queued| match queued {
+            Queued::Proposal { ticket, .. } => *ticket == expected_ticket,
+            Queued::Read(_) => expected_ticket.is_none(),
+        })?;
+        self.keys.remove(queued.list_keys());
+        Some(queued)
+    }
+
+    pub(super) fn add_unapplied(&mut self, unapplied: Unapplied) {
+        self.keys.add(unapplied.list_keys());
+        self.unapplied.push_back(unapplied);
+    }
+
+    /// Forgets the entries up to `applied_index`, and returns the next waiter for one of them.
+    pub(super) fn take_applied(&mut self, applied_index: LogIndex) -> Option<Waiter> {
+        while let Some(entry) = self.unapplied.pop_front_if(|entry| entry.index <= applied_index) {
+            self.keys.remove(entry.list_keys());
+        }
+        Some(self.waiters.pop_front_if(|(index, _)| *index <= applied_index)?.1)
+    }
+
+    pub(super) fn take_expired_blocked_waiters(&mut self, now: MonotonicTime) -> Vec<Waiter> {
+        let expired = self.blocked.extract_if(.., |blocked| now - blocked.since >= BLOCKED_TIMEOUT);
+        expired.map(|blocked| Waiter::for_failure(blocked.token)).collect()
+    }
+
+    pub(super) fn take_unappended_waiters(&mut self) -> Vec<Waiter> {
+        let blocked = self.blocked.drain(..).map(|blocked| Waiter::for_failure(blocked.token));
+        let mut waiters: Vec<_> = blocked.collect();
+        for queued in self.queue.drain(..) {
+            self.keys.remove(queued.list_keys());
+            waiters.push(match queued {
+                Queued::Proposal { token, .. } => Waiter::for_failure(token),
+                Queued::Read(requester) => Waiter::Read(requester),
+            });
+        }
+        waiters
+    }
+
+    pub(super) fn take_all_waiters(&mut self) -> Vec<Waiter> {
+        let mut waiters = self.take_unappended_waiters();
+        waiters.extend(self.waiters.drain(..).map(|(_, waiter)| waiter));
+        waiters
+    }
+}
+
+impl Waiter {
+    fn for_failure(token: Token) -> Self {
+        Self::Request { token, response: Response::Done }
+    }
+}

@@ -1,0 +1,171 @@
+//! Turns proposals into log entries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use torpor_proto::limits::RETRY_WINDOW;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::request::Response;
+use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord, Txn};
+use torpor_proto::{Error, LogIndex, Timestamp, codec};
+use torpor_raft::RaftGroup;
+
+use super::Proposal;
+use super::pipeline::{Pipeline, Queued, Unapplied, Waiter};
+use crate::Counter;
+use crate::feed::RecentWrites;
+use crate::io::Token;
+use crate::region::{Command, Effects};
+use crate::worker::{Context, Ticket, TicketHolder};
+
+/// A leader that has applied an entry of its term, borrowed for one input.
+pub(super) struct Proposer<'a> {
+    pub descriptor: &'a RegionDescriptor,
+    pub group: &'a mut RaftGroup,
+    pub recent_writes: &'a RecentWrites,
+    pub pipeline: &'a mut Pipeline,
+    pub context: &'a mut Context,
+}
+
+impl Proposer<'_> {
+    pub fn submit(&mut self, token: Token, proposal: Proposal) {
+        let Some(proposal) = self.block_on_conflict(token, proposal) else { return };
+        let needs_timestamp =
+            !matches!(proposal, Proposal::Lock(_)) || !self.pipeline.has_term_timestamp;
+        match proposal {
+            // A lock does not overtake queued writes, which it could starve.
+            Proposal::Lock(request) if !needs_timestamp && self.pipeline.queue.is_empty() => {
+                self.append_lock(token, *request);
+            }
+            proposal => {
+                let holder = TicketHolder::Leader(self.descriptor.id);
+                let ticket = needs_timestamp.then(|| self.context.tickets.request(holder));
+                self.pipeline.enqueue(Queued::Proposal { token, proposal, ticket });
+            }
+        }
+    }
+
+    pub fn handle_timestamp(&mut self, ticket: Ticket, timestamp: Timestamp) {
+        // The ticket is unknown if its proposal has failed, or belongs to an earlier pipeline.
+        let Some(queued) = self.pipeline.dequeue(Some(ticket)) else { return };
+        self.pipeline.has_term_timestamp = true;
+        self.process(queued, timestamp);
+        while let Some(queued) = self.pipeline.dequeue(None) {
+            self.process(queued, timestamp);
+        }
+    }
+
+    /// Only a proposal with a ticket uses `timestamp`.
+    fn process(&mut self, queued: Queued, timestamp: Timestamp) {
+        let (token, proposal) = match queued {
+            Queued::Proposal { token, proposal, .. } => (token, proposal),
+            Queued::Read(requester) => return self.wait_for_log(Waiter::Read(requester)),
+        };
+        let Some(proposal) = self.block_on_conflict(token, proposal) else { return };
+        // The round's barrier has promised that no write at or below `round_ts` follows.
+        let is_usable = timestamp > self.context.round_ts.max(self.pipeline.newest_commit_ts);
+        match proposal {
+            Proposal::Lock(request) => self.append_lock(token, *request),
+            proposal if !is_usable => {
+                self.context.counters.increment(Counter::TimestampsDiscarded);
+                self.submit(token, proposal);
+            }
+            Proposal::Commit(txn) => self.append_commit(token, *txn, timestamp),
+            Proposal::RecordOutcome { key, outcome } => {
+                if self.admit_first_try(token, &key, timestamp, Response::Outcome) {
+                    self.append_record(token, *key, *outcome, timestamp);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the transaction may execute. If not, the request has been dealt with.
+    pub fn admit_first_try(
+        &mut self,
+        token: Token,
+        key: &RetryKey,
+        current_ts: Timestamp,
+        make_response: fn(Outcome) -> Response,
+    ) -> bool {
+        if let Some(outcome) = self.find_outcome(key) {
+            self.context.counters.increment(Counter::RetriesDeduplicated);
+            self.append_empty_entry(token, make_response(outcome));
+            return false;
+        }
+        let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
+        let window_ms = RETRY_WINDOW.as_millis() as u64;
+        if first_try_ms.abs_diff(current_ms) <= window_ms {
+            return true;
+        }
+        let message = format!(
+            "first_try_ms {first_try_ms} is more than {window_ms} ms from the cluster's time \
+             {current_ms}, so this try was not executed; check the client's clock, and read the keys \
+             to learn the outcome of any earlier try"
+        );
+        self.context.reply(token, Err(Error::OutcomeUnknown(message)));
+        false
+    }
+
+    fn append_commit(&mut self, token: Token, txn: Txn, commit_ts: Timestamp) {
+        let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
+        let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
+        if !self.admit_first_try(token, &key, commit_ts, Response::Outcome) {
+            return;
+        }
+        // A failure is recorded too: otherwise a delayed copy of this try could still commit.
+        if let Err(outcome) = self.validate(&txn) {
+            return self.append_record(token, key, outcome, commit_ts);
+        }
+        self.context.counters.increment(Counter::Commits);
+        let outcome = Outcome::Committed(commit_ts);
+        if txn.mutations.is_empty() {
+            return self.append_record(token, key, outcome, commit_ts);
+        }
+        let Txn { header, first_try_ms, mutations, .. } = txn;
+        let write = Arc::new(CommittedWrite { commit_ts, header, mutations });
+        let record = RetryRecord { key, recorded_ts: commit_ts, outcome: outcome.clone() };
+        let index = self.append(&Command::Write { write: Arc::clone(&write), first_try_ms });
+        let effects =
+            Effects { commit_ts: Some(commit_ts), write: Some(write), record: Some(record) };
+        self.add_effects(index, effects);
+        self.wait_for_log(Waiter::Request { token, response: Response::Outcome(outcome) });
+    }
+
+    fn append_record(
+        &mut self,
+        token: Token,
+        key: RetryKey,
+        outcome: Outcome,
+        timestamp: Timestamp,
+    ) {
+        let record = RetryRecord { key, recorded_ts: timestamp, outcome: outcome.clone() };
+        let index = self.append(&Command::Record(record.clone()));
+        self.add_effects(
+            index,
+            Effects { commit_ts: Some(timestamp), write: None, record: Some(record) },
+        );
+        self.wait_for_log(Waiter::Request { token, response: Response::Outcome(outcome) });
+    }
+
+    /// Sends `response` once an entry of this term has committed after every present entry.
+    pub fn append_empty_entry(&mut self, token: Token, response: Response) {
+        self.group.propose(Bytes::new());
+        self.wait_for_log(Waiter::Request { token, response });
+    }
+
+    pub fn append(&mut self, command: &Command) -> LogIndex {
+        self.group.propose(codec::encode(&(self.descriptor.epoch, command)).into())
+    }
+
+    /// Makes the effects of the entry at `index` visible to validation.
+    pub fn add_effects(&mut self, index: LogIndex, effects: Effects) {
+        let Effects { commit_ts, write, record } = effects;
+        self.pipeline.newest_commit_ts =
+            self.pipeline.newest_commit_ts.max(commit_ts.unwrap_or_default());
+        self.pipeline.add_unapplied(Unapplied { index, write, record });
+    }
+
+    pub fn wait_for_log(&mut self, waiter: Waiter) {
+        self.pipeline.waiters.push_back((self.group.get_last_index(), waiter));
+    }
+}

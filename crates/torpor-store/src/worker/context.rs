@@ -1,0 +1,194 @@
+//! Everything in a worker except its replicas.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use torpor_proto::message::{QueryId, RegionMessage};
+use torpor_proto::placement::{DecisionIntent, DecisionRequest, MAX_BATCH_LENGTH};
+use torpor_proto::request::Reply;
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
+
+use super::log_writer::LogWriter;
+use crate::election::{CampaignQueue, Liveness};
+use crate::engine::{Engine, WriteBatch};
+use crate::feed::Feeds;
+use crate::internal::{Asker, ControlEvent, ToControl};
+use crate::io::{Token, WorkerAction};
+use crate::leader_check::SessionViews;
+use crate::read::{PendingReads, ReadId};
+use crate::replica::PullQueue;
+use crate::task::{Job, Task};
+use crate::{Counters, StoreConfig};
+
+/// Numbers a worker's timestamp requests. They are answered in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ticket(u64);
+
+#[derive(Clone, Copy)]
+pub(crate) enum TicketHolder {
+    Leader(RegionId),
+    Read(ReadId),
+}
+
+#[derive(Default)]
+pub(crate) struct Tickets {
+    holders: VecDeque<TicketHolder>,
+    answered_count: u64,
+    unsent_count: u32,
+}
+
+impl Tickets {
+    pub fn request(&mut self, holder: TicketHolder) -> Ticket {
+        self.holders.push_back(holder);
+        self.unsent_count += 1;
+        Ticket(self.answered_count + self.holders.len() as u64)
+    }
+
+    pub fn take_oldest(&mut self) -> (Ticket, TicketHolder) {
+        self.answered_count += 1;
+        let holder = self.holders.pop_front().expect("every timestamp was requested");
+        (Ticket(self.answered_count), holder)
+    }
+}
+
+pub(crate) struct Context {
+    pub config: StoreConfig,
+    pub worker_index: usize,
+    pub engine: Arc<dyn Engine>,
+    pub random: SmallRng,
+    pub counters: Counters,
+
+    pub now: MonotonicTime,
+    /// The time that the store has run without its pauses, as of the latest round.
+    pub running_time: Duration,
+    pub liveness: Arc<Liveness>,
+    /// The timestamp of the latest round. No write at or below it is appended any more.
+    pub round_ts: Timestamp,
+    /// The newest timestamp known to have been issued.
+    pub newest_ts: Timestamp,
+
+    pub sessions: SessionViews,
+    pub campaigns: CampaignQueue,
+    pub tickets: Tickets,
+    pub reads: PendingReads,
+    pub feeds: Feeds,
+    pub pulls: PullQueue,
+
+    pub awake_regions: BTreeSet<RegionId>,
+    /// The awake replicas whose Raft group may have output.
+    pub touched_regions: Vec<RegionId>,
+    /// The replicas that have been awake since the latest checkpoint.
+    pub dirty_regions: BTreeSet<RegionId>,
+    pub leader_count: u64,
+    /// The requests that have not been answered or handed to a task.
+    pub pending_request_count: usize,
+
+    pub log: LogWriter,
+    pub engine_batch: WriteBatch,
+    pub actions: Vec<WorkerAction>,
+    pub needs_extra_round: bool,
+    decision_requests: Vec<(Asker, DecisionRequest)>,
+    last_query_sequence: u64,
+}
+
+impl Context {
+    pub fn new(
+        config: StoreConfig,
+        worker_index: usize,
+        engine: Arc<dyn Engine>,
+        liveness: Arc<Liveness>,
+        now: MonotonicTime,
+    ) -> Self {
+        Self {
+            random: SmallRng::seed_from_u64(config.seed.wrapping_add(worker_index as u64)),
+            config,
+            worker_index,
+            engine,
+            counters: Counters::default(),
+            now,
+            running_time: Duration::ZERO,
+            liveness,
+            round_ts: Timestamp::ZERO,
+            newest_ts: Timestamp::ZERO,
+            sessions: SessionViews::default(),
+            campaigns: CampaignQueue::default(),
+            tickets: Tickets::default(),
+            reads: PendingReads::default(),
+            feeds: Feeds::default(),
+            pulls: PullQueue::default(),
+            awake_regions: BTreeSet::new(),
+            touched_regions: Vec::new(),
+            dirty_regions: BTreeSet::new(),
+            leader_count: 0,
+            pending_request_count: 0,
+            log: LogWriter::default(),
+            engine_batch: WriteBatch::default(),
+            actions: Vec::new(),
+            needs_extra_round: false,
+            decision_requests: Vec::new(),
+            last_query_sequence: 0,
+        }
+    }
+
+    /// Returns a duration of `count` round intervals.
+    pub fn get_rounds(&self, count: u32) -> Duration {
+        count * self.config.tuning.round_interval
+    }
+
+    /// Returns an ID that no worker of this store has used or will use.
+    pub fn take_query_id(&mut self) -> QueryId {
+        self.last_query_sequence += 1;
+        let sequence =
+            self.last_query_sequence * self.config.worker_count as u64 + self.worker_index as u64;
+        QueryId { incarnation: self.config.incarnation, sequence }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: RegionMessage) {
+        self.actions.push(WorkerAction::Send { to, message });
+    }
+
+    pub fn reply(&mut self, token: Token, reply: Reply) {
+        self.pending_request_count -= 1;
+        self.actions.push(WorkerAction::Reply { token, reply });
+    }
+
+    pub fn run_task(&mut self, job: Job) {
+        self.pending_request_count -= usize::from(matches!(job, Job::Read { .. }));
+        self.actions.push(WorkerAction::RunTask(Task(job)));
+    }
+
+    pub fn request_decision(&mut self, asker: Asker, attempt: AttemptId, intent: DecisionIntent) {
+        self.decision_requests.push((asker, DecisionRequest { attempt, intent }));
+    }
+
+    pub fn send_to_control(&mut self, event: ControlEvent) {
+        let message = ToControl { worker_index: self.worker_index, event };
+        self.actions.push(WorkerAction::ToControl(message));
+    }
+
+    pub fn flush_control_requests(&mut self) {
+        while self.tickets.unsent_count > 0 {
+            let count = self.tickets.unsent_count.min(MAX_BATCH_LENGTH);
+            self.tickets.unsent_count -= count;
+            self.send_to_control(ControlEvent::RequestTimestamps { count });
+        }
+        if !self.decision_requests.is_empty() {
+            let requests = mem::take(&mut self.decision_requests);
+            self.send_to_control(ControlEvent::RequestDecisions(requests));
+        }
+        if mem::take(&mut self.needs_extra_round) {
+            self.send_to_control(ControlEvent::RequestExtraRound);
+        }
+    }
+
+    pub fn flush_engine_batch(&mut self) {
+        if !self.engine_batch.is_empty() {
+            self.engine.write(mem::take(&mut self.engine_batch));
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Collects one flush's log items into one record, and holds back what must wait for its sync.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use torpor_proto::message::RegionMessage;
+use torpor_proto::raft::LogPosition;
+use torpor_proto::{NodeId, RegionId, codec};
+
+use crate::io::WorkerAction;
+use crate::region::LogItem;
+
+/// What happens once a record, and so every record before it, is durable.
+#[derive(Default)]
+pub(crate) struct AfterSync {
+    pub persisted: Vec<(RegionId, LogPosition)>,
+    pub messages: Vec<(NodeId, RegionMessage)>,
+    /// The region records of a checkpoint. They must not reach the engine before the log holds every
+    /// entry that they have applied, or recovery could join them to entries that were overwritten.
+    pub checkpoint: Option<Vec<(RegionId, Vec<u8>)>>,
+}
+
+struct UnsyncedRecord {
+    sequence: u64,
+    running_time: Duration,
+    after_sync: AfterSync,
+}
+
+#[derive(Default)]
+pub(crate) struct LogWriter {
+    pub items: Vec<LogItem>,
+    pub after_sync: AfterSync,
+    last_sequence: u64,
+    unsynced: VecDeque<UnsyncedRecord>,
+}
+
+impl LogWriter {
+    pub fn flush(&mut self, running_time: Duration, actions: &mut Vec<WorkerAction>) {
+        if !self.items.is_empty() || self.after_sync.checkpoint.is_some() {
+            self.last_sequence += 1;
+            let (sequence, after_sync) = (self.last_sequence, mem::take(&mut self.after_sync));
+            actions.push(WorkerAction::AppendLog { sequence, record: codec::encode(&self.items) });
+            self.items.clear();
+            self.unsynced.push_back(UnsyncedRecord { sequence, running_time, after_sync });
+        } else if let Some(newest) = self.unsynced.back_mut() {
+            newest.after_sync.messages.append(&mut self.after_sync.messages);
+        } else {
+            let messages = self.after_sync.messages.drain(..);
+            actions.extend(messages.map(|(to, message)| WorkerAction::Send { to, message }));
+        }
+    }
+
+    pub fn take_synced(&mut self, sequence: u64) -> Option<AfterSync> {
+        Some(self.unsynced.pop_front_if(|record| record.sequence <= sequence)?.after_sync)
+    }
+
+    pub fn get_sync_wait(&self, running_time: Duration) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |oldest| running_time - oldest.running_time)
+    }
+}

@@ -1,0 +1,97 @@
+//! A worker's step in a check round. It visits the awake replicas, and no others.
+
+use std::mem;
+use std::sync::Arc;
+
+use torpor_proto::placement::StoreReport;
+
+use super::Worker;
+use crate::election::Liveness;
+use crate::internal::{ControlEvent, RoundInput, RoundReport};
+
+/// What the awake replicas held at the previous round.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MemoryUse {
+    log_tail_bytes: usize,
+    recent_write_bytes: usize,
+}
+
+impl Worker {
+    /// Takes the round's timestamp and hands over the claim changes in one step, so that every claim
+    /// that stands after this round is a barrier for that timestamp.
+    pub(super) fn run_round(&mut self, round: RoundInput) {
+        self.context.running_time = round.running_time;
+        self.context.round_ts = round.round_ts;
+        self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
+        let previous_liveness = mem::replace(&mut self.context.liveness, round.liveness);
+        for session in round.sessions {
+            self.examine_session(session);
+        }
+        if !Arc::ptr_eq(&previous_liveness, &self.context.liveness) {
+            self.consider_campaigns(&previous_liveness);
+        }
+        self.wake_leaders_of_lagging_followers();
+        // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
+        self.advance_replicas();
+        let counts = self.visit_awake_replicas();
+        self.announce_unsent_claims();
+        self.check_pending_reads();
+        self.send_feed_frames();
+        let report = RoundReport {
+            sessions: self.context.sessions.take_reports(),
+            sync_wait: self.context.log.get_sync_wait(round.running_time),
+            counts,
+        };
+        self.context.send_to_control(ControlEvent::RoundFinished(report));
+    }
+
+    fn consider_campaigns(&mut self, previous_liveness: &Liveness) {
+        let liveness = Arc::clone(&self.context.liveness);
+        for neighbor in liveness.list_affected_neighbors(previous_liveness) {
+            for region in self.context.sessions.list_shared_regions(neighbor) {
+                self.with_replica(region, |replica, context| replica.consider_campaign(context));
+            }
+        }
+    }
+
+    fn wake_leaders_of_lagging_followers(&mut self) {
+        let limit = self.context.config.tuning.max_campaigns;
+        for region in self.context.sessions.take_lagging_regions(&self.context.liveness, limit) {
+            self.with_replica(region, |replica, context| {
+                if replica.is_leader() {
+                    replica.wake(context);
+                }
+            });
+        }
+    }
+
+    fn visit_awake_replicas(&mut self) -> StoreReport {
+        let context = &mut self.context;
+        let previous_use = mem::take(&mut self.memory_use);
+        let tuning = &context.config.tuning;
+        let is_log_full = previous_use.log_tail_bytes > tuning.max_log_tail_bytes;
+        let recent_write_load = previous_use.recent_write_bytes / tuning.recent_write_bytes.max(1);
+        let mut awake_leader_count = 0;
+        for region in Vec::from_iter(context.awake_regions.iter().copied()) {
+            let replica = self.replicas.get_mut(&region).expect("an awake region has a replica");
+            replica.run_barrier(context);
+            replica.check_pipeline(context);
+            replica.check_replication(is_log_full, context);
+            replica.check_pull(context);
+            replica.trim_recent_writes(recent_write_load, context);
+            replica.try_hibernate(context);
+            if let Some(awake) = replica.get_awake() {
+                awake_leader_count += u64::from(replica.is_leader());
+                self.memory_use.log_tail_bytes += awake.group.get_tail_bytes();
+                self.memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
+            }
+        }
+        StoreReport {
+            replica_count: self.replicas.len() as u64,
+            leader_count: context.leader_count,
+            awake_replica_count: context.awake_regions.len() as u64,
+            awake_leader_count,
+            ..StoreReport::default()
+        }
+    }
+}
