@@ -14,10 +14,9 @@ use crate::{Disk, DiskFile, LogError, ReplayError, SegmentId, Stream, SyncPositi
 const PREWRITTEN_BATCH_COUNT: usize = 64;
 /// Bounds the delay that one step adds to its sync.
 const MAX_PREWRITE_BYTES: usize = 256 << 10;
-/// For a larger batch, writing its blocks twice costs more than the metadata update.
+/// Larger batches need larger steps, which gain little on average and delay their sync by over 8 ms.
 const MAX_PREWRITTEN_BATCH_BYTES: usize = 32 << 10;
-const PAGE_BYTES: usize = 4 << 10;
-static ZERO_PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+const PAGE_BYTES: u64 = 4 << 10;
 
 /// A write-ahead log. After any error, every further operation fails: the content of the file is
 /// unknown, and a repeated sync can report success for data that the kernel has discarded.
@@ -163,21 +162,12 @@ impl<D: Disk> Log<D> {
         self.has_unsynced_batch = true;
         let is_exhausted = self.end.add_bytes(HEADER_BYTES).offset > self.prewritten_offset;
         if is_exhausted && batch_bytes <= MAX_PREWRITTEN_BATCH_BYTES {
-            self.prewrite_zeros((batch_bytes * PREWRITTEN_BATCH_COUNT).min(MAX_PREWRITE_BYTES))?;
+            let step_bytes = (batch_bytes * PREWRITTEN_BATCH_COUNT).min(MAX_PREWRITE_BYTES);
+            let offset = self.end.add_bytes(step_bytes).offset.next_multiple_of(PAGE_BYTES);
+            self.file
+                .write_bytes(self.end.offset, &vec![0; (offset - self.end.offset) as usize])?;
+            self.prewritten_offset = offset;
         }
-        Ok(())
-    }
-
-    /// Writes page by page, since one large write can allocate a large folio in the page cache,
-    /// which every later sync would have to process whole.
-    fn prewrite_zeros(&mut self, byte_count: usize) -> io::Result<()> {
-        let mut offset = self.end.offset;
-        while offset < self.end.add_bytes(byte_count).offset {
-            let zeros = &ZERO_PAGE[offset as usize % PAGE_BYTES..];
-            self.file.write_bytes(offset, zeros)?;
-            offset += zeros.len() as u64;
-        }
-        self.prewritten_offset = offset;
         Ok(())
     }
 
