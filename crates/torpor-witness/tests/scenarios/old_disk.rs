@@ -4,7 +4,7 @@ use torpor_log::MemoryDisk;
 use torpor_proto::NodeId;
 use torpor_witness::{StaleReason, Status};
 
-use crate::cluster::{Cluster, LEADER_TIMEOUT_MS, MEMBERS, STORES, get_all_nodes};
+use crate::cluster::{COORDINATOR, Cluster, LEADER_TIMEOUT_MS, MEMBERS, STORES, get_all_nodes};
 
 /// Returns a cluster in which `nodes[1]` and the returned copy of `nodes[2]` missed the same
 /// writes, and `nodes[0]`, which has them, is down.
@@ -108,6 +108,7 @@ fn copy_from_before_a_restart_is_detected_despite_an_equal_counter() {
     let incarnation = cluster.get_witness(STORES[0]).get_incarnation();
     cluster.start_with_disk(STORES[0], old_disk);
     assert_eq!(cluster.get_witness(STORES[0]).get_incarnation().counter, incarnation.counter);
+    cluster.start_node(STORES[0]);
     cluster.run_for(100);
     let reason = StaleReason::UnknownIncarnation { witness: STORES[1], incarnation };
     assert_eq!(cluster.get_status(STORES[0]), Status::Stale(reason));
@@ -169,4 +170,17 @@ fn empty_member_does_not_trust_one_member_that_never_saw_it() {
         cluster.run_for(10_000);
         assert_eq!(cluster.get_status(MEMBERS[2]), Status::Starting);
     }
+}
+
+#[test]
+fn empty_member_waits_for_heartbeats_although_a_new_store_has_answered() {
+    let mut cluster = Cluster::create_serving(0);
+    // The next heartbeats of the stores are now more than `leader_timeout` away.
+    cluster.run_for(100);
+    cluster.crash_node(MEMBERS[0]);
+    cluster.crash_node(MEMBERS[1]);
+    cluster.start_with_disk(MEMBERS[2], MemoryDisk::default());
+    cluster.start_with_disk(COORDINATOR, MemoryDisk::default());
+    cluster.run_for(1000);
+    cluster.assert_stale_without_serving(MEMBERS[2]);
 }
