@@ -73,6 +73,16 @@ impl DurableState {
         self.commit = self.commit.max(append.commit);
         Ok(())
     }
+
+    /// Removes the committed entries, which then count as applied.
+    pub fn take_committed_entries(&mut self) -> Vec<(LogIndex, Entry)> {
+        let count = (self.commit.0 - self.applied.index.0) as usize;
+        let take_entry = |entry: Entry| {
+            self.applied = LogPosition { index: self.applied.index.next(), term: entry.term };
+            (self.applied.index, entry)
+        };
+        self.entries.drain(..count.min(self.entries.len())).map(take_entry).collect()
+    }
 }
 
 pub(crate) struct LogTail {

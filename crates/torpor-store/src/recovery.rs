@@ -91,6 +91,7 @@ impl Recovery {
         for item in codec::decode::<Vec<LogItem>>(record)? {
             match item {
                 LogItem::Append { region, append } => self.replay_append(region, append)?,
+                LogItem::Applied { region, index } => self.apply_through(region, index)?,
                 LogItem::Snapshot(record) => self.replay_snapshot(*record)?,
                 LogItem::Import(chunk) => self.engine.write(WriteBatch {
                     writes: chunk.writes.into_iter().map(Arc::new).collect(),
@@ -120,6 +121,26 @@ impl Recovery {
             Ok(()) if has_entries => drop(self.gaps.remove(&region)),
             Ok(()) => {}
             Err(gap) => drop(self.gaps.insert(region, gap)),
+        }
+        self.apply_through(region, LogIndex(0))
+    }
+
+    /// Applies the entries that are known to be committed, which includes those up to `index`.
+    fn apply_through(&mut self, region: RegionId, index: LogIndex) -> Result<(), RecoveryError> {
+        if self.gaps.contains_key(&region) {
+            return Ok(());
+        }
+        let mut batch = WriteBatch::default();
+        let (record, log) = self.find_replica(region)?;
+        log.commit = log.commit.max(index);
+        for (index, entry) in log.take_committed_entries() {
+            let effects = record.state.apply_entry(index, &entry.data);
+            batch.writes.extend(effects.write);
+            batch.retry_records.extend(effects.record);
+        }
+        record.applied = log.applied;
+        if !batch.is_empty() {
+            self.engine.write(batch);
         }
         Ok(())
     }
@@ -167,9 +188,6 @@ impl Recovery {
             let is_leader = is_first_start && record.state.descriptor.voters[0] == peer;
             let log = self.logs.remove(&region);
             workers[config.get_worker_index(region)].load_replica(peer, record, log, is_leader);
-        }
-        for worker in &mut workers {
-            worker.finish_loading();
         }
         Ok((control, workers))
     }

@@ -1,9 +1,9 @@
 //! What a store writes to its log and to its engine about regions.
 
 use serde::{Deserialize, Serialize};
-use torpor_proto::RegionId;
 use torpor_proto::message::DataChunk;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::{LogIndex, RegionId};
 use torpor_raft::{HardState, LogAppend};
 
 use super::RegionState;
@@ -22,6 +22,12 @@ pub(crate) enum LogItem {
     Append {
         region: RegionId,
         append: LogAppend,
+    },
+    /// The replica has applied its log up to `index`. It precedes an item that relies on the data of
+    /// those entries, since the commit index is otherwise written only with later entries.
+    Applied {
+        region: RegionId,
+        index: LogIndex,
     },
     /// A snapshot replaced the replica's state and log. Its data is in earlier `Import` items.
     Snapshot(Box<RegionRecord>),

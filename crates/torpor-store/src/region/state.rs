@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_proto::Timestamp;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{AttemptId, CommittedWrite, Outcome, RetryKey, RetryRecord};
+use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
 use super::Lock;
 
@@ -68,7 +68,19 @@ impl RegionState {
         self.clamp_below_locks(self.newest_commit_ts)
     }
 
-    pub fn apply(&mut self, command: Command) -> Effects {
+    /// Applies the data of a log entry. A new leader's entry is empty, and has no effect.
+    pub fn apply_entry(&mut self, index: LogIndex, data: &[u8]) -> Effects {
+        if data.is_empty() {
+            return Effects::default();
+        }
+        let region = self.descriptor.id;
+        let (epoch, command): (Epoch, Command) = codec::decode(data)
+            .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
+        assert_eq!(epoch, self.descriptor.epoch, "epoch of entry {index} of region {region}");
+        self.apply(command)
+    }
+
+    fn apply(&mut self, command: Command) -> Effects {
         let effects = match command {
             Command::Write { write, first_try_ms } => {
                 let commit_ts = write.commit_ts;

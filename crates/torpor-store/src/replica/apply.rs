@@ -1,10 +1,9 @@
 //! Applies committed entries, and releases what waited for them.
 
-use torpor_proto::{Epoch, LogIndex, codec};
+use torpor_proto::LogIndex;
 
 use super::{Activity, Replica};
 use crate::Counter;
-use crate::region::Command;
 use crate::txn::Pipeline;
 use crate::worker::Context;
 
@@ -21,9 +20,7 @@ impl Replica {
             && let Some((index, entry)) = awake.group.take_committed_entry()
         {
             context.counters.increment(Counter::EntriesApplied);
-            if !entry.data.is_empty() {
-                self.apply_entry(index, &entry.data, context);
-            }
+            self.apply_entry(index, &entry.data, context);
         }
         let Activity::Awake(awake) = &mut self.activity else { return };
         let applied = awake.group.get_applied();
@@ -45,10 +42,7 @@ impl Replica {
 
     fn apply_entry(&mut self, index: LogIndex, data: &[u8], context: &mut Context) {
         let region = self.get_region_id();
-        let (epoch, command): (Epoch, Command) = codec::decode(data)
-            .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
-        assert_eq!(epoch, self.state.descriptor.epoch, "epoch of entry {index} of region {region}");
-        let effects = self.state.apply(command);
+        let effects = self.state.apply_entry(index, data);
         if let Some(commit_ts) = effects.commit_ts {
             assert!(
                 commit_ts > self.resolved_ts,

@@ -35,7 +35,6 @@ impl Replica {
         }
         if log.is_some() || !replica.state.locks.is_empty() {
             replica.build_group(log.unwrap_or(DurableState::new(hard_state, applied)), context);
-            replica.advance(context);
             if replica.is_quiescent(context) {
                 replica.hibernate(context);
             }

@@ -158,6 +158,7 @@ impl Replica {
     /// Raft acknowledges the snapshot only after the log write, which follows those of the data.
     fn install_snapshot(&mut self, pull: Pull, context: &mut Context) {
         let Pull { source, term, applied, state, .. } = pull;
+        let (region, index) = (self.get_region_id(), self.get_applied().index);
         if !self
             .update_group(context, |group| group.install_snapshot(source.replica, term, applied))
         {
@@ -168,8 +169,9 @@ impl Replica {
         awake.recent_writes = RecentWrites::new(state.newest_commit_ts);
         awake.last_active_at = context.now;
         self.state = state;
+        context.log.items.push(LogItem::Applied { region, index });
         context.log.items.push(LogItem::Snapshot(Box::new(self.get_record())));
-        context.log.after_sync.persisted.push((self.get_region_id(), applied));
+        context.log.after_sync.persisted.push((region, applied));
     }
 
     /// Once a round: repeats a lost request, and gives up on a source that is gone or deposed.

@@ -55,13 +55,6 @@ impl Worker {
         self.context.sessions.add_region(&record.state.descriptor, peer.store);
         let replica = Replica::load(peer.replica, record, log, is_leader, &mut self.context);
         self.replicas.insert(replica.get_region_id(), Box::new(replica));
-        if self.context.engine_batch.writes.len() >= 1024 {
-            self.context.flush_engine_batch();
-        }
-    }
-
-    pub(crate) fn finish_loading(&mut self) {
-        self.context.flush_engine_batch();
     }
 
     pub fn get_counters(&self) -> &Counters {
