@@ -3,12 +3,15 @@
 //! The Rust client, every store and the simulator run this code. It is async but free of I/O: it
 //! reaches the network, the clock and randomness only through [`Network`] and [`Host`].
 
+mod feed;
 mod gateway;
 mod network;
+mod ranges;
 mod route_page;
 mod router;
 mod transaction;
 
+pub use feed::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
 pub use gateway::{Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{

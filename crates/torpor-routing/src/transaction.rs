@@ -8,6 +8,7 @@ use bytes::Bytes;
 use torpor_proto::txn::{Mutation, Outcome, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp, Value};
 
+use crate::ranges::merge_ranges;
 use crate::router::Retry;
 use crate::{CommitRequest, Freshness, Network, ReadOptions, Router, Scan};
 
@@ -197,18 +198,4 @@ fn cut_range(range: &KeyRange, remaining: Option<&KeyRange>, is_reverse: bool) -
         Some(remaining) if is_reverse => KeyRange::new(remaining.end.clone(), range.end.clone()),
         Some(remaining) => KeyRange::new(range.start.clone(), remaining.start.clone()),
     }
-}
-
-/// Returns sorted, disjoint and non-empty ranges that hold the same keys as `ranges`.
-pub(crate) fn merge_ranges(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by(|left, right| left.start.cmp(&right.start));
-    ranges.dedup_by(|next, merged| {
-        let is_connected = merged.ends_after(&next.start) || merged.end == next.start;
-        if is_connected && !merged.end.is_empty() && next.ends_after(&merged.end) {
-            merged.end = next.end.clone();
-        }
-        is_connected
-    });
-    ranges
 }

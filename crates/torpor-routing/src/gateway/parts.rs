@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use torpor_proto::limits::{MAX_TXN_KEYS, check_limit};
 use torpor_proto::txn::{Outcome, ReadSet, Txn, slice_mutations};
-use torpor_proto::{Error, Key, KeyRange, MonotonicTime, RegionId};
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime};
 
+use crate::ranges::{find_overlapping, merge_ranges};
 use crate::route_page::{Position, Route};
-use crate::transaction::merge_ranges;
 use crate::{Network, Router};
 
 /// Enough for any transaction without scans: each written or read key can have its own region.
@@ -87,8 +87,8 @@ impl<N: Network> Splitter<'_, N> {
 
     fn add_part(&mut self, route: Route, range: KeyRange) -> Result<(), Error> {
         check_limit("region count of the transaction", self.parts.len() + 1, MAX_PART_COUNT)?;
-        if let Some(region) = self.find_overlap(&range) {
-            return Err(Error::StaleRoute(region));
+        if let Some(other) = find_overlapping(&self.parts, &range, |part| &part.range).next() {
+            return Err(Error::StaleRoute(other.route.region));
         }
         let txn = Txn {
             header: self.txn.header.clone(),
@@ -99,12 +99,5 @@ impl<N: Network> Splitter<'_, N> {
         let part = Part { route, range, txn, condition_indexes: Vec::new() };
         self.parts.insert(part.range.start.clone(), part);
         Ok(())
-    }
-
-    fn find_overlap(&self, range: &KeyRange) -> Option<RegionId> {
-        let preceding = self.parts.range::<Key, _>(..&range.start).next_back();
-        let following = self.parts.range::<Key, _>(&range.start..).next();
-        let mut neighbors = preceding.into_iter().chain(following).map(|(_, part)| part);
-        neighbors.find(|part| part.range.overlaps(range)).map(|part| part.route.region)
     }
 }

@@ -15,19 +15,20 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use torpor_proto::MonotonicTime;
 use torpor_proto::placement::Topology;
+use torpor_proto::{MonotonicTime, NodeId};
 
 use self::cache::RouteCache;
 pub(crate) use self::call::Target;
 pub use self::cluster::RegionInfo;
 pub use self::commit::CommitRequest;
-pub(crate) use self::health::Location;
 use self::health::NodeTable;
+pub(crate) use self::health::{Location, Path};
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::retry::Retry;
 pub use self::scan::{Scan, ScanPage, ScanRow};
 use crate::Network;
+use crate::route_page::Route;
 
 /// The most route pages that one router loads at a time.
 const MAX_ROUTE_LOADS: usize = 16;
@@ -82,6 +83,19 @@ impl<N: Network> Router<N> {
 
     pub fn get_topology(&self) -> Arc<Topology> {
         self.shared.nodes.read().topology.clone()
+    }
+
+    /// Puts the nearest store of each route first.
+    pub(crate) fn sort_by_distance(&self, routes: &mut [Route]) {
+        let nodes = self.shared.nodes.read();
+        for route in routes {
+            route.stores.sort_by_key(|store| nodes.get_distance(*store));
+        }
+    }
+
+    /// Returns a store that may be able to forward a request to `node`.
+    pub(crate) fn choose_proxy(&self, node: NodeId) -> Option<NodeId> {
+        self.shared.nodes.read().choose_proxy(node, &[], self.get_network().get_random())
     }
 
     pub(crate) fn compute_deadline(&self, timeout: Duration) -> MonotonicTime {

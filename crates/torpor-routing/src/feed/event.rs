@@ -1,0 +1,87 @@
+//! What a feed delivers.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::txn::CommittedWrite;
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
+
+use crate::ranges::{find_overlapping, subtract_range};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FeedEvent {
+    /// In ordered delivery a whole transaction, in commit order. In per-region delivery one
+    /// region's part of it, in commit order for each key.
+    Txn(Arc<CommittedWrite>),
+    /// Every change at or below this timestamp has been delivered, in all subscribed ranges.
+    Resolved(Timestamp),
+    /// From now on, the resolved timestamp of the keys in `range` is that of `group`. It is never
+    /// lower than their previous one. Only in per-region delivery.
+    Region { region: RegionId, range: KeyRange, group: u64 },
+    /// Precedes the event that gives a group without members a member. Only in per-region delivery.
+    GroupResolved { group: u64, ts: Timestamp },
+}
+
+/// Each region's resolved timestamp, rebuilt from the events of per-region delivery.
+#[derive(Default)]
+pub struct RegionTable {
+    /// By start key. The ranges are disjoint.
+    regions: BTreeMap<Key, RegionEntry>,
+    groups: FxHashMap<u64, GroupEntry>,
+}
+
+#[derive(Clone)]
+struct RegionEntry {
+    region: RegionId,
+    range: KeyRange,
+    group: u64,
+}
+
+#[derive(Default)]
+struct GroupEntry {
+    resolved_ts: Timestamp,
+    member_count: usize,
+}
+
+impl RegionTable {
+    pub fn apply(&mut self, event: &FeedEvent) {
+        match event {
+            FeedEvent::GroupResolved { group, ts } => {
+                self.groups.entry(*group).or_default().resolved_ts = *ts;
+            }
+            FeedEvent::Region { region, range, group } => {
+                // Counted first, so that the group is kept if it is also the previous one.
+                self.groups.entry(*group).or_default().member_count += 1;
+                self.remove_range(range);
+                let entry = RegionEntry { region: *region, range: range.clone(), group: *group };
+                self.regions.insert(range.start.clone(), entry);
+            }
+            FeedEvent::Txn(_) | FeedEvent::Resolved(_) => {}
+        }
+    }
+
+    /// Yields each region with its range and resolved timestamp, in key order.
+    pub fn iter(&self) -> impl Iterator<Item = (RegionId, &KeyRange, Timestamp)> {
+        let entries = self.regions.values();
+        entries.map(|entry| (entry.region, &entry.range, self.groups[&entry.group].resolved_ts))
+    }
+
+    fn remove_range(&mut self, range: &KeyRange) {
+        let overlapping: Vec<_> =
+            find_overlapping(&self.regions, range, |entry| &entry.range).cloned().collect();
+        for entry in overlapping {
+            self.regions.remove(&entry.range.start);
+            let Entry::Occupied(mut group) = self.groups.entry(entry.group) else { continue };
+            for rest in subtract_range(&entry.range, range) {
+                group.get_mut().member_count += 1;
+                self.regions.insert(rest.start.clone(), RegionEntry { range: rest, ..entry });
+            }
+            group.get_mut().member_count -= 1;
+            if group.get().member_count == 0 {
+                group.remove();
+            }
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Chooses the replicas at which each span is subscribed. Nothing here affects safety.
+//!
+//! A span that stalls is *hedged*: it is also subscribed at its other replicas. The first that
+//! advances is kept. The preferred replica stays subscribed, and takes over once it keeps up.
+
+use std::time::Duration;
+
+use torpor_proto::{NodeId, Timestamp};
+
+use super::state::{Slot, SpanId, Tick};
+use super::{Frontier, PREFERRED_SLOT};
+use crate::route_page::REPLICA_COUNT;
+
+/// 500 ms without progress is a stall.
+const STALL_TICKS: u32 = 20;
+/// While its store's frames are full, a span waits up to 5 s for its turn.
+const BACKLOG_STALL_TICKS: u32 = 200;
+/// A store has had 250 ms to use a ceiling that is this old.
+const CEILING_TICKS: usize = 10;
+/// A dropped slot is subscribed again after 200 ms.
+const RESUBSCRIBE_TICKS: u32 = 8;
+/// The preferred replica takes over when it is at most this far behind. The stores' rounds are not
+/// aligned, so it may never be ahead.
+const MAX_TAKEOVER_LAG: Duration = Duration::from_millis(300);
+
+/// A slot has reached `slot_ts` while its span was at `resolved_ts`.
+#[derive(Clone, Copy)]
+pub(super) struct Advance {
+    pub slot_ts: Timestamp,
+    pub resolved_ts: Timestamp,
+}
+
+impl Frontier {
+    /// Hedges what has stalled. The cost follows the number of groups and of due timers.
+    pub fn handle_tick(&mut self, ceiling: Timestamp) {
+        self.tick = self.tick.add_ticks(1);
+        if self.recent_ceilings.len() == CEILING_TICKS {
+            self.recent_ceilings.pop_front();
+        }
+        self.recent_ceilings.push_back(ceiling);
+        self.hedge_stalled_groups();
+        for id in self.stall_timers.remove(&self.tick).into_iter().flatten() {
+            // The ID can have been reused, which causes at most an early check.
+            if self.spans.get(id).is_some_and(|span| span.has_stall_timer) {
+                self.spans[id].has_stall_timer = false;
+                self.check_stall(id);
+            }
+        }
+        while let Some((_, id, slot_index)) =
+            self.dropped_slots.pop_front_if(|(tick, ..)| *tick == self.tick)
+        {
+            if self.spans.get(id).is_some() && (slot_index == PREFERRED_SLOT || self.is_stalled(id))
+            {
+                self.queue_slot(id, slot_index);
+            }
+        }
+    }
+
+    /// Queues every slot at `store` for a new subscription, after a poll has failed.
+    pub fn reset_stream(&mut self, store: NodeId, is_store_down: bool) {
+        for id in self.streams[&store].list_active_spans() {
+            let slot_index = self.spans[id].find_slot(store).expect("the span has a slot there");
+            self.set_slot(id, slot_index, Slot::Queued);
+        }
+        let stream = self.get_stream_mut(store);
+        stream.groups.clear();
+        stream.removed.clear();
+        if !is_store_down || std::mem::replace(&mut stream.is_down, true) {
+            return;
+        }
+        for id in stream.queued.clone() {
+            if !self.spans[id].find_slot(store).is_some_and(|index| self.is_standby(id, index)) {
+                self.hedge_span(id);
+            }
+        }
+    }
+
+    /// Subscribes a new span at its preferred replica, or at all of them if that one is down.
+    pub(super) fn subscribe_span(&mut self, id: SpanId) {
+        self.queue_slot(id, PREFERRED_SLOT);
+        if self.streams[&self.spans[id].get_route().stores[PREFERRED_SLOT]].is_down {
+            self.hedge_span(id);
+        }
+    }
+
+    /// Handles a store's claim that the span's route is stale. The store can itself be behind, so
+    /// the span is kept until the directory gives another route.
+    pub(super) fn handle_dropped_slot(&mut self, id: SpanId, slot_index: usize) {
+        // Only the first drop hedges, or replicas that all refuse would be asked in a tight loop.
+        if !self.is_standby(id, slot_index) && !self.spans[id].is_route_suspected {
+            self.spans[id].is_route_suspected = true;
+            self.hedge_span(id);
+        }
+        self.set_slot(id, slot_index, Slot::Empty);
+        self.route_checks.insert(id);
+        self.dropped_slots.push_back((self.tick.add_ticks(RESUBSCRIBE_TICKS), id, slot_index));
+    }
+
+    /// Keeps the slot that has advanced, if it is ahead of the span or can take over.
+    pub(super) fn handle_advance(&mut self, id: SpanId, slot_index: usize, advance: Advance) {
+        if advance.slot_ts > advance.resolved_ts {
+            self.spans[id].is_route_suspected = false;
+            self.record_progress(id);
+        } else if slot_index != PREFERRED_SLOT
+            || advance.slot_ts.saturating_add(MAX_TAKEOVER_LAG) < advance.resolved_ts
+            || self.is_stalled(id)
+        {
+            return;
+        }
+        for hedge_index in self.list_hedges(id, slot_index) {
+            self.set_slot(id, hedge_index, Slot::Empty);
+        }
+    }
+
+    /// Yields the slots to cancel once the one at `kept_index` advances.
+    pub(super) fn list_hedges(
+        &self,
+        id: SpanId,
+        kept_index: usize,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let slots = self.spans[id].slots;
+        (0..REPLICA_COUNT).filter(move |index| {
+            ![PREFERRED_SLOT, kept_index].contains(index) && slots[*index] != Slot::Empty
+        })
+    }
+
+    pub(super) fn hedge_span(&mut self, id: SpanId) {
+        (0..REPLICA_COUNT).for_each(|slot_index| self.queue_slot(id, slot_index));
+    }
+
+    pub(super) fn record_progress(&mut self, id: SpanId) {
+        self.spans[id].progress_tick = self.tick;
+        self.arm_stall_timer(id);
+    }
+
+    pub(super) fn arm_stall_timer(&mut self, id: SpanId) {
+        let idle_ticks = self.tick.count_since(self.spans[id].progress_tick);
+        self.set_stall_timer(id, STALL_TICKS.saturating_sub(idle_ticks).max(1));
+    }
+
+    fn set_stall_timer(&mut self, id: SpanId, delay_ticks: u32) {
+        if !std::mem::replace(&mut self.spans[id].has_stall_timer, true) {
+            self.stall_timers.entry(self.tick.add_ticks(delay_ticks)).or_default().push(id);
+        }
+    }
+
+    fn queue_slot(&mut self, id: SpanId, slot_index: usize) {
+        let span = &self.spans[id];
+        // A region with fewer voters repeats a store in its route.
+        let is_repeated = span.find_slot(span.get_route().stores[slot_index]) != Some(slot_index);
+        if is_repeated || span.slots[slot_index] != Slot::Empty {
+            return;
+        }
+        self.set_slot(id, slot_index, Slot::Queued);
+        if let Some((store, group)) = self.spans[id].find_followed_group() {
+            self.get_group_mut(store, group).watched.insert(id);
+        }
+    }
+
+    /// Returns whether this is the preferred slot of a span that is also subscribed elsewhere.
+    fn is_standby(&self, id: SpanId, slot_index: usize) -> bool {
+        slot_index == PREFERRED_SLOT && self.list_hedges(id, PREFERRED_SLOT).next().is_some()
+    }
+
+    fn is_stalled(&self, id: SpanId) -> bool {
+        let group_tick = self.find_followed_group(id).map(|group| group.progress_tick);
+        self.is_overdue(group_tick.unwrap_or(self.spans[id].progress_tick))
+    }
+
+    fn is_overdue(&self, progress_tick: Tick) -> bool {
+        self.tick.count_since(progress_tick) >= STALL_TICKS
+    }
+
+    fn hedge_stalled_groups(&mut self) {
+        let mut stalled_groups = Vec::new();
+        for (store, stream) in &self.streams {
+            let groups = stream.groups.iter();
+            let stalled = groups.filter(|(_, g)| !g.is_stalled && self.is_overdue(g.progress_tick));
+            stalled_groups.extend(stalled.map(|(group_id, _)| (*store, *group_id)));
+        }
+        for (store, group_id) in stalled_groups {
+            self.get_group_mut(store, group_id).is_stalled = true;
+            for id in self.list_followers(store, group_id) {
+                self.hedge_span(id);
+            }
+        }
+    }
+
+    /// Handles a span's timer. A hedged span needs none until it advances again.
+    fn check_stall(&mut self, id: SpanId) {
+        let span = &self.spans[id];
+        if span.followed_slot.is_some() {
+            return;
+        }
+        if !self.is_stalled(id) {
+            return self.arm_stall_timer(id);
+        }
+        let slots = span.slots.into_iter().zip(span.get_route().stores);
+        let mut streams =
+            slots.filter(|(slot, _)| *slot != Slot::Empty).map(|s| &self.streams[&s.1]);
+        if !span.has_active_slot() && streams.clone().any(|stream| !stream.is_down) {
+            // It waits for a poll to add it. That poll, or its failure, takes over from here.
+            return;
+        }
+        if span.own_ts >= self.recent_ceilings[0] {
+            return self.record_progress(id);
+        }
+        let has_backlog =
+            streams.any(|stream| stream.backlog_tick.is_some_and(|tick| !self.is_overdue(tick)));
+        if has_backlog && self.tick.count_since(span.progress_tick) < BACKLOG_STALL_TICKS {
+            return self.set_stall_timer(id, STALL_TICKS);
+        }
+        if !span.is_own_group_published {
+            self.publish_own_ts(id);
+        }
+        self.hedge_span(id);
+    }
+}

@@ -1,0 +1,260 @@
+//! The frontier: how far each key span has been delivered, and at which stores it is subscribed.
+//!
+//! It is a synchronous state machine. A *span* is one region, as of one epoch, and has a *slot* for
+//! each of its replicas. A span either follows one group of one store and shares its timestamp, or
+//! has a timestamp of its own. Subscribed keys whose region is not known yet are *gaps*.
+//!
+//! Invariants:
+//!
+//! - Every change of a span at or below its resolved timestamp has been emitted, exactly once.
+//! - No active slot is ahead of its span. A slot starts at the span's resolved timestamp, and each
+//!   of its batches and groups is applied. So what a slot reports next never leaves a hole.
+//! - `holders` counts each gap, each group with followers and each span that follows no group.
+
+mod failover;
+mod frame;
+mod routes;
+mod state;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::feed::{FeedPoll, GroupId, RegionSubscription};
+use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
+
+use self::state::{Floor, Group, Slot, SpanId, SpanTable, Stream, Tick, TimestampCounts};
+use super::{Delivery, FeedEvent};
+
+/// The frontier's only clock is the number of calls to `handle_tick`, one in this interval.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// The most regions that one poll adds or removes.
+const MAX_CHANGES_PER_POLL: usize = 16_384;
+/// The slot of the nearest replica. It stays subscribed, so that the span can return to it.
+const PREFERRED_SLOT: usize = 0;
+
+pub(super) struct Frontier {
+    /// Sorted and disjoint.
+    ranges: Vec<KeyRange>,
+    delivery: Delivery,
+    spans: SpanTable,
+    /// By start key.
+    gaps: BTreeMap<Key, Floor>,
+    /// The parts of a merged region that had reached different timestamps, until it passes them.
+    floors: FxHashMap<SpanId, Vec<Floor>>,
+    streams: BTreeMap<NodeId, Stream>,
+    holders: TimestampCounts,
+    /// The highest timestamp that any store has reported.
+    newest_ts: Timestamp,
+    tick: Tick,
+    /// When to check whether a span that follows no group has stalled.
+    stall_timers: BTreeMap<Tick, Vec<SpanId>>,
+    /// When to subscribe again at a slot that its store has dropped.
+    dropped_slots: VecDeque<(Tick, SpanId, usize)>,
+    /// The spans whose routes a store has called stale.
+    route_checks: BTreeSet<SpanId>,
+    /// The ceilings of the latest ticks, the oldest first.
+    recent_ceilings: VecDeque<Timestamp>,
+    /// The next unused group number of the emitted events.
+    next_group_number: u64,
+    new_stores: Vec<NodeId>,
+    events: Vec<FeedEvent>,
+}
+
+impl Frontier {
+    pub fn new(
+        ranges: Vec<KeyRange>,
+        start_ts: Timestamp,
+        newest_ts: Timestamp,
+        delivery: Delivery,
+    ) -> Self {
+        let mut frontier = Self {
+            ranges: ranges.clone(),
+            delivery,
+            spans: SpanTable::default(),
+            gaps: BTreeMap::new(),
+            floors: FxHashMap::default(),
+            streams: BTreeMap::new(),
+            holders: TimestampCounts::default(),
+            newest_ts,
+            tick: Tick::default(),
+            stall_timers: BTreeMap::new(),
+            dropped_slots: VecDeque::new(),
+            route_checks: BTreeSet::new(),
+            recent_ceilings: VecDeque::new(),
+            next_group_number: 1,
+            new_stores: Vec::new(),
+            events: Vec::new(),
+        };
+        for range in ranges {
+            frontier.insert_gap(Floor { range, resolved_ts: start_ts });
+        }
+        frontier
+    }
+
+    pub fn get_ranges(&self) -> &[KeyRange] {
+        &self.ranges
+    }
+
+    /// Returns the lowest resolved timestamp of any subscribed key.
+    pub fn get_minimum(&self) -> Timestamp {
+        self.holders.get_minimum().expect("every subscribed key has a holder")
+    }
+
+    pub fn get_newest_ts(&self) -> Timestamp {
+        self.newest_ts
+    }
+
+    /// Yields each region's part of each transaction, and in per-region delivery the group events.
+    pub fn drain_events(&mut self) -> impl Iterator<Item = FeedEvent> {
+        self.events.drain(..)
+    }
+
+    /// Yields the stores that need to be polled from now on.
+    pub fn drain_new_stores(&mut self) -> impl Iterator<Item = NodeId> {
+        self.new_stores.drain(..)
+    }
+
+    /// Returns true if nothing is subscribed at `store`, whose subscription must then be abandoned.
+    pub fn remove_unused_stream(&mut self, store: NodeId) -> bool {
+        self.streams[&store].slot_count == 0 && self.streams.remove(&store).is_some()
+    }
+
+    /// Moves queued changes of the subscription at `store` into `poll`. Returns whether any remain.
+    pub fn fill_poll(&mut self, store: NodeId, poll: &mut FeedPoll) -> bool {
+        let removed = &mut self.get_stream_mut(store).removed;
+        poll.removed = removed.split_off(removed.len().saturating_sub(MAX_CHANGES_PER_POLL));
+        // Additions wait until no removal remains, because one region can be in both.
+        while poll.removed.len() + poll.added.len() < MAX_CHANGES_PER_POLL
+            && let Some(&id) = self.streams[&store].queued.first()
+        {
+            let span = &self.spans[id];
+            let (route, from) = (span.get_route(), self.get_resolved_ts(id));
+            let slot_index = span.find_slot(store).expect("the span is queued at this store");
+            if !span.has_active_slot() {
+                self.record_progress(id);
+            }
+            self.set_slot(id, slot_index, Slot::Solo);
+            poll.added.push(RegionSubscription { region: route.region, epoch: route.epoch, from });
+        }
+        let stream = &self.streams[&store];
+        !stream.removed.is_empty() || !stream.queued.is_empty()
+    }
+
+    fn get_stream_mut(&mut self, store: NodeId) -> &mut Stream {
+        self.streams.entry(store).or_insert_with(|| {
+            self.new_stores.push(store);
+            Stream::default()
+        })
+    }
+
+    fn get_group_mut(&mut self, store: NodeId, group: GroupId) -> &mut Group {
+        self.get_stream_mut(store).groups.get_mut(&group).expect("a group with members is kept")
+    }
+
+    fn find_followed_group(&self, id: SpanId) -> Option<&Group> {
+        let (store, group) = self.spans[id].find_followed_group()?;
+        Some(&self.streams[&store].groups[&group])
+    }
+
+    fn get_resolved_ts(&self, id: SpanId) -> Timestamp {
+        self.find_followed_group(id).map_or(self.spans[id].own_ts, |group| group.resolved_ts)
+    }
+
+    /// Changes a slot, and the sets that index it. If the span followed the slot's group, it keeps
+    /// that timestamp as its own.
+    fn set_slot(&mut self, id: SpanId, slot_index: usize, slot: Slot) {
+        if self.spans[id].followed_slot == Some(slot_index as u8) {
+            self.set_own_ts(id, self.get_resolved_ts(id));
+        }
+        let span = &mut self.spans[id];
+        let old_slot = span.replace_slot(slot_index, slot);
+        let route = span.get_route();
+        let stream = self.get_stream_mut(route.stores[slot_index]);
+        stream.remove_slot(id, old_slot);
+        stream.insert_slot(id, slot);
+        if old_slot.is_active() && !slot.is_active() {
+            stream.removed.push(route.region);
+        }
+    }
+
+    /// Makes a span follow no group, at `resolved_ts`, which is at least its current value.
+    fn set_own_ts(&mut self, id: SpanId, resolved_ts: Timestamp) {
+        if let Some(progress_tick) = self.leave_holder(id) {
+            self.spans[id].progress_tick = progress_tick;
+            self.arm_stall_timer(id);
+        }
+        self.holders.insert(resolved_ts);
+        self.spans[id].own_ts = resolved_ts;
+        self.publish_own_ts(id);
+    }
+
+    /// Makes a span follow the group of its slot, which has reached the span's timestamp.
+    fn follow_group(&mut self, id: SpanId, slot_index: usize, group_id: GroupId) {
+        self.leave_holder(id);
+        let span = &mut self.spans[id];
+        span.followed_slot = Some(slot_index as u8);
+        span.is_own_group_published = false;
+        let store = span.get_route().stores[slot_index];
+        let group = self.get_group_mut(store, group_id);
+        group.follower_count += 1;
+        let Group { number, resolved_ts, follower_count, is_stalled, .. } = *group;
+        if follower_count == 1 {
+            self.holders.insert(resolved_ts);
+            self.publish_group_ts(number, resolved_ts);
+        }
+        self.publish_region(id, number);
+        if is_stalled {
+            self.hedge_span(id);
+        }
+    }
+
+    /// Stops counting a span in `holders`. Returns the progress of the group that it followed.
+    fn leave_holder(&mut self, id: SpanId) -> Option<Tick> {
+        let Some((store, group_id)) = self.spans[id].find_followed_group() else {
+            self.holders.remove(self.spans[id].own_ts);
+            return None;
+        };
+        self.spans[id].followed_slot = None;
+        let group = self.get_group_mut(store, group_id);
+        group.follower_count -= 1;
+        group.watched.insert(id);
+        let Group { resolved_ts, follower_count, progress_tick, .. } = *group;
+        if follower_count == 0 {
+            self.holders.remove(resolved_ts);
+        }
+        Some(progress_tick)
+    }
+
+    /// Publishes a span that follows no group, as the only member of a group of its own.
+    fn publish_own_ts(&mut self, id: SpanId) {
+        let span = &self.spans[id];
+        let (own_ts, number) = (span.own_ts, span.get_own_group_number());
+        if self.pass_floors(id, own_ts) && self.delivery == Delivery::PerRegion {
+            self.publish_group_ts(number, own_ts);
+            if !std::mem::replace(&mut self.spans[id].is_own_group_published, true) {
+                self.publish_region(id, number);
+            }
+        }
+    }
+
+    fn publish_group_ts(&mut self, group: u64, ts: Timestamp) {
+        if self.delivery == Delivery::PerRegion {
+            self.events.push(FeedEvent::GroupResolved { group, ts });
+        }
+    }
+
+    fn publish_region(&mut self, id: SpanId, group: u64) {
+        if self.delivery == Delivery::PerRegion {
+            let span = &self.spans[id];
+            let (region, range) = (span.get_route().region, span.get_range());
+            self.events.push(FeedEvent::Region { region, range, group });
+        }
+    }
+
+    /// Reserves `count` consecutive group numbers, and returns the first.
+    fn allocate_group_numbers(&mut self, count: usize) -> u64 {
+        self.next_group_number += count as u64;
+        self.next_group_number - count as u64
+    }
+}

@@ -1,0 +1,301 @@
+//! The frontier's data structures.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::feed::GroupId;
+use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
+
+use crate::route_page::{REPLICA_COUNT, Route, RoutePage};
+
+/// A count of ticks. It wraps after three years, which at worst delays one stall check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Tick(u32);
+
+impl Tick {
+    pub fn add_ticks(self, count: u32) -> Self {
+        Self(self.0.wrapping_add(count))
+    }
+
+    pub fn count_since(self, earlier: Self) -> u32 {
+        self.0.wrapping_sub(earlier.0)
+    }
+}
+
+/// Reused after its span is removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct SpanId(u32);
+
+/// A span's subscription at one of its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Slot {
+    Empty,
+    /// A later poll adds it. Frames until then belong to an earlier subscription, and are ignored.
+    Queued,
+    /// The store sends it batches.
+    Solo,
+    /// Holds the bytes of a `GroupId`. Without alignment, a slot takes 5 bytes instead of 8.
+    Member([u8; 4]),
+}
+
+impl Slot {
+    pub fn from_group(group: GroupId) -> Self {
+        Self::Member(group.0.to_ne_bytes())
+    }
+
+    pub fn get_group(self) -> Option<GroupId> {
+        match self {
+            Self::Member(bytes) => Some(GroupId(u32::from_ne_bytes(bytes))),
+            Self::Empty | Self::Queued | Self::Solo => None,
+        }
+    }
+
+    pub fn is_active(self) -> bool {
+        matches!(self, Self::Solo | Self::Member(_))
+    }
+}
+
+/// Keys whose changes have been emitted up to `resolved_ts`.
+#[derive(Clone, Debug)]
+pub(super) struct Floor {
+    pub range: KeyRange,
+    pub resolved_ts: Timestamp,
+}
+
+pub(super) struct LoadedPage {
+    /// Each route's nearest store is first.
+    pub page: RoutePage,
+    /// The group of its own that region `index` is published in has this number plus `index`.
+    pub first_group_number: u64,
+}
+
+pub(super) struct Span {
+    loaded: Arc<LoadedPage>,
+    page_index: u32,
+    /// The resolved timestamp, while the span follows no group.
+    pub own_ts: Timestamp,
+    /// When the span last advanced, while it follows no group.
+    pub progress_tick: Tick,
+    pub slots: [Slot; REPLICA_COUNT],
+    pub followed_slot: Option<u8>,
+    pub has_stall_timer: bool,
+    /// Set from a `StaleRoute` until the span advances again.
+    pub is_route_suspected: bool,
+    pub is_own_group_published: bool,
+}
+
+impl Span {
+    pub fn new(loaded: Arc<LoadedPage>, page_index: usize, own_ts: Timestamp, tick: Tick) -> Self {
+        Self {
+            loaded,
+            page_index: page_index as u32,
+            own_ts,
+            progress_tick: tick,
+            slots: [Slot::Empty; REPLICA_COUNT],
+            followed_slot: None,
+            has_stall_timer: false,
+            is_route_suspected: false,
+            is_own_group_published: false,
+        }
+    }
+
+    pub fn get_route(&self) -> Route {
+        self.loaded.page.routes[self.page_index as usize]
+    }
+
+    pub fn get_range(&self) -> KeyRange {
+        self.loaded.page.get_range(self.page_index as usize)
+    }
+
+    pub fn get_own_group_number(&self) -> u64 {
+        self.loaded.first_group_number + u64::from(self.page_index)
+    }
+
+    pub fn find_slot(&self, store: NodeId) -> Option<usize> {
+        self.get_route().stores.iter().position(|candidate| *candidate == store)
+    }
+
+    pub fn replace_slot(&mut self, slot_index: usize, slot: Slot) -> Slot {
+        std::mem::replace(&mut self.slots[slot_index], slot)
+    }
+
+    pub fn has_active_slot(&self) -> bool {
+        self.slots.iter().any(|slot| slot.is_active())
+    }
+
+    pub fn find_followed_group(&self) -> Option<(NodeId, GroupId)> {
+        let slot_index = usize::from(self.followed_slot?);
+        let group = self.slots[slot_index].get_group().expect("a followed slot is a member");
+        Some((self.get_route().stores[slot_index], group))
+    }
+}
+
+/// The spans, whose ranges are disjoint, indexed by region and by key.
+#[derive(Default)]
+pub(super) struct SpanTable {
+    spans: Vec<Option<Span>>,
+    free_ids: Vec<SpanId>,
+    by_region: FxHashMap<RegionId, SpanId>,
+    /// The start key of each run of spans that are consecutive in one page.
+    runs: BTreeMap<Key, Arc<LoadedPage>>,
+}
+
+impl SpanTable {
+    pub fn get(&self, id: SpanId) -> Option<&Span> {
+        self.spans[id.0 as usize].as_ref()
+    }
+
+    pub fn find_region(&self, region: RegionId) -> Option<SpanId> {
+        self.by_region.get(&region).copied()
+    }
+
+    pub fn find_overlap(&self, range: &KeyRange) -> BTreeSet<SpanId> {
+        let preceding = self.runs.range::<Key, _>(..&range.start).next_back();
+        let following = self.runs.range::<Key, _>(&range.start..);
+        let runs = preceding.into_iter().chain(following.take_while(|run| range.ends_after(run.0)));
+        let spans = runs.flat_map(|(start, loaded)| {
+            let run_range = KeyRange::new(start.max(&range.start).clone(), range.end.clone());
+            loaded.page.find_overlap(&run_range).map_while(|index| self.find_in_page(loaded, index))
+        });
+        spans.collect()
+    }
+
+    /// Adds a span. Those of one page must be added in key order.
+    pub fn insert_span(&mut self, span: Span) -> SpanId {
+        let previous_index = (span.page_index as usize).checked_sub(1);
+        if previous_index.and_then(|index| self.find_in_page(&span.loaded, index)).is_none() {
+            self.runs.insert(span.get_range().start, span.loaded.clone());
+        }
+        let id = self.free_ids.pop().unwrap_or_else(|| {
+            self.spans.push(None);
+            SpanId(u32::try_from(self.spans.len() - 1).expect("the span count is below 2^32"))
+        });
+        self.by_region.insert(span.get_route().region, id);
+        self.spans[id.0 as usize] = Some(span);
+        id
+    }
+
+    pub fn remove_span(&mut self, id: SpanId) -> Span {
+        let span = self.spans[id.0 as usize].take().expect("the span exists");
+        self.free_ids.push(id);
+        self.by_region.remove(&span.get_route().region);
+        let range = span.get_range();
+        self.runs.remove(&range.start);
+        if self.find_in_page(&span.loaded, span.page_index as usize + 1).is_some() {
+            self.runs.insert(range.end, span.loaded.clone());
+        }
+        span
+    }
+
+    fn find_in_page(&self, loaded: &Arc<LoadedPage>, index: usize) -> Option<SpanId> {
+        let id = self.find_region(loaded.page.routes.get(index)?.region)?;
+        Arc::ptr_eq(&self[id].loaded, loaded).then_some(id)
+    }
+}
+
+impl Index<SpanId> for SpanTable {
+    type Output = Span;
+
+    fn index(&self, id: SpanId) -> &Span {
+        self.get(id).expect("the span exists")
+    }
+}
+
+impl IndexMut<SpanId> for SpanTable {
+    fn index_mut(&mut self, id: SpanId) -> &mut Span {
+        self.spans[id.0 as usize].as_mut().expect("the span exists")
+    }
+}
+
+/// One group of one store's subscription.
+#[derive(Default)]
+pub(super) struct Group {
+    /// Names the group in the emitted events.
+    pub number: u64,
+    pub resolved_ts: Timestamp,
+    pub progress_tick: Tick,
+    /// Set from the moment that its followers are hedged until it advances again.
+    pub is_stalled: bool,
+    /// Whether the latest frame gave its timestamp.
+    pub is_reported: bool,
+    pub members: BTreeSet<SpanId>,
+    pub follower_count: usize,
+    /// The members to examine when the group advances: those that do not follow it yet, and
+    /// followers with hedges to cancel. The others cost nothing.
+    pub watched: BTreeSet<SpanId>,
+}
+
+/// The slots at one store.
+#[derive(Default)]
+pub(super) struct Stream {
+    pub queued: BTreeSet<SpanId>,
+    pub solo: BTreeSet<SpanId>,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub slot_count: usize,
+    /// The regions that a later poll removes.
+    pub removed: Vec<RegionId>,
+    /// Set from a failed poll until the next frame.
+    pub is_down: bool,
+    /// When a frame last left out changes for its size.
+    pub backlog_tick: Option<Tick>,
+}
+
+impl Stream {
+    pub fn insert_slot(&mut self, id: SpanId, slot: Slot) {
+        if let Some(spans) = self.find_slot_set(slot) {
+            spans.insert(id);
+            self.slot_count += 1;
+        }
+    }
+
+    pub fn remove_slot(&mut self, id: SpanId, slot: Slot) {
+        if let Some(spans) = self.find_slot_set(slot) {
+            spans.remove(&id);
+            self.slot_count -= 1;
+        }
+        if let Some(group) = slot.get_group().and_then(|group| self.groups.get_mut(&group)) {
+            group.watched.remove(&id);
+        }
+    }
+
+    pub fn list_active_spans(&self) -> Vec<SpanId> {
+        let members = self.groups.values().flat_map(|group| &group.members);
+        members.chain(&self.solo).copied().collect()
+    }
+
+    fn find_slot_set(&mut self, slot: Slot) -> Option<&mut BTreeSet<SpanId>> {
+        match slot {
+            Slot::Empty => None,
+            Slot::Queued => Some(&mut self.queued),
+            Slot::Solo => Some(&mut self.solo),
+            Slot::Member(_) => Some(&mut self.groups.get_mut(&slot.get_group()?)?.members),
+        }
+    }
+}
+
+/// A multiset of timestamps.
+#[derive(Default)]
+pub(super) struct TimestampCounts(BTreeMap<Timestamp, usize>);
+
+impl TimestampCounts {
+    pub fn insert(&mut self, timestamp: Timestamp) {
+        *self.0.entry(timestamp).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, timestamp: Timestamp) {
+        let Entry::Occupied(mut entry) = self.0.entry(timestamp) else {
+            panic!("timestamp {timestamp:?} has no holder");
+        };
+        *entry.get_mut() -= 1;
+        if *entry.get() == 0 {
+            entry.remove();
+        }
+    }
+
+    pub fn get_minimum(&self) -> Option<Timestamp> {
+        self.0.keys().next().copied()
+    }
+}

@@ -1,0 +1,323 @@
+//! The change feed's consumer. [`Feed`] makes the calls, and the frontier holds the state.
+
+mod checkpoint;
+mod connection;
+mod event;
+mod frontier;
+mod order;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use torpor_proto::limits::{MAX_READ_KEYS, check_limit, check_range};
+use torpor_proto::placement::PlacementRequest;
+use torpor_proto::request::{Reply, Request, Response};
+use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
+
+pub use self::checkpoint::Checkpoint;
+use self::connection::Connection;
+pub use self::event::{FeedEvent, RegionTable};
+use self::frontier::{Frontier, TICK_INTERVAL};
+use self::order::OrderBuffer;
+use crate::ranges::merge_ranges;
+use crate::route_page::{Position, RoutePage};
+use crate::{CallError, Network, Router};
+
+const ROUTE_PAGE_LENGTH: u32 = 8192;
+const MAX_ROUTE_LOADS: usize = 4;
+const ROUTE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most calls whose results go into one batch of events.
+const MAX_COMPLETIONS_PER_READ: usize = 16;
+/// The bytes that ordered delivery aims to hold: over a second of 150,000 transactions a second.
+const ORDER_BUFFER_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FeedOptions {
+    /// In any order, and they may overlap. No range at all means every key.
+    pub ranges: Vec<KeyRange>,
+    pub start: FeedStart,
+    pub delivery: Delivery,
+}
+
+/// A feed delivers the changes above its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FeedStart {
+    /// A fresh timestamp.
+    #[default]
+    Now,
+    After(Timestamp),
+    Checkpoint(Checkpoint),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Delivery {
+    /// Transactions, whole within the subscribed ranges, in commit order.
+    #[default]
+    Ordered,
+    /// Each region's changes and resolved timestamp flow independently of the other regions.
+    PerRegion,
+}
+
+/// A subscription to the change feed.
+///
+/// It polls the stores only while [`Feed::read_events`] is awaited. After a long pause it
+/// subscribes again by itself, with no gap and no duplicate.
+pub struct Feed<N> {
+    router: Router<N>,
+    cluster: ClusterId,
+    start_ts: Timestamp,
+    /// The latest minimum that has been delivered.
+    resolved_ts: Timestamp,
+    frontier: Frontier,
+    /// Set for ordered delivery.
+    order_buffer: Option<OrderBuffer>,
+    connections: BTreeMap<NodeId, Connection>,
+    /// The start keys of the route loads in progress.
+    route_loads: BTreeSet<Key>,
+    /// After a failed or outdated load, the next one waits for a tick.
+    is_loading_paused: bool,
+    calls: FuturesUnordered<BoxFuture<'static, Completion>>,
+    events: Vec<FeedEvent>,
+    error: Option<Error>,
+}
+
+enum Completion {
+    /// Holds the time for which the tick was scheduled.
+    Tick(MonotonicTime),
+    Routes(Key, Result<RoutePage, Error>),
+    Poll(NodeId, Result<Reply, CallError>),
+    AddressRefresh,
+}
+
+impl<N: Network> Router<N> {
+    /// Starts a change feed. `timeout` applies only to this call.
+    pub async fn subscribe(
+        &self,
+        options: FeedOptions,
+        timeout: Duration,
+    ) -> Result<Feed<N>, Error> {
+        let ranges = normalize_ranges(options.ranges)?;
+        let cluster = self.get_topology().cluster;
+        let requested_ts = match options.start {
+            FeedStart::Now => None,
+            FeedStart::After(timestamp) => Some(timestamp),
+            FeedStart::Checkpoint(checkpoint) => Some(checkpoint.validate_for_cluster(cluster)?),
+        };
+        let fresh_ts = self.get_timestamp(timeout).await?;
+        let start_ts = requested_ts.unwrap_or(fresh_ts);
+        if start_ts > fresh_ts {
+            return Err(Error::InvalidArgument(format!(
+                "the feed's start timestamp {start_ts} is in the future; \
+                 the cluster's current timestamp is {fresh_ts}"
+            )));
+        }
+        let is_ordered = options.delivery == Delivery::Ordered;
+        let mut feed = Feed {
+            router: self.clone(),
+            cluster,
+            start_ts,
+            resolved_ts: start_ts,
+            frontier: Frontier::new(ranges, start_ts, fresh_ts, options.delivery),
+            order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
+            connections: BTreeMap::new(),
+            route_loads: BTreeSet::new(),
+            is_loading_paused: false,
+            calls: FuturesUnordered::new(),
+            events: Vec::new(),
+            error: None,
+        };
+        feed.schedule_tick(self.get_network().now());
+        Ok(feed)
+    }
+}
+
+fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {
+    check_limit("range count of the feed", ranges.len(), MAX_READ_KEYS)?;
+    ranges.iter().try_for_each(check_range)?;
+    if let Some(range) = ranges.iter().find(|range| range.is_empty()) {
+        let message = format!("the feed's range {range:?} is empty; start must be below end");
+        return Err(Error::InvalidArgument(message));
+    }
+    Ok(if ranges.is_empty() { vec![KeyRange::default()] } else { merge_ranges(ranges) })
+}
+
+impl<N: Network> Feed<N> {
+    /// Waits for the next events. It outlasts every failure of a node, and is cancel-safe.
+    ///
+    /// An error, such as `TooOld`, ends the feed: every later call returns it again.
+    pub async fn read_events(&mut self) -> Result<Vec<FeedEvent>, Error> {
+        poll_fn(|context| self.poll_events(context)).await
+    }
+
+    pub fn get_start_ts(&self) -> Timestamp {
+        self.start_ts
+    }
+
+    /// Returns the latest [`FeedEvent::Resolved`], or the start timestamp.
+    pub fn get_resolved_ts(&self) -> Timestamp {
+        self.resolved_ts
+    }
+
+    /// Returns the checkpoint from which a feed continues above `timestamp`.
+    pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
+        Checkpoint { cluster: self.cluster, restore_generation: 0, timestamp }
+    }
+
+    fn poll_events(&mut self, context: &mut Context) -> Poll<Result<Vec<FeedEvent>, Error>> {
+        // The next polls are sent before the events are returned, so that they meet the next round.
+        let mut is_idle = false;
+        for _ in 0..MAX_COMPLETIONS_PER_READ {
+            if self.error.is_some() {
+                break;
+            }
+            self.start_route_loads();
+            self.start_polls();
+            let Poll::Ready(Some(completion)) = self.calls.poll_next_unpin(context) else {
+                is_idle = true;
+                break;
+            };
+            self.error = self.handle_completion(completion).err();
+            self.collect_events();
+        }
+        if !self.events.is_empty() {
+            return Poll::Ready(Ok(std::mem::take(&mut self.events)));
+        }
+        if let Some(error) = &self.error {
+            return Poll::Ready(Err(error.clone()));
+        }
+        if !is_idle {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    fn handle_completion(&mut self, completion: Completion) -> Result<(), Error> {
+        match completion {
+            Completion::Tick(time) => {
+                self.frontier.handle_tick(self.get_ceiling());
+                self.is_loading_paused = false;
+                self.schedule_tick(time);
+            }
+            Completion::Routes(start, result) => {
+                self.route_loads.remove(&start);
+                self.is_loading_paused |= !result.is_ok_and(|page| self.frontier.insert_page(page));
+            }
+            Completion::Poll(store, result) => return self.handle_poll_result(store, result),
+            Completion::AddressRefresh => {}
+        }
+        Ok(())
+    }
+
+    fn handle_poll_result(
+        &mut self,
+        store: NodeId,
+        result: Result<Reply, CallError>,
+    ) -> Result<(), Error> {
+        let connection = self.connections.get_mut(&store).expect("it is kept while it polls");
+        let is_refused = match result {
+            Ok(Ok(Response::Feed(frame))) => {
+                let ceiling = connection.handle_frame(&frame);
+                return self.frontier.apply_frame(store, *frame, ceiling);
+            }
+            Ok(Err(error)) if !error.is_retryable() => return Err(error),
+            result => result.is_ok(),
+        };
+        // An established subscription is refused when it has expired. The store itself is healthy.
+        let is_store_down = !(is_refused && connection.is_established());
+        connection.handle_failure(&self.router, is_store_down);
+        self.frontier.reset_stream(store, is_store_down);
+        let router = self.router.clone();
+        self.calls.push(Box::pin(async move {
+            router.refresh_addresses(router.compute_deadline(ROUTE_LOAD_TIMEOUT)).await;
+            Completion::AddressRefresh
+        }));
+        Ok(())
+    }
+
+    fn collect_events(&mut self) {
+        let minimum = self.frontier.get_minimum();
+        let newest_ts = self.frontier.get_newest_ts();
+        match &mut self.order_buffer {
+            None => self.events.extend(self.frontier.drain_events()),
+            Some(buffer) => {
+                for event in self.frontier.drain_events() {
+                    if let FeedEvent::Txn(write) = event {
+                        buffer.insert_write(write);
+                    }
+                }
+                buffer.release_writes(minimum, newest_ts, &mut self.events);
+            }
+        }
+        if minimum > self.resolved_ts {
+            self.resolved_ts = minimum;
+            self.events.push(FeedEvent::Resolved(minimum));
+        }
+    }
+
+    fn get_ceiling(&self) -> Timestamp {
+        self.order_buffer.as_ref().map_or(Timestamp::MAX, OrderBuffer::get_ceiling)
+    }
+
+    /// Missed ticks are not made up for, so a pause of the consumer never looks like a stall.
+    fn schedule_tick(&mut self, previous_time: MonotonicTime) {
+        let router = self.router.clone();
+        let time = (previous_time + TICK_INTERVAL).max(router.compute_deadline(TICK_INTERVAL / 2));
+        self.calls.push(Box::pin(async move {
+            router.get_network().sleep_until(time).await;
+            Completion::Tick(time)
+        }));
+    }
+
+    fn start_route_loads(&mut self) {
+        while !self.is_loading_paused
+            && self.route_loads.len() < MAX_ROUTE_LOADS
+            && let Some(range) = self.frontier.take_route_request(&self.route_loads)
+        {
+            let router = self.router.clone();
+            let start = range.start.clone();
+            self.route_loads.insert(start.clone());
+            let load = async move {
+                let request = PlacementRequest::GetRoutes { range, limit: ROUTE_PAGE_LENGTH };
+                let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
+                let mut result = router.fetch_routes(request, Position::At(&start), deadline).await;
+                if let Ok(page) = &mut result {
+                    router.sort_by_distance(&mut page.routes);
+                }
+                Completion::Routes(start, result)
+            };
+            self.calls.push(load.boxed());
+        }
+    }
+
+    /// Keeps one poll in progress at each store that the frontier needs. They are independent, so
+    /// a silent store delays no other.
+    fn start_polls(&mut self) {
+        for store in self.frontier.drain_new_stores() {
+            self.connections.entry(store).or_insert_with(|| Connection::new(store));
+        }
+        let ceiling = self.get_ceiling();
+        let now = self.router.get_network().now();
+        self.connections.retain(|&store, connection| {
+            if !connection.is_ready(now) {
+                return true;
+            }
+            // The store lets a subscription expire once it is no longer polled.
+            if self.frontier.remove_unused_stream(store) {
+                return false;
+            }
+            let router = self.router.clone();
+            let (path, poll, deadline) =
+                connection.build_poll(router.get_network(), &mut self.frontier, ceiling);
+            self.calls.push(Box::pin(async move {
+                let request = Request::PollFeed(Box::new(poll));
+                Completion::Poll(store, router.call_path(path, request, deadline).await)
+            }));
+            true
+        });
+    }
+}
