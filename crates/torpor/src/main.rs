@@ -2,7 +2,9 @@
 
 #![allow(dead_code)]
 
+mod allocator;
 mod commands;
+mod node_args;
 mod output;
 mod signals;
 
@@ -19,10 +21,21 @@ struct CommandLine {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a member of the placement service
+    Placement(commands::placement::Args),
+    /// Run a store
+    Store(commands::store::Args),
+    /// Create a cluster from three new placement members and their stores
+    Init(commands::init::Args),
+}
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Placement(args) => commands::placement::run(args),
+        Command::Store(args) => commands::store::run(args),
+        Command::Init(args) => block_on(commands::init::run(args)),
+    }
 }
 
 /// Runs an asynchronous command on a multi-threaded runtime.

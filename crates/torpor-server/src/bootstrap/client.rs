@@ -1,0 +1,167 @@
+//! The caller's side of the bootstrap protocol.
+
+use std::cell::{Cell, OnceCell};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::future::select_ok;
+use futures::{FutureExt, TryFutureExt};
+use tonic::Code;
+use tonic::transport::Channel;
+use torpor_api::MAX_MESSAGE_BYTES;
+use torpor_api::direct::direct_client::DirectClient;
+use torpor_api::direct::{Envelope, Handshake};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::{ClusterId, Error, codec};
+
+use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Above the time after which a placement member answers that it has no leader.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn create_unexpected_error() -> Error {
+    Error::InvalidArgument("the node's response is not of the expected kind".into())
+}
+
+/// One node's client address.
+pub struct Endpoint {
+    pub address: String,
+    target: tonic::transport::Endpoint,
+    channel: OnceCell<Channel>,
+}
+
+impl Endpoint {
+    fn parse(address: &str) -> anyhow::Result<Self> {
+        let address = address.trim().trim_start_matches("http://");
+        let describe_error = || format!("--endpoints entry {address:?} is not a HOST:PORT");
+        let target =
+            Channel::from_shared(format!("http://{address}")).with_context(describe_error)?;
+        ensure!(target.uri().port().is_some(), describe_error());
+        let target = target.connect_timeout(DESCRIBE_TIMEOUT);
+        Ok(Self { address: address.to_owned(), target, channel: OnceCell::new() })
+    }
+
+    async fn call(&self, request: &BootstrapRequest, timeout: Duration) -> BootstrapReply {
+        let channel = self.channel.get_or_init(|| self.target.connect_lazy());
+        let mut client =
+            DirectClient::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let mut request = tonic::Request::new(Envelope { payload: codec::encode(request).into() });
+        Handshake::default().write(request.metadata_mut());
+        let address = &self.address;
+        match tokio::time::timeout(timeout, client.bootstrap(request)).await {
+            Ok(Ok(response)) => codec::decode(&response.get_ref().payload)
+                .map_err(|error| Error::InvalidArgument(format!("{address}: {error}")))?,
+            Ok(Err(status)) if status.code() == Code::FailedPrecondition => {
+                Err(Error::InvalidArgument(format!("{address}: {}", status.message())))
+            }
+            Ok(Err(status)) => {
+                let cause = anyhow::Error::from(status).root_cause().to_string();
+                Err(Error::Unavailable(format!("cannot reach a Torpor node at {address}: {cause}")))
+            }
+            Err(_) => Err(Error::Unavailable(format!("{address} did not answer in {timeout:?}"))),
+        }
+    }
+
+    pub async fn describe_node(&self) -> Result<NodeDescription, Error> {
+        match self.call(&BootstrapRequest::Describe, DESCRIBE_TIMEOUT).await? {
+            BootstrapResponse::Description(description) => Ok(description),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+
+    /// Returns the plan that the member has afterwards, which may be an earlier one.
+    pub async fn offer_plan(&self, plan: &FoundingPlan) -> Result<FoundingPlan, Error> {
+        match self.call(&BootstrapRequest::Found(Box::new(plan.clone())), CALL_TIMEOUT).await? {
+            BootstrapResponse::Plan(plan) => Ok(plan),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+}
+
+/// Several nodes of one cluster, any of which can answer.
+pub struct Endpoints {
+    pub list: Vec<Endpoint>,
+    /// The endpoint that answered the last placement request.
+    current_index: Cell<Option<usize>>,
+}
+
+impl Endpoints {
+    pub fn parse(addresses: &[String]) -> anyhow::Result<Self> {
+        let list = addresses.iter().map(|address| Endpoint::parse(address));
+        Ok(Self { list: list.collect::<Result<_, _>>()?, current_index: Cell::new(None) })
+    }
+
+    /// Asks all endpoints at once, so that a silent one costs no time. Returns the index and the
+    /// cluster of the first that belongs to one and, if `must_serve`, serves.
+    pub async fn find_cluster(&self, must_serve: bool) -> Result<(usize, ClusterId), Error> {
+        let calls = self.list.iter().enumerate().map(|(index, endpoint)| {
+            let check_description = async move |description: NodeDescription| match (
+                description.cluster,
+                description.unavailable_reason,
+            ) {
+                (Some(cluster), reason) if reason.is_none() || !must_serve => Ok((index, cluster)),
+                (_, reason) => {
+                    let reason = reason.unwrap_or_default();
+                    Err(Error::Unavailable(format!("{}: {reason}", endpoint.address)))
+                }
+            };
+            endpoint.describe_node().and_then(check_description).boxed_local()
+        });
+        if self.list.is_empty() {
+            let message = "a store that has not started before needs --endpoints";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        Ok(select_ok(calls).await?.0)
+    }
+
+    /// Makes one attempt. After an error, the next one goes to whichever endpoint answers first.
+    pub async fn call_placement(
+        &self,
+        cluster: ClusterId,
+        request: PlacementRequest,
+    ) -> Result<PlacementResponse, Error> {
+        let index = match self.current_index.take() {
+            Some(index) => index,
+            None => self.find_cluster(true).await?.0,
+        };
+        let request = BootstrapRequest::Placement { cluster, request };
+        let BootstrapResponse::Placement(response) =
+            self.list[index].call(&request, CALL_TIMEOUT).await?
+        else {
+            return Err(create_unexpected_error());
+        };
+        self.current_index.set(Some(index));
+        Ok(response)
+    }
+
+    pub async fn fetch_topology(&self, cluster: ClusterId) -> Result<Topology, Error> {
+        match self.call_placement(cluster, PlacementRequest::GetTopology).await? {
+            PlacementResponse::Topology(topology) => Ok(topology),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+}
+
+/// Repeats `attempt` until it succeeds or fails for good. With a `timeout`, it then returns the
+/// last error. Without one, it logs the error at intervals.
+pub async fn retry_attempt<T>(
+    timeout: Option<Duration>,
+    attempt: impl AsyncFn() -> Result<T, Error>,
+) -> Result<T, Error> {
+    let (start, mut last_log) = (Instant::now(), Instant::now());
+    loop {
+        match attempt().await {
+            Err(error) if error.is_retryable() && timeout.is_none_or(|t| start.elapsed() < t) => {
+                if timeout.is_none() && last_log.elapsed() >= LOG_INTERVAL {
+                    last_log = Instant::now();
+                    tracing::warn!(%error, "still waiting");
+                }
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Creates a cluster: the placement group, then the regions. Every step can be repeated, so a
+//! second run completes an interrupted one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use torpor_placement::MEMBER_IDS;
+use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, Topology};
+use torpor_proto::{ClusterId, Error, Key};
+
+use super::client::{Endpoints, retry_attempt};
+use super::{FoundingMember, FoundingPlan, NodeDescription};
+
+/// A page of maximal keys stays within the limit of one request.
+const KEY_PAGE_LENGTH: usize = 2000;
+
+#[derive(Clone, Debug)]
+pub struct InitOptions {
+    /// The client addresses of the three placement members.
+    pub endpoints: Vec<String>,
+    /// The number of stores to wait for.
+    pub store_count: usize,
+    /// Strictly ascending.
+    pub split_keys: Vec<Key>,
+    /// The longest time for each step.
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InitProgress {
+    ContactingMembers,
+    WaitingForStores { joined_count: usize },
+    StagingKeys { staged_count: usize },
+}
+
+/// Returns the topology of the new cluster.
+pub async fn init_cluster(
+    options: &InitOptions,
+    report: impl Fn(InitProgress),
+) -> Result<Topology> {
+    let endpoints = Endpoints::parse(&options.endpoints)?;
+    let timeout = Some(options.timeout);
+    report(InitProgress::ContactingMembers);
+    let descriptions = retry_attempt(timeout, async || describe_members(&endpoints).await).await?;
+    let cluster = found_group(&endpoints, &descriptions, timeout).await?;
+
+    let wait_for_stores = async || {
+        let topology = endpoints.fetch_topology(cluster).await?;
+        let joined_count =
+            topology.nodes.iter().filter(|info| info.role == NodeRole::Store).count();
+        report(InitProgress::WaitingForStores { joined_count });
+        if topology.region_count > 0 {
+            return Err(create_exists_error(cluster));
+        }
+        if joined_count < options.store_count {
+            return Err(Error::Unavailable(format!(
+                "{joined_count} of {} stores have joined; start the others with `torpor store`, \
+                 and run `torpor init` again",
+                options.store_count
+            )));
+        }
+        Ok(topology)
+    };
+    let topology = retry_attempt(timeout, wait_for_stores).await?;
+
+    let send_request = async |request: PlacementRequest| {
+        retry_attempt(timeout, async || endpoints.call_placement(cluster, request.clone()).await)
+            .await
+    };
+    for (page_index, keys) in options.split_keys.chunks(KEY_PAGE_LENGTH).enumerate() {
+        let staged_count = page_index * KEY_PAGE_LENGTH;
+        report(InitProgress::StagingKeys { staged_count });
+        let (offset, keys) = (staged_count as u64, keys.to_vec());
+        send_request(PlacementRequest::StageSplitKeys { offset, keys }).await?;
+    }
+    let split_key_count = options.split_keys.len() as u64;
+    send_request(PlacementRequest::CreateRegions { split_key_count }).await?;
+    Ok(Topology { region_count: split_key_count + 1, ..topology })
+}
+
+fn create_exists_error(cluster: ClusterId) -> Error {
+    Error::InvalidArgument(format!(
+        "cluster {cluster} already exists at these endpoints; `torpor init` runs only once"
+    ))
+}
+
+/// Fails for good if any endpoint that answers belongs to a complete cluster.
+async fn describe_members(endpoints: &Endpoints) -> Result<Vec<NodeDescription>, Error> {
+    let results = join_all(endpoints.list.iter().map(|endpoint| endpoint.describe_node())).await;
+    let complete_node = results.iter().flatten().find(|description| description.has_regions);
+    if let Some(cluster) = complete_node.and_then(|description| description.cluster) {
+        return Err(create_exists_error(cluster));
+    }
+    if endpoints.list.len() != MEMBER_IDS.len() {
+        return Err(Error::InvalidArgument(format!(
+            "--endpoints has {} addresses; give the --listen addresses of the 3 placement members",
+            endpoints.list.len()
+        )));
+    }
+    results.into_iter().collect()
+}
+
+/// Gives every member the same plan: the one that some of them already have, or a new one.
+async fn found_group(
+    endpoints: &Endpoints,
+    descriptions: &[NodeDescription],
+    timeout: Option<Duration>,
+) -> Result<ClusterId> {
+    let mut members: Vec<_> = endpoints.list.iter().zip(descriptions).collect();
+    let mut plan = match descriptions.iter().find_map(|description| description.plan.clone()) {
+        Some(plan) => plan,
+        None => create_plan(descriptions)?,
+    };
+    for (endpoint, description) in &members {
+        let address = &endpoint.address;
+        ensure!(description.role == NodeRole::Placement, "{address} is not a placement member");
+        ensure!(
+            plan.find_member(description.token).is_some(),
+            "cluster {} already exists, and the data directory of {address} is not one of its \
+             members'; a member with an empty disk cannot join an existing placement group",
+            plan.cluster
+        );
+    }
+    // Concurrent runs reach the same member first, and all continue with the plan that it adopts.
+    members.sort_by_key(|(_, description)| description.token);
+    for (index, (endpoint, _)) in members.iter().enumerate() {
+        let adopted_plan = retry_attempt(timeout, async || endpoint.offer_plan(&plan).await)
+            .await
+            .with_context(|| format!("cannot add {} to the placement group", endpoint.address))?;
+        if index > 0 && adopted_plan != plan {
+            bail!("{} belongs to another cluster, {}", endpoint.address, adopted_plan.cluster);
+        }
+        plan = adopted_plan;
+    }
+    Ok(plan.cluster)
+}
+
+fn create_plan(descriptions: &[NodeDescription]) -> Result<FoundingPlan> {
+    let tokens: BTreeSet<_> = descriptions.iter().map(|description| description.token).collect();
+    ensure!(
+        tokens.len() == MEMBER_IDS.len(),
+        "two of --endpoints reach the same node, or copies of one data directory"
+    );
+    let zones: BTreeSet<_> = descriptions.iter().map(|description| &description.zone).collect();
+    ensure!(
+        zones.len() == MEMBER_IDS.len(),
+        "the placement members are in the zones {zones:?}; give each its own --zone"
+    );
+    let members = std::array::from_fn(|index| {
+        let NodeDescription { role, zone, addresses, token, .. } = &descriptions[index];
+        let (id, zone, addresses) = (MEMBER_IDS[index], zone.clone(), addresses.clone());
+        FoundingMember { token: *token, info: NodeInfo { id, role: *role, zone, addresses } }
+    });
+    Ok(FoundingPlan { cluster: ClusterId(rand::random_range(1..=u64::MAX)), members })
+}

@@ -1,0 +1,254 @@
+//! A node's data directory: its lock, its identity and the last known topology.
+//!
+//! | Entry | Content |
+//! | --- | --- |
+//! | `identity` | Role, zone, cluster and node ID |
+//! | `topology` | The addresses of the other nodes |
+//! | `log/` | The write-ahead log |
+//! | `engine/` | A store's RocksDB |
+//!
+//! The two files hold a line with the format version and a CRC-32, then JSON.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::{ClusterId, NodeId};
+
+use crate::bootstrap::FoundingPlan;
+
+const FORMAT_VERSION: u32 = 1;
+const IDENTITY_FILE: &str = "identity";
+const TOPOLOGY_FILE: &str = "topology";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub role: NodeRole,
+    pub zone: String,
+    /// Random. It names this directory until the node has an ID, so an empty disk is a new node.
+    pub token: u64,
+    /// `None` until the node has joined a cluster. It never changes afterwards.
+    pub membership: Option<Membership>,
+    /// A placement member's copy of the plan that created its group.
+    pub plan: Option<FoundingPlan>,
+    /// The log exists, and a store's initial regions are durable in its engine.
+    pub is_bootstrapped: bool,
+}
+
+pub struct DataDirectory {
+    path: PathBuf,
+    /// Holds the lock, and syncs renames.
+    handle: File,
+}
+
+impl DataDirectory {
+    /// Locks the directory and checks its identity. Returns `None` if it has none. Changes nothing.
+    pub fn open(path: &Path, role: NodeRole, zone: &str) -> Result<Option<(Self, Identity)>> {
+        if !path.exists() {
+            return Ok(None);
+        }
+        let directory = Self::lock(path)?;
+        let Some(identity) = directory.read_file::<Identity>(IDENTITY_FILE)? else {
+            directory.check_is_blank()?;
+            return Ok(None);
+        };
+        let path = path.display();
+        ensure!(
+            identity.role == role,
+            "data directory {path} belongs to a {0} node; start it with `torpor {0}`, or give \
+             --data-dir another directory",
+            identity.role
+        );
+        ensure!(
+            identity.zone == zone,
+            "data directory {path} belongs to zone {0}, not to {zone}; pass --zone {0}",
+            identity.zone
+        );
+        if identity.is_bootstrapped {
+            check_exists(&directory.get_log_path())?;
+            if role == NodeRole::Store {
+                check_exists(&directory.get_engine_path())?;
+            }
+        }
+        Ok(Some((directory, identity)))
+    }
+
+    /// Creates and locks the directory of a node that has not joined a cluster.
+    pub fn create(path: &Path, role: NodeRole, zone: &str) -> Result<(Self, Identity)> {
+        fs::create_dir_all(path)
+            .and_then(|()| File::open(path.join(".."))?.sync_all())
+            .with_context(|| format!("cannot create data directory {}", path.display()))?;
+        let directory = Self::lock(path)?;
+        directory.check_is_blank()?;
+        let identity = Identity {
+            role,
+            zone: zone.to_owned(),
+            token: rand::random(),
+            membership: None,
+            plan: None,
+            is_bootstrapped: false,
+        };
+        directory.write_identity(&identity)?;
+        Ok((directory, identity))
+    }
+
+    fn lock(path: &Path) -> Result<Self> {
+        let name = path.display();
+        ensure!(path.is_dir(), "data directory {name} is not a directory");
+        let handle = File::open(path).with_context(|| format!("cannot open {name}"))?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), handle }),
+            Err(TryLockError::WouldBlock) => bail!(
+                "data directory {name} is locked by another process; stop that process, or give \
+                 --data-dir another directory"
+            ),
+            Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {name}")),
+        }
+    }
+
+    /// Refuses a node's data without its identity: a new node must not adopt it.
+    fn check_is_blank(&self) -> Result<()> {
+        for path in [self.path.join(IDENTITY_FILE), self.get_log_path(), self.get_engine_path()] {
+            ensure!(
+                !path.exists(),
+                "a new node cannot start in data directory {}, which already holds {}; give \
+                 --data-dir an empty directory",
+                self.path.display(),
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn get_log_path(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    pub fn get_engine_path(&self) -> PathBuf {
+        self.path.join("engine")
+    }
+
+    pub fn write_identity(&self, identity: &Identity) -> Result<()> {
+        self.write_file(IDENTITY_FILE, identity)
+    }
+
+    pub fn read_topology(&self) -> Result<Option<Topology>> {
+        self.read_file(TOPOLOGY_FILE)
+    }
+
+    pub fn write_topology(&self, topology: &Topology) -> Result<()> {
+        self.write_file(TOPOLOGY_FILE, topology)
+    }
+
+    fn read_file<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.path.join(name);
+        match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            text => text.map_err(Into::into).and_then(|text| parse_file(&text)).map(Some),
+        }
+        .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Replaces the file atomically and durably.
+    fn write_file(&self, name: &str, content: &impl Serialize) -> Result<()> {
+        let json = serde_json::to_string_pretty(content)? + "\n";
+        let text = format!("torpor {FORMAT_VERSION} {}\n{json}", format_checksum(&json));
+        let path = self.path.join(name);
+        let temporary_path = path.with_extension("tmp");
+        File::create(&temporary_path)
+            .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+            .and_then(|()| fs::rename(&temporary_path, &path))
+            .and_then(|()| self.handle.sync_all())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn check_exists(path: &Path) -> Result<()> {
+    ensure!(
+        path.exists(),
+        "{} is missing, so this node has lost data that it acknowledged; start a new node with an \
+         empty --data-dir",
+        path.display()
+    );
+    Ok(())
+}
+
+fn format_checksum(json: &str) -> String {
+    format!("{:08x}", crc32fast::hash(json.as_bytes()))
+}
+
+fn parse_file<T: DeserializeOwned>(text: &str) -> Result<T> {
+    let (header, json) = text.split_once('\n').unwrap_or_default();
+    let ["torpor", version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
+        bail!("the file does not start with a Torpor header");
+    };
+    let version: u32 = version.parse().context("the format version is not a number")?;
+    ensure!(
+        version <= FORMAT_VERSION,
+        "format version {version} is newer than version {FORMAT_VERSION} of this release; run a \
+         newer release"
+    );
+    ensure!(checksum == format_checksum(json), "checksum mismatch: the file is corrupt");
+    Ok(serde_json::from_str(json)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_open_error(path: &Path, role: NodeRole, zone: &str) -> String {
+        format!("{:#}", DataDirectory::open(path, role, zone).err().expect("open must fail"))
+    }
+
+    #[test]
+    fn directory_is_refused_when_locked_or_of_another_role_or_zone() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("node");
+        assert!(DataDirectory::open(&path, NodeRole::Store, "a").unwrap().is_none());
+        assert!(!path.exists());
+
+        let (directory, identity) = DataDirectory::create(&path, NodeRole::Store, "a").unwrap();
+        assert!(get_open_error(&path, NodeRole::Store, "a").contains("locked"));
+        drop(directory);
+        assert!(get_open_error(&path, NodeRole::Placement, "a").contains("a store node"));
+        assert!(get_open_error(&path, NodeRole::Store, "b").contains("--zone a"));
+        assert_eq!(DataDirectory::open(&path, NodeRole::Store, "a").unwrap().unwrap().1, identity);
+    }
+
+    #[test]
+    fn identity_is_refused_when_newer_or_corrupt() {
+        let root = tempfile::tempdir().unwrap();
+        DataDirectory::create(root.path(), NodeRole::Store, "a").unwrap();
+        let file_path = root.path().join(IDENTITY_FILE);
+        let text = fs::read_to_string(&file_path).unwrap();
+        for (original, replacement, expected) in
+            [("torpor 1", "torpor 2", "newer"), ("false", "true", "checksum mismatch")]
+        {
+            fs::write(&file_path, text.replace(original, replacement)).unwrap();
+            assert!(get_open_error(root.path(), NodeRole::Store, "a").contains(expected));
+        }
+    }
+
+    #[test]
+    fn partly_deleted_directory_is_refused() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, identity) =
+            DataDirectory::create(root.path(), NodeRole::Store, "a").unwrap();
+        directory.write_identity(&Identity { is_bootstrapped: true, ..identity }).unwrap();
+        fs::create_dir(directory.get_log_path()).unwrap();
+        drop(directory);
+        assert!(get_open_error(root.path(), NodeRole::Store, "a").contains("engine is missing"));
+        fs::remove_file(root.path().join(IDENTITY_FILE)).unwrap();
+        assert!(get_open_error(root.path(), NodeRole::Store, "a").contains("already holds"));
+    }
+}

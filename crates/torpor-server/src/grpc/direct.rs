@@ -1,0 +1,115 @@
+//! The `Direct` service: batches of requests from the Rust client, and bootstrap calls.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures::{Stream, StreamExt};
+use tonic::{Extensions, Request, Response, Status, Streaming};
+use torpor_api::direct::direct_server::Direct;
+use torpor_api::direct::{self, Envelope, Handshake};
+use torpor_proto::codec::{self, DecodeError};
+
+use super::ReplyQueue;
+use crate::bootstrap;
+use crate::metrics::Metric;
+use crate::node::ReceivedRequest;
+use crate::outbox::ReplyTarget;
+use crate::process::{Process, StartupPhase};
+
+/// As many of the shortest requests as a client puts in one message.
+const MAX_BATCH_LENGTH: usize = direct::TARGET_BATCH_BYTES / 2;
+
+pub struct DirectService {
+    process: Arc<Process>,
+}
+
+impl DirectService {
+    pub fn new(process: Arc<Process>) -> Self {
+        Self { process }
+    }
+}
+
+impl From<StartupPhase> for Status {
+    fn from(phase: StartupPhase) -> Self {
+        Status::unavailable(phase.to_string())
+    }
+}
+
+#[tonic::async_trait]
+impl Direct for DirectService {
+    type ExchangeStream = ExchangeStream;
+
+    async fn exchange(
+        &self,
+        request: Request<Streaming<Envelope>>,
+    ) -> Result<Response<ExchangeStream>, Status> {
+        self.process.get_core()?;
+        let membership = self.process.get_node()?.membership;
+        let headers =
+            direct::accept_handshake(request.metadata(), membership.cluster, membership.node)?;
+        let stream = ExchangeStream {
+            process: self.process.clone(),
+            requests: request.into_inner(),
+            replies: Arc::default(),
+        };
+        Ok(Response::from_parts(headers, stream, Extensions::default()))
+    }
+
+    async fn bootstrap(&self, request: Request<Envelope>) -> Result<Response<Envelope>, Status> {
+        Handshake::read(request.metadata())?;
+        let request = codec::decode(&request.get_ref().payload).map_err(convert_decode_error)?;
+        let reply = bootstrap::service::handle_request(&self.process, request).await;
+        Ok(Response::new(Envelope { payload: codec::encode(&reply).into() }))
+    }
+}
+
+/// The reply stream, which also reads the requests. So a client that stops reading its replies is
+/// no longer read from, and a request needs no task or future of its own.
+/// It ends with the request stream.
+pub struct ExchangeStream {
+    process: Arc<Process>,
+    requests: Streaming<Envelope>,
+    replies: Arc<ReplyQueue>,
+}
+
+impl ExchangeStream {
+    fn dispatch_requests(&self, payload: &[u8]) -> Result<(), Status> {
+        let entries = direct::decode_batch(payload).take(MAX_BATCH_LENGTH + 1);
+        let entries = entries.collect::<Result<Vec<_>, _>>().map_err(convert_decode_error)?;
+        if entries.len() > MAX_BATCH_LENGTH {
+            let message = format!("the message has more than {MAX_BATCH_LENGTH} requests");
+            return Err(Status::invalid_argument(message));
+        }
+        self.process.metrics.add(Metric::DirectBatches, 1);
+        self.process.metrics.add(Metric::DirectRequests, entries.len() as u64);
+        let encoded_bytes = payload.len() / entries.len();
+        let requests = entries.into_iter().map(|(id, request)| {
+            let target = ReplyTarget::Client { queue: self.replies.clone(), id };
+            ReceivedRequest { target, request, encoded_bytes }
+        });
+        self.process.get_core()?.handle_batch(Vec::new(), requests.collect());
+        Ok(())
+    }
+}
+
+impl Stream for ExchangeStream {
+    type Item = Result<Envelope, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        loop {
+            if let Some(payload) = self.replies.pop_payload(context.waker()) {
+                return Poll::Ready(Some(Ok(Envelope { payload: payload.into() })));
+            }
+            match ready!(self.requests.poll_next_unpin(context)?) {
+                None => return Poll::Ready(None),
+                Some(ping) if ping.payload.is_empty() => return Poll::Ready(Some(Ok(ping))),
+                Some(envelope) => self.dispatch_requests(&envelope.payload)?,
+            }
+        }
+    }
+}
+
+fn convert_decode_error(error: DecodeError) -> Status {
+    Status::invalid_argument(error.to_string())
+}

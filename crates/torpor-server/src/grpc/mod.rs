@@ -1,0 +1,76 @@
+//! The gRPC server: the `Direct` service, health, reflection and a store's public services.
+
+mod direct;
+mod reply_queue;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::Request;
+use axum::response::{IntoResponse, Response};
+use axum::serve::Listener;
+use tokio::net::TcpListener;
+use tonic::Status;
+use tonic::service::Routes;
+use tonic::transport::Server;
+use tonic_health::pb::health_server::HealthServer;
+use tonic_health::server::HealthService;
+use torpor_api::direct::direct_server::DirectServer;
+use torpor_api::{FILE_DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
+use torpor_proto::placement::NodeRole;
+use tower::ServiceExt;
+
+use self::direct::DirectService;
+pub use self::reply_queue::ReplyQueue;
+use crate::process::Process;
+
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+const MAX_FRAME_BYTES: u32 = 1 << 20;
+const MAX_STREAMS_PER_CONNECTION: u32 = 1024;
+/// Frees the streams of a client that has vanished without closing its connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+
+pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow::Result<()> {
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let direct = DirectServer::new(DirectService::new(process.clone()))
+        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let router = Routes::new(direct)
+        .add_service(HealthServer::new(HealthService::from_health_reporter(process.health.clone())))
+        .add_service(configure_reflection().build_v1()?)
+        .add_service(configure_reflection().build_v1alpha()?)
+        .into_axum_router()
+        .fallback(move |request| call_public_service(process.clone(), request));
+
+    // `Listener::accept` backs off after an error such as a lack of file descriptors.
+    let connections = futures::stream::unfold(listener, async |mut listener| {
+        let (socket, _) = Listener::accept(&mut listener).await;
+        Some((socket.set_nodelay(true).map(|()| socket), listener))
+    });
+    Server::builder()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .add_routes(router.into())
+        .serve_with_incoming(connections)
+        .await?;
+    Ok(())
+}
+
+/// The public services exist only once the store serves. Until then a call gets the reason.
+async fn call_public_service(process: Arc<Process>, request: Request) -> Response {
+    let status = match (process.public_routes.get(), process.get_core()) {
+        (Some(routes), Ok(_)) => return routes.clone().oneshot(request).await.into_response(),
+        _ if process.get_identity().role == NodeRole::Placement => {
+            Status::unimplemented("this node is a placement member; send the request to a store")
+        }
+        _ => Status::unavailable(process.get_phase().to_string()),
+    };
+    status.into_http()
+}

@@ -1,0 +1,39 @@
+//! The HTTP endpoints for monitoring: `/metrics`, `/healthz` and `/readyz`.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use tokio::net::TcpListener;
+
+use crate::metrics;
+use crate::process::Process;
+
+pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io::Result<()> {
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(get_readiness))
+        .with_state(process);
+    axum::serve(listener, router).await
+}
+
+async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
+    let mut samples = process.metrics.collect_samples();
+    let core = process.get_core().ok();
+    samples.extend(core.iter().flat_map(|core| core.collect_samples()));
+    match metrics::encode_samples(samples, core.is_some()) {
+        Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+async fn get_readiness(State(process): State<Arc<Process>>) -> (StatusCode, String) {
+    match process.get_core() {
+        Ok(_) => (StatusCode::OK, "ready\n".into()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}

@@ -1,0 +1,37 @@
+//! The threads, sockets and files that run a store or a placement member.
+//!
+//! A message, a sync and a thread wake-up each cost tens of microseconds, so every hop moves whole
+//! batches, and no hop waits for a timer to fill one:
+//!
+//! | Threads | Work |
+//! | --- | --- |
+//! | `peer` | Read peer connections; run the witness, a store's control or the placement member |
+//! | `client` | gRPC, HTTP and the gateway. Client load cannot delay the `peer` threads |
+//! | `worker-N` | One store worker each. A worker writes its own output to the peer sockets |
+//! | `log` | Group commit |
+//! | `checkpoint`, and a blocking pool | Engine flushes, and reads that may wait for the disk |
+
+mod bootstrap;
+mod clock;
+mod data_directory;
+mod fatal;
+mod grpc;
+mod http;
+mod inbox;
+mod listeners;
+mod log_writer;
+mod metrics;
+mod node;
+mod options;
+mod outbox;
+mod placement;
+mod process;
+mod store;
+mod topology;
+mod transport;
+
+pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
+pub use options::{Advertise, NodeOptions, StoreOptions};
+pub use placement::run_placement;
+pub use store::run_store;
+pub use torpor_store::Tuning;

@@ -1,0 +1,129 @@
+//! The counters of the I/O layer, and the Prometheus exposition of every counter.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use prometheus::proto::MetricFamily;
+use prometheus::{Counter, IntCounter, IntGauge, Registry, TextEncoder};
+use rustix::time::{ClockId, clock_gettime};
+use strum::{EnumCount, EnumMessage, IntoEnumIterator};
+
+const CPU_METRIC: &str = "process_cpu_seconds_total";
+
+#[derive(
+    Clone, Copy, strum::EnumCount, strum::EnumIter, strum::EnumMessage, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Metric {
+    /// Frames queued for other nodes.
+    PeerFramesSent,
+    /// Bytes of the frames queued for other nodes.
+    PeerBytesSent,
+    /// Frames dropped because the peer was unreachable or its queue was full.
+    PeerFramesDropped,
+    /// Batches of frames written to peer sockets.
+    PeerSocketWrites,
+    /// Frames received from other nodes.
+    PeerFramesReceived,
+    /// Bytes of the frames received from other nodes.
+    PeerBytesReceived,
+    /// Peer connections closed because of a malformed frame or handshake.
+    PeerMalformedFrames,
+    /// Attempts to open a peer connection.
+    PeerDials,
+    /// Peer connections opened, by either end.
+    PeerConnectionsOpened,
+    /// Syncs of the write-ahead log.
+    LogSyncs,
+    /// Microseconds spent in syncs of the write-ahead log.
+    LogSyncMicroseconds,
+    /// Bytes of the records appended to the write-ahead log.
+    LogRecordBytes,
+    /// Checkpoints that truncated the write-ahead log.
+    LogTruncations,
+    /// Batches of inputs that the workers handled.
+    WorkerBatches,
+    /// Inputs that the workers handled.
+    WorkerInputs,
+    /// Tasks run on the blocking thread pool.
+    BlockingTasks,
+    /// Messages received on Direct streams.
+    DirectBatches,
+    /// Requests received on Direct streams.
+    DirectRequests,
+    /// Requests refused because a queue was full.
+    QueueFullRefusals,
+    /// Received region messages dropped because a queue was full.
+    QueueFullDrops,
+}
+
+#[derive(Default)]
+pub struct Metrics([AtomicU64; Metric::COUNT]);
+
+/// The value of one counter of one thread.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub name: &'static str,
+    pub help: &'static str,
+    pub value: u64,
+}
+
+impl Sample {
+    pub fn new(name: impl Into<&'static str>, help: &'static str, value: u64) -> Self {
+        Self { name: name.into(), help, value }
+    }
+}
+
+impl Metrics {
+    pub fn add(&self, metric: Metric, amount: u64) {
+        self.0[metric as usize].fetch_add(amount, Ordering::Relaxed);
+    }
+
+    pub fn get_value(&self, metric: Metric) -> u64 {
+        self.0[metric as usize].load(Ordering::Relaxed)
+    }
+
+    pub fn collect_samples(&self) -> Vec<Sample> {
+        let create_sample = |metric: Metric| {
+            let help = metric.get_documentation().expect("every metric has a doc comment");
+            Sample::new(metric, help, self.get_value(metric))
+        };
+        Metric::iter().map(create_sample).collect()
+    }
+}
+
+/// Returns the Prometheus text format of `samples`. Those with the same name are summed.
+pub fn encode_samples(samples: Vec<Sample>, is_serving: bool) -> prometheus::Result<String> {
+    let mut totals = BTreeMap::new();
+    for sample in samples {
+        totals.entry(sample.name).or_insert((sample.help, 0)).1 += sample.value;
+    }
+    let registry = Registry::new();
+    for (name, (help, value)) in totals {
+        let counter = IntCounter::new(format!("torpor_{name}_total"), help)?;
+        counter.inc_by(value);
+        registry.register(Box::new(counter))?;
+    }
+    let serving = IntGauge::new("torpor_serving", "1 if the node serves requests, else 0.")?;
+    serving.set(is_serving.into());
+    registry.register(Box::new(serving))?;
+    let cpu_seconds = Counter::new(CPU_METRIC, "User and system CPU time in seconds.")?;
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
+    registry.register(Box::new(cpu_seconds))?;
+    TextEncoder::new().encode_to_string(&[registry.gather(), collect_process_metrics()].concat())
+}
+
+/// Leaves out the library's CPU time, which is truncated to whole seconds.
+#[cfg(target_os = "linux")]
+fn collect_process_metrics() -> Vec<MetricFamily> {
+    use prometheus::core::Collector;
+    let mut families = prometheus::process_collector::ProcessCollector::for_self().collect();
+    families.retain(|family| family.name() != CPU_METRIC);
+    families
+}
+
+#[cfg(not(target_os = "linux"))]
+fn collect_process_metrics() -> Vec<MetricFamily> {
+    Vec::new()
+}

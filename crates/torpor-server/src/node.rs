@@ -1,0 +1,274 @@
+//! What a store and a placement member share: the log, the witness and the transport.
+//!
+//! The witness gates every received frame, and the core starts only once the witness has confirmed
+//! that this node's disk is not an old copy.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use torpor_log::{FileDisk, Log, ReplayError, Stream, SyncPosition};
+use torpor_proto::NodeId;
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::request::Request;
+use torpor_witness::{Action, Status, Witness, WitnessConfig};
+
+use crate::clock::{self, Timer};
+use crate::data_directory::Membership;
+use crate::inbox::Inbox;
+use crate::log_writer::{AppendPosition, LogCommand, LogWriter};
+use crate::metrics::{Metrics, Sample};
+use crate::outbox::{Outbox, ReplyTarget};
+use crate::process::Process;
+use crate::topology::TopologyCache;
+use crate::transport::{Frame, FrameHandler, Transport};
+
+pub struct ReceivedRequest {
+    pub target: ReplyTarget,
+    pub request: Request,
+    pub encoded_bytes: usize,
+}
+
+pub struct ReceivedMessage {
+    pub from: NodeId,
+    pub message: NodeMessage,
+    pub encoded_bytes: usize,
+}
+
+/// The driver of a role's protocol logic. No method waits for a disk or a socket.
+pub trait Core: Send + Sync {
+    /// Handles everything that arrived in one read from one connection.
+    fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>);
+
+    /// `segment_bytes` is the log's growth since the last checkpoint, or 0 during a checkpoint.
+    fn handle_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64);
+
+    fn collect_samples(&self) -> Vec<Sample>;
+}
+
+/// A log that has been replayed.
+pub struct RecoveredLog {
+    log: Log<FileDisk>,
+    witness: torpor_witness::Recovery,
+}
+
+impl RecoveredLog {
+    /// Opens or creates the log, and passes the core's records to `replay` in order.
+    pub fn open(
+        process: &Process,
+        mut replay: impl FnMut(&[u8]) -> Result<(), ReplayError>,
+    ) -> Result<Self> {
+        let mut witness = torpor_witness::Recovery::default();
+        let disk = FileDisk::open(process.data_directory.get_log_path())?;
+        let log = Log::open(disk, |stream, record| match stream {
+            Stream::Data => replay(record),
+            Stream::Witness => Ok(witness.replay(record)?),
+        })?;
+        Ok(Self { log, witness })
+    }
+}
+
+pub struct NodeConfig {
+    pub membership: Membership,
+    pub topology: Topology,
+    /// The stores that share a region with this one.
+    pub neighbors: Vec<NodeId>,
+    pub leader_timeout: Duration,
+}
+
+pub struct Node {
+    pub membership: Membership,
+    /// Higher at every start of this node.
+    pub incarnation: u64,
+    pub metrics: Arc<Metrics>,
+    pub topology: Arc<TopologyCache>,
+    pub transport: Arc<Transport>,
+    pub log_commands: Inbox<LogCommand>,
+    witness: Mutex<Witness>,
+    witness_timer: Timer,
+    confirmed: Notify,
+    is_stale: AtomicBool,
+    core: OnceLock<Arc<dyn Core>>,
+}
+
+impl Node {
+    /// Makes a new incarnation durable, then starts the log thread and the transport.
+    pub fn start(
+        process: &Process,
+        recovered: RecoveredLog,
+        config: NodeConfig,
+        peer_listener: std::net::TcpListener,
+    ) -> Result<Arc<Self>> {
+        let NodeConfig { membership, topology, neighbors, leader_timeout } = config;
+        let members = topology.nodes.iter().filter(|info| info.role == NodeRole::Placement);
+        let witness_config = WitnessConfig {
+            node: membership.node,
+            placement_members: members.map(|info| info.id).collect(),
+            neighbors,
+            random_id: rand::random(),
+            leader_timeout,
+        };
+        let mut log = recovered.log;
+        let (mut witness, record) =
+            recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
+        log.append(Stream::Witness, &record);
+        witness.handle_log_synced(log.sync()?);
+
+        let (metrics, topology) = (process.metrics.clone(), Arc::new(TopologyCache::new(topology)));
+        let (stamp, runtime) = (witness.get_stamp(), process.peer_runtime.clone());
+        let node = Arc::new(Self {
+            membership,
+            incarnation: witness.get_incarnation().counter,
+            transport: Transport::new(
+                membership,
+                stamp,
+                topology.clone(),
+                metrics.clone(),
+                runtime,
+            ),
+            metrics,
+            topology,
+            log_commands: Inbox::new(),
+            witness: Mutex::new(witness),
+            witness_timer: Timer::new(),
+            confirmed: Notify::new(),
+            is_stale: AtomicBool::new(false),
+            core: OnceLock::new(),
+        });
+        let log_writer = LogWriter::new(node.clone(), log);
+        std::thread::Builder::new().name("log".into()).spawn(|| log_writer.run())?;
+        node.transport.start(peer_listener, node.clone(), leader_timeout)?;
+        process.peer_runtime.spawn(node.clone().run_witness_timer());
+        Ok(node)
+    }
+
+    /// Waits until the witnesses have confirmed this node's disk. An old disk stops the process.
+    pub async fn wait_for_confirmation(&self) {
+        self.confirmed.notified().await;
+    }
+
+    pub fn set_core(&self, core: Arc<dyn Core>) {
+        assert!(self.core.set(core).is_ok(), "the core is started twice");
+    }
+
+    /// Returns `None` unless the node serves.
+    pub fn get_core(&self) -> Option<&dyn Core> {
+        let core = self.core.get().filter(|_| !self.is_stale.load(Ordering::Acquire))?;
+        Some(&**core)
+    }
+
+    pub fn create_outbox(&self) -> Outbox {
+        Outbox::new(self.transport.clone())
+    }
+
+    pub fn append_log(&self, position: AppendPosition, record: Vec<u8>) {
+        let record_bytes = record.len();
+        self.log_commands.push_items([LogCommand::AppendData { position, record }], record_bytes);
+    }
+
+    pub fn advance_stamp(&self, synced_position: SyncPosition) {
+        let mut witness = self.witness.lock();
+        witness.handle_log_synced(synced_position);
+        self.transport.set_stamp(witness.get_stamp());
+    }
+
+    /// Starts the log segment of a checkpoint. It takes every append queued after this call.
+    pub fn start_log_segment(&self) {
+        // The lock orders the snapshot among the witness's other records.
+        let witness = self.witness.lock();
+        let snapshot = LogCommand::AppendWitness { record: witness.create_snapshot() };
+        self.log_commands.push_items([LogCommand::StartSegment, snapshot], 0);
+    }
+
+    /// Ends a checkpoint, once every earlier append is synced.
+    pub fn delete_old_log_segments(&self) {
+        self.log_commands.push_items([LogCommand::DeleteOldSegments], 0);
+    }
+
+    async fn run_witness_timer(self: Arc<Self>) {
+        loop {
+            self.update_witness(|witness| witness.flush(clock::get_time()));
+            self.witness_timer.wait_for_expiry().await;
+        }
+    }
+
+    /// Runs `update`, then carries out the witness's actions and applies its status.
+    fn update_witness(&self, update: impl FnOnce(&mut Witness)) {
+        let mut witness = self.witness.lock();
+        update(&mut witness);
+        self.transport.set_stamp(witness.get_stamp());
+        let mut outbox = self.create_outbox();
+        for action in witness.drain_actions() {
+            match action {
+                Action::Send { to, payload } => {
+                    outbox.add_message(to, Lane::Interactive, &NodeMessage::Witness(payload));
+                }
+                Action::AppendLog { record } => {
+                    self.log_commands.push_items([LogCommand::AppendWitness { record }], 0);
+                }
+            }
+        }
+        match witness.get_status() {
+            Status::Starting => {}
+            Status::Serving => self.confirmed.notify_one(),
+            Status::Stale(_) if self.is_stale.swap(true, Ordering::AcqRel) => {}
+            Status::Stale(reason) => {
+                self.log_commands.push_items([LogCommand::Stop { reason: reason.to_string() }], 0);
+            }
+        }
+        self.witness_timer.schedule(Some(witness.poll_timeout()));
+        drop(witness);
+        outbox.send_output();
+    }
+
+    /// Passes the frame's witness messages to the witness. Returns whether it admits the others.
+    fn admit_frame(&self, from: NodeId, frame: &Frame) -> bool {
+        let now = clock::get_time();
+        for (message, _) in &frame.messages {
+            if let NodeMessage::Witness(payload) = message {
+                self.update_witness(|witness| {
+                    if let Err(error) = witness.handle_message(now, from, frame.stamp, payload) {
+                        tracing::warn!(%from, %error, "ignoring a malformed witness message");
+                    }
+                });
+            }
+        }
+        let is_admitted = self.witness.lock().admit(now, from, frame.stamp);
+        if !is_admitted {
+            self.update_witness(|_| {});
+        }
+        is_admitted
+    }
+}
+
+impl FrameHandler for Node {
+    fn create_greeting(&self, peer: NodeId) -> NodeMessage {
+        NodeMessage::Witness(self.witness.lock().create_greeting(peer))
+    }
+
+    fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>) {
+        let message_count = frames.iter().map(|frame| frame.messages.len()).sum();
+        let (mut messages, mut requests) = (Vec::with_capacity(message_count), Vec::new());
+        let admitted_frames = frames.into_iter().filter(|frame| self.admit_frame(from, frame));
+        for (message, encoded_bytes) in admitted_frames.flat_map(|frame| frame.messages) {
+            match message {
+                NodeMessage::Witness(_) => {}
+                NodeMessage::Reply { id, reply } => self.transport.complete_call(id, *reply),
+                NodeMessage::Request { id, request } => {
+                    let target = ReplyTarget::Peer { node: from, lane, id };
+                    requests.push(ReceivedRequest { target, request: *request, encoded_bytes });
+                }
+                message => messages.push(ReceivedMessage { from, message, encoded_bytes }),
+            }
+        }
+        if let Some(core) = self.get_core()
+            && !(messages.is_empty() && requests.is_empty())
+        {
+            core.handle_batch(messages, requests);
+        }
+    }
+}

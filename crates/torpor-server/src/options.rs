@@ -1,0 +1,121 @@
+//! The settings of a node, and the sizes that follow from them.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use torpor_store::Tuning;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub data_directory: PathBuf,
+    pub zone: String,
+    pub client_listen: String,
+    pub peer_listen: String,
+    pub http_listen: String,
+    pub advertise: Advertise,
+    /// Allows listeners that are not on loopback.
+    pub is_insecure: bool,
+    pub memory_bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    pub node: NodeOptions,
+    /// The client addresses of placement members or stores. Only the first start needs them.
+    pub endpoints: Vec<String>,
+    pub worker_count: Option<usize>,
+    /// The log size that starts a checkpoint.
+    pub checkpoint_bytes: Option<usize>,
+    /// Its sizes in bytes are upper bounds, which a small memory budget lowers.
+    pub tuning: Tuning,
+}
+
+impl NodeOptions {
+    /// Returns the number of threads for one kind of work: half of the cores, at most 8, and fewer
+    /// with little memory, since hundreds of small nodes can share one machine.
+    pub fn get_thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        (core_count / 2).min(self.memory_bytes / (256 * MIB)).clamp(1, 8)
+    }
+}
+
+/// The engine gets 5/8 of the memory, recent writes 1/8, and the rest is left for regions and queues.
+impl StoreOptions {
+    pub fn get_worker_count(&self) -> usize {
+        self.worker_count.unwrap_or_else(|| self.node.get_thread_count())
+    }
+
+    pub fn get_engine_bytes(&self) -> usize {
+        self.node.memory_bytes / 8 * 5
+    }
+
+    pub fn get_checkpoint_bytes(&self) -> usize {
+        self.checkpoint_bytes.unwrap_or((self.node.memory_bytes / 4).min(256 * MIB))
+    }
+
+    pub fn get_sized_tuning(&self) -> Tuning {
+        let memory_bytes = self.node.memory_bytes;
+        Tuning {
+            recent_write_bytes: memory_bytes / 8 / self.get_worker_count(),
+            max_log_tail_bytes: self.tuning.max_log_tail_bytes.min(memory_bytes / 32),
+            ..self.tuning.clone()
+        }
+    }
+}
+
+/// The addresses that other nodes and clients dial, where they differ from the listeners'.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Advertise {
+    /// Replaces the host of each listener that has no address of its own below.
+    pub host: Option<String>,
+    pub client: Option<String>,
+    pub peer: Option<String>,
+    pub http: Option<String>,
+}
+
+impl FromStr for Advertise {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let has_port = |address: &str| {
+            address.rsplit_once(':').is_some_and(|(host, port)| {
+                !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
+            })
+        };
+        let mut advertise = Self::default();
+        for item in text.split(',').map(str::trim) {
+            let (field, value) = match item.split_once('=') {
+                Some(("client", address)) if has_port(address) => (&mut advertise.client, address),
+                Some(("peer", address)) if has_port(address) => (&mut advertise.peer, address),
+                Some(("http", address)) if has_port(address) => (&mut advertise.http, address),
+                None if !item.is_empty() && !has_port(item) => (&mut advertise.host, item),
+                _ => {
+                    return Err(format!(
+                        "{item:?} is none of HOST, client=HOST:PORT, peer=HOST:PORT and \
+                         http=HOST:PORT"
+                    ));
+                }
+            };
+            *field = Some(value.to_owned());
+        }
+        Ok(advertise)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advertise_takes_a_host_and_single_addresses() {
+        let advertise: Advertise = "db1.example, peer=proxy:7000".parse().unwrap();
+        assert_eq!(advertise.host.as_deref(), Some("db1.example"));
+        assert_eq!(advertise.peer.as_deref(), Some("proxy:7000"));
+        assert_eq!(advertise.client, None);
+        for malformed in ["", "host:7000", "peer=host", "raft=host:1", "peer=:1"] {
+            assert!(malformed.parse::<Advertise>().is_err(), "{malformed}");
+        }
+    }
+}

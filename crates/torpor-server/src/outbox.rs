@@ -1,0 +1,122 @@
+//! Collects the output of one batch, so that each destination costs one write or wake-up.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::request::Reply;
+use torpor_proto::{NodeId, codec};
+
+use crate::grpc::ReplyQueue;
+use crate::transport::{Link, Transport};
+
+/// A frame of this size takes no further message.
+const TARGET_FRAME_BYTES: usize = 1 << 20;
+const INITIAL_BUFFER_BYTES: usize = 1 << 10;
+
+/// Where the reply to a request goes.
+pub enum ReplyTarget {
+    Client { queue: Arc<ReplyQueue>, id: u64 },
+    Peer { node: NodeId, lane: Lane, id: u64 },
+    Local(oneshot::Sender<Reply>),
+}
+
+/// The requests that a core has not answered. A token is never reused.
+pub struct TokenTable<T> {
+    next_token: u64,
+    waiters: FxHashMap<u64, T>,
+}
+
+impl<T> TokenTable<T> {
+    pub fn new() -> Self {
+        Self { next_token: 0, waiters: FxHashMap::default() }
+    }
+
+    pub fn insert_waiter(&mut self, waiter: T) -> u64 {
+        self.next_token += 1;
+        self.waiters.insert(self.next_token, waiter);
+        self.next_token
+    }
+
+    pub fn remove_waiter(&mut self, token: u64) -> T {
+        self.waiters.remove(&token).unwrap_or_else(|| panic!("token {token} is answered twice"))
+    }
+}
+
+pub struct Outbox {
+    transport: Arc<Transport>,
+    peer_messages: FxHashMap<(NodeId, Lane), Vec<u8>>,
+    /// Keyed by the address of the queue, which the entry keeps alive.
+    client_replies: FxHashMap<usize, (Arc<ReplyQueue>, Vec<u8>)>,
+    unflushed: UnflushedLinks,
+}
+
+/// The links that have queued frames. A caller that holds a lock flushes them after releasing it.
+#[derive(Default)]
+#[must_use]
+pub struct UnflushedLinks(Vec<Arc<Link>>);
+
+impl UnflushedLinks {
+    pub fn flush(self) {
+        self.0.iter().for_each(Link::flush);
+    }
+
+    fn enqueue(&mut self, link: Arc<Link>, messages: &[u8]) {
+        link.enqueue(messages);
+        self.0.push(link);
+    }
+}
+
+impl Outbox {
+    pub fn new(transport: Arc<Transport>) -> Self {
+        Self {
+            transport,
+            peer_messages: FxHashMap::default(),
+            client_replies: FxHashMap::default(),
+            unflushed: UnflushedLinks::default(),
+        }
+    }
+
+    pub fn add_message(&mut self, to: NodeId, lane: Lane, message: &NodeMessage) {
+        let messages = self.peer_messages.entry((to, lane)).or_insert_with(create_buffer);
+        if messages.len() >= TARGET_FRAME_BYTES {
+            self.unflushed.enqueue(self.transport.get_link(to, lane), messages);
+            messages.clear();
+        }
+        codec::encode_into(message, messages);
+    }
+
+    pub fn add_reply(&mut self, target: ReplyTarget, reply: Reply) {
+        match target {
+            ReplyTarget::Client { queue, id } => {
+                let entry = self.client_replies.entry(Arc::as_ptr(&queue).addr());
+                let (queue, replies) = entry.or_insert_with(|| (queue, create_buffer()));
+                queue.encode_reply(replies, id, &reply);
+            }
+            ReplyTarget::Peer { node, lane, id } => {
+                self.add_message(node, lane, &NodeMessage::Reply { id, reply: Box::new(reply) });
+            }
+            ReplyTarget::Local(sender) => drop(sender.send(reply)),
+        }
+    }
+
+    /// Moves the output into its destinations' queues, which fixes its order.
+    pub fn enqueue_output(&mut self) -> UnflushedLinks {
+        for ((to, lane), messages) in self.peer_messages.drain() {
+            self.unflushed.enqueue(self.transport.get_link(to, lane), &messages);
+        }
+        for (_, (queue, replies)) in self.client_replies.drain() {
+            queue.push_replies(replies);
+        }
+        std::mem::take(&mut self.unflushed)
+    }
+
+    pub fn send_output(&mut self) {
+        self.enqueue_output().flush();
+    }
+}
+
+fn create_buffer() -> Vec<u8> {
+    Vec::with_capacity(INITIAL_BUFFER_BYTES)
+}

@@ -1,0 +1,201 @@
+//! The part of a node that runs before it belongs to a cluster: runtimes, signals, the data
+//! directory, and the gRPC and HTTP servers.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
+use tonic::service::Routes;
+use tonic_health::ServingStatus;
+use tonic_health::server::HealthReporter;
+use torpor_proto::placement::{NodeAddresses, NodeRole};
+
+use crate::data_directory::{DataDirectory, Identity};
+use crate::listeners::Listeners;
+use crate::metrics::Metrics;
+use crate::node::{Core, Node};
+use crate::options::NodeOptions;
+use crate::{fatal, grpc, http};
+
+const MAX_ZONE_BYTES: usize = 64;
+
+/// Why a node does not serve yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StartupPhase {
+    #[error("the node is starting")]
+    Starting,
+    #[error("the placement member belongs to no cluster; create one with `torpor init`")]
+    AwaitingInit,
+    #[error("the store is joining through --endpoints; a new cluster needs `torpor init`")]
+    Joining,
+    #[error("the store is waiting for `torpor init` to create the regions")]
+    AwaitingRegions,
+    #[error("the node is replaying its log")]
+    Recovering,
+    #[error("the node is waiting for the placement service to confirm that its disk is current")]
+    AwaitingWitnesses,
+}
+
+pub struct Process {
+    pub metrics: Arc<Metrics>,
+    pub peer_runtime: Handle,
+    pub client_runtime: Handle,
+    pub data_directory: DataDirectory,
+    pub addresses: NodeAddresses,
+    pub health: HealthReporter,
+    /// The public gRPC services of a store that serves.
+    pub public_routes: OnceLock<Routes>,
+    pub identity_changed: Notify,
+    identity: Mutex<Identity>,
+    phase: Mutex<StartupPhase>,
+    node: OnceLock<Arc<Node>>,
+}
+
+/// Runs `start` on the calling thread, where it may block, then serves until a signal ends the
+/// process. Returns only if the node cannot start.
+pub fn run_node(
+    options: &NodeOptions,
+    role: NodeRole,
+    thread_count: usize,
+    start: impl AsyncFnOnce(&Arc<Process>, std::net::TcpListener) -> Result<()>,
+) -> Result<Infallible> {
+    fatal::install_panic_hook();
+    let peer_runtime = create_runtime("peer", thread_count.div_ceil(4), 4)?;
+    let client_runtime = create_runtime("client", thread_count, (2 * thread_count).max(4))?;
+    let result = client_runtime.block_on(async {
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            tokio::spawn(exit_on_signal(signal(kind)?));
+        }
+        let (process, peer_listener) = Process::open(options, role, peer_runtime.handle()).await?;
+        start(&process, peer_listener).await?;
+        process.health.set_service_status("", ServingStatus::Serving).await;
+        tracing::info!(address = process.addresses.client, "serving");
+        std::future::pending().await
+    });
+    peer_runtime.shutdown_background();
+    client_runtime.shutdown_background();
+    result
+}
+
+fn create_runtime(name: &str, thread_count: usize, blocking_count: usize) -> Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(thread_count).max_blocking_threads(blocking_count);
+    Ok(builder.enable_all().build()?)
+}
+
+/// Everything acknowledged is already durable, so there is nothing to save.
+async fn exit_on_signal(mut signal: tokio::signal::unix::Signal) {
+    signal.recv().await;
+    tracing::info!("stopping on a signal");
+    fatal::exit_process(0)
+}
+
+impl Process {
+    /// Makes every check before the first change, so that a refused start changes nothing.
+    async fn open(
+        options: &NodeOptions,
+        role: NodeRole,
+        peer_runtime: &Handle,
+    ) -> Result<(Arc<Self>, std::net::TcpListener)> {
+        let (path, zone) = (&options.data_directory, &options.zone);
+        ensure!(
+            (1..=MAX_ZONE_BYTES).contains(&zone.len()),
+            "--zone has {} bytes; it must have 1 to {MAX_ZONE_BYTES}",
+            zone.len()
+        );
+        let existing_directory = DataDirectory::open(path, role, zone)?;
+        let listeners = Listeners::bind(options).await?;
+        let (data_directory, identity) = match existing_directory {
+            Some(opened) => opened,
+            None => DataDirectory::create(path, role, zone)?,
+        };
+        let process = Arc::new(Self {
+            metrics: Arc::default(),
+            peer_runtime: peer_runtime.clone(),
+            client_runtime: Handle::current(),
+            data_directory,
+            addresses: listeners.addresses,
+            health: HealthReporter::new(),
+            public_routes: OnceLock::new(),
+            identity_changed: Notify::new(),
+            identity: Mutex::new(identity),
+            phase: Mutex::new(StartupPhase::Starting),
+            node: OnceLock::new(),
+        });
+        process.health.set_service_status("", ServingStatus::NotServing).await;
+        spawn_server(grpc::serve_grpc(TcpListener::from_std(listeners.client)?, process.clone()));
+        spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));
+        Ok((process, listeners.peer))
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.identity.lock().clone()
+    }
+
+    /// Applies `update` atomically, and makes the result durable before anything can observe it.
+    pub fn update_identity(&self, update: impl FnOnce(&mut Identity)) -> Result<Identity> {
+        let mut identity = self.identity.lock();
+        let mut updated = identity.clone();
+        update(&mut updated);
+        if updated != *identity {
+            self.data_directory.write_identity(&updated)?;
+            *identity = updated.clone();
+            self.identity_changed.notify_one();
+        }
+        Ok(updated)
+    }
+
+    pub fn enter_phase(&self, phase: StartupPhase) {
+        tracing::info!("{phase}");
+        *self.phase.lock() = phase;
+    }
+
+    pub fn get_phase(&self) -> StartupPhase {
+        *self.phase.lock()
+    }
+
+    /// Registers the started `node`, and waits until its witnesses let it serve.
+    pub async fn confirm_node(self: &Arc<Self>, node: &Arc<Node>) {
+        assert!(self.node.set(node.clone()).is_ok(), "the node is started twice");
+        tokio::spawn(self.clone().save_topology_changes(node.topology.watch_changes()));
+        self.enter_phase(StartupPhase::AwaitingWitnesses);
+        node.wait_for_confirmation().await;
+        *self.phase.lock() = StartupPhase::Starting;
+    }
+
+    pub fn get_node(&self) -> Result<&Node, StartupPhase> {
+        self.node.get().map(Arc::as_ref).ok_or_else(|| self.get_phase())
+    }
+
+    pub fn get_core(&self) -> Result<&dyn Core, StartupPhase> {
+        self.get_node()?.get_core().ok_or_else(|| self.get_phase())
+    }
+
+    async fn save_topology_changes(
+        self: Arc<Self>,
+        mut changes: tokio::sync::watch::Receiver<torpor_proto::placement::Topology>,
+    ) {
+        while changes.changed().await.is_ok() {
+            let (process, topology) = (self.clone(), changes.borrow_and_update().clone());
+            let write_file = move || process.data_directory.write_topology(&topology);
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(write_file).await {
+                fatal::stop_with_error(error);
+            }
+        }
+    }
+}
+
+fn spawn_server<E: std::fmt::Display>(
+    server: impl Future<Output = Result<(), E>> + Send + 'static,
+) {
+    tokio::spawn(async {
+        if let Err(error) = server.await {
+            fatal::stop_with_error(error);
+        }
+    });
+}

@@ -1,0 +1,171 @@
+//! Splits a received batch among the workers, the control and the gateway.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+use torpor_proto::Error;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::request::{RegionRequest, Request};
+use torpor_routing::Gateway;
+use torpor_store::{ControlInput, WorkerInput};
+
+use super::host::StoreHost;
+use super::worker::WorkerItem;
+use super::{Admission, Store};
+use crate::log_writer::AppendPosition;
+use crate::metrics::{Metric, Sample};
+use crate::node::{Core, ReceivedMessage, ReceivedRequest};
+use crate::outbox::{Outbox, ReplyTarget};
+
+/// Bounds the size of the requests that wait in the gateway.
+const MAX_GATEWAY_BYTES: usize = 256 << 20;
+/// The size that each request counts as at least, which bounds their number.
+const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
+
+pub struct StoreCore {
+    store: Arc<Store>,
+    gateway: Gateway<StoreHost>,
+    gateway_bytes: Arc<Semaphore>,
+}
+
+/// One worker's share of a received batch.
+#[derive(Default)]
+struct WorkerBatch {
+    /// Evaluated at the first item, and valid for the whole batch.
+    admission: Option<Admission>,
+    items: Vec<WorkerItem>,
+    bytes: usize,
+}
+
+struct Dispatch<'a> {
+    store: &'a Store,
+    batches: Vec<WorkerBatch>,
+    refusals: Outbox,
+}
+
+impl Dispatch<'_> {
+    /// Returns the batch of a worker that currently has the `required` admission.
+    fn find_batch(&mut self, worker_index: usize, required: Admission) -> Option<&mut WorkerBatch> {
+        let batch = &mut self.batches[worker_index];
+        let admission =
+            batch.admission.get_or_insert_with(|| self.store.get_admission(worker_index));
+        (*admission >= required).then_some(batch)
+    }
+
+    fn add_request(&mut self, target: ReplyTarget, request: RegionRequest, bytes: usize) {
+        let worker_index = self.store.config.get_worker_index(request.region);
+        match self.find_batch(worker_index, Admission::get_required(&request.operation)) {
+            Some(batch) => batch.add_item(WorkerItem::Request { target, request }, bytes),
+            None => self.refuse_request(target),
+        }
+    }
+
+    fn refuse_request(&mut self, target: ReplyTarget) {
+        self.refusals.add_reply(target, Err(self.store.report_overload()));
+    }
+
+    fn submit_batches(mut self) {
+        for (worker, batch) in self.store.workers.iter().zip(self.batches) {
+            if !batch.items.is_empty() {
+                worker.inbox.push_items(batch.items, batch.bytes);
+            }
+        }
+        self.refusals.send_output();
+    }
+}
+
+impl WorkerBatch {
+    fn add_item(&mut self, item: WorkerItem, bytes: usize) {
+        self.items.push(item);
+        self.bytes += bytes;
+    }
+}
+
+impl Store {
+    /// Counts a refusal, and returns its error.
+    pub fn report_overload(&self) -> Error {
+        self.node.metrics.add(Metric::QueueFullRefusals, 1);
+        Error::Overloaded(format!("the request queue of store {} is full", self.config.store))
+    }
+}
+
+impl StoreCore {
+    pub fn new(store: Arc<Store>, gateway: Gateway<StoreHost>) -> Self {
+        Self { store, gateway, gateway_bytes: Arc::new(Semaphore::new(MAX_GATEWAY_BYTES)) }
+    }
+
+    fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
+        let ReceivedRequest { target, request, encoded_bytes } = received;
+        let is_from_client = matches!(target, ReplyTarget::Client { .. });
+        let request = match request {
+            // The gateway refuses a client's internal operations.
+            Request::Region(request) if !(is_from_client && request.operation.is_internal()) => {
+                return dispatch.add_request(target, request, encoded_bytes);
+            }
+            request => request,
+        };
+        let counted_bytes =
+            encoded_bytes.clamp(MIN_GATEWAY_REQUEST_BYTES, MAX_GATEWAY_BYTES) as u32;
+        let Ok(permit) = self.gateway_bytes.clone().try_acquire_many_owned(counted_bytes) else {
+            return dispatch.refuse_request(target);
+        };
+        let (gateway, mut outbox) = (self.gateway.clone(), self.store.node.create_outbox());
+        self.store.client_runtime.spawn(async move {
+            let reply = match is_from_client {
+                true => gateway.handle_client_request(request).await,
+                false => gateway.handle_peer_request(request).await,
+            };
+            outbox.add_reply(target, reply);
+            outbox.send_output();
+            drop(permit);
+        });
+    }
+}
+
+impl Core for StoreCore {
+    fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
+        let store = &*self.store;
+        let batches = store.workers.iter().map(|_| WorkerBatch::default()).collect();
+        let mut dispatch = Dispatch { store, batches, refusals: store.node.create_outbox() };
+        let mut control_inputs = Vec::new();
+        for ReceivedMessage { from, message, encoded_bytes } in messages {
+            match message {
+                NodeMessage::Region(message) => {
+                    let worker_index = store.config.get_worker_index(message.region);
+                    let item = WorkerItem::Input(WorkerInput::Message { from, message });
+                    match dispatch.find_batch(worker_index, Admission::Internal) {
+                        Some(batch) => batch.add_item(item, encoded_bytes),
+                        None => store.node.metrics.add(Metric::QueueFullDrops, 1),
+                    }
+                }
+                NodeMessage::Check(message) => {
+                    control_inputs.push(ControlInput::Check { from, message });
+                }
+                NodeMessage::FromPlacement(message) => {
+                    control_inputs.push(ControlInput::FromPlacement { from, message });
+                }
+                _ => tracing::debug!(%from, "ignoring a message for a placement member"),
+            }
+        }
+        requests.into_iter().for_each(|request| self.dispatch_request(&mut dispatch, request));
+        dispatch.submit_batches();
+        if !control_inputs.is_empty() {
+            store.run_control(control_inputs);
+        }
+    }
+
+    fn handle_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64) {
+        for &AppendPosition { writer_index, sequence } in positions {
+            self.store.workers[writer_index].push_input(WorkerInput::LogSynced { sequence });
+        }
+        self.store.start_checkpoint_if_due(segment_bytes);
+    }
+
+    fn collect_samples(&self) -> Vec<Sample> {
+        let mut samples = self.store.control.collect_samples();
+        for worker in &self.store.workers {
+            samples.extend_from_slice(&worker.samples.lock());
+        }
+        samples
+    }
+}

@@ -1,0 +1,112 @@
+//! The gateway's view of the store that it runs in.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use torpor_proto::feed::FeedPoll;
+use torpor_proto::placement::{Decision, DecisionRequest, Topology};
+use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
+use torpor_routing::{CallError, Host, Network};
+use torpor_store::ControlInput;
+
+use super::worker::WorkerItem;
+use super::{Admission, Store};
+use crate::clock;
+use crate::outbox::ReplyTarget;
+
+pub struct StoreHost(pub(super) Arc<Store>);
+
+impl StoreHost {
+    async fn submit_item(
+        &self,
+        worker_index: usize,
+        required: Admission,
+        bytes: usize,
+        create_item: impl FnOnce(ReplyTarget) -> WorkerItem,
+    ) -> Reply {
+        if self.0.get_admission(worker_index) < required {
+            return Err(self.0.report_overload());
+        }
+        let (sender, receiver) = oneshot::channel();
+        let item = create_item(ReplyTarget::Local(sender));
+        self.0.workers[worker_index].inbox.push_items([item], bytes);
+        receiver.await.expect("a worker answers every request")
+    }
+}
+
+impl Network for StoreHost {
+    async fn call(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: MonotonicTime,
+    ) -> Result<Reply, CallError> {
+        self.0.node.transport.call_node(node, request, deadline).await
+    }
+
+    async fn sleep_until(&self, deadline: MonotonicTime) {
+        tokio::time::sleep_until(clock::convert_to_instant(deadline).into()).await;
+    }
+
+    fn now(&self) -> MonotonicTime {
+        clock::get_time()
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        clock::get_unix_ms()
+    }
+
+    fn get_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn learn_topology(&self, topology: &Topology) {
+        self.0.node.topology.merge_topology(topology);
+    }
+}
+
+impl Host for StoreHost {
+    fn get_worker_count(&self) -> usize {
+        self.0.workers.len()
+    }
+
+    fn get_worker_index(&self, region: RegionId) -> usize {
+        self.0.config.get_worker_index(region)
+    }
+
+    async fn call_worker(&self, worker_index: usize, request: RegionRequest) -> Reply {
+        let required = Admission::get_required(&request.operation);
+        let bytes = match &request.operation {
+            RegionOperation::Commit(txn) => txn.count_bytes(),
+            RegionOperation::Lock(lock) => lock.part.count_bytes(),
+            _ => 0,
+        };
+        let create_item = |target| WorkerItem::Request { target, request };
+        self.submit_item(worker_index, required, bytes, create_item).await
+    }
+
+    /// Polls rank with internal requests, so that overload does not stall resolved timestamps.
+    async fn poll_worker(&self, worker_index: usize, poll: Box<FeedPoll>) -> Reply {
+        let create_item = |target| WorkerItem::PollFeed { target, poll };
+        self.submit_item(worker_index, Admission::Internal, 0, create_item).await
+    }
+
+    async fn get_timestamp(&self) -> Option<Timestamp> {
+        self.0.request_timestamp().await.expect("the control answers every request")
+    }
+
+    async fn decide(&self, request: DecisionRequest) -> Option<Decision> {
+        self.0.request_decision(request).await.expect("the control answers every request")
+    }
+
+    fn finalize(&self, attempt: AttemptId) {
+        self.0.run_control([ControlInput::Finalize(attempt)]);
+    }
+
+    fn spawn(&self, future: BoxFuture<'static, ()>) {
+        self.0.client_runtime.spawn(future);
+    }
+}

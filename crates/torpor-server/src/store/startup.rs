@@ -1,0 +1,135 @@
+//! A store's start: join, fetch the initial regions, recover, and start the threads.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tonic::service::Routes;
+use torpor_proto::placement::{NodeRole, PlacementRequest, Topology};
+use torpor_rocksdb::RocksEngine;
+use torpor_routing::{Gateway, Network, Router};
+use torpor_store::engine::Engine;
+use torpor_store::{Recovery, StoreConfig};
+
+use super::Store;
+use super::checkpoint::Checkpointer;
+use super::control::{ControlDriver, MAX_WORKER_COUNT};
+use super::dispatch::StoreCore;
+use super::host::StoreHost;
+use super::worker::{WorkerHandle, WorkerThread};
+use crate::bootstrap::client::Endpoints;
+use crate::bootstrap::join;
+use crate::clock;
+use crate::node::{Node, NodeConfig, RecoveredLog};
+use crate::options::StoreOptions;
+use crate::process::{self, Process, StartupPhase};
+
+const TOPOLOGY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
+pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
+    let worker_count = options.get_worker_count();
+    ensure!(
+        (1..=MAX_WORKER_COUNT).contains(&worker_count),
+        "--workers is {worker_count}; it must be 1 to {MAX_WORKER_COUNT}"
+    );
+    let endpoints = Endpoints::parse(&options.endpoints)?;
+    let start = async |process: &Arc<Process>, peer_listener| {
+        start_store(process, peer_listener, options, endpoints).await
+    };
+    process::run_node(&options.node, NodeRole::Store, worker_count, start)
+}
+
+async fn start_store(
+    process: &Arc<Process>,
+    peer_listener: std::net::TcpListener,
+    options: &StoreOptions,
+    endpoints: Endpoints,
+) -> Result<()> {
+    let membership = join::join_cluster(process, &endpoints).await?;
+    let engine_path = process.data_directory.get_engine_path();
+    let engine: Arc<dyn Engine> =
+        Arc::new(RocksEngine::open(&engine_path, options.get_engine_bytes())?);
+    let is_first_start = !process.get_identity().is_bootstrapped;
+    if is_first_start {
+        join::create_initial_replicas(process, &endpoints, membership, &*engine).await?;
+    }
+    drop(endpoints);
+
+    process.enter_phase(StartupPhase::Recovering);
+    let topology = process.data_directory.read_topology()?;
+    let topology = topology.context("the data directory has no topology file")?;
+    let mut recovery = Recovery::new(engine.clone())?;
+    let log = RecoveredLog::open(process, |record| Ok(recovery.replay(record)?))?;
+    // Durable before the store sends anything, so that only one process has `is_first_start`.
+    process.update_identity(|identity| identity.is_bootstrapped = true)?;
+    let placement_members = list_nearest_members(&topology, &options.node.zone);
+    let (neighbors, leader_timeout) = (recovery.get_stores(), options.tuning.leader_timeout);
+    let config = NodeConfig { membership, topology, neighbors, leader_timeout };
+    let node = Node::start(process, log, config, peer_listener)?;
+    process.confirm_node(&node).await;
+
+    let config = StoreConfig {
+        store: membership.node,
+        incarnation: node.incarnation,
+        placement_members,
+        worker_count: options.get_worker_count(),
+        seed: rand::random(),
+        tuning: options.get_sized_tuning(),
+    };
+    let (control, workers) = recovery.finish(config.clone(), clock::get_time(), is_first_start)?;
+    let store = Arc::new(Store {
+        config,
+        engine,
+        workers: workers.iter().map(|_| WorkerHandle::new()).collect(),
+        control: ControlDriver::new(control, node.create_outbox()),
+        checkpointer: Checkpointer::new(options.get_checkpoint_bytes()),
+        client_runtime: process.client_runtime.clone(),
+        task_count: AtomicUsize::new(0),
+        node,
+    });
+    start_gateway(process, &store);
+    for (index, worker) in workers.into_iter().enumerate() {
+        let worker_thread = WorkerThread::new(store.clone(), index, worker);
+        thread::Builder::new().name(format!("worker-{index}")).spawn(|| worker_thread.run())?;
+    }
+    process.peer_runtime.spawn(store.clone().run_control_timer());
+    thread::Builder::new().name("checkpoint".into()).spawn(move || store.finish_checkpoints())?;
+    Ok(())
+}
+
+fn list_nearest_members(topology: &Topology, zone: &str) -> Vec<torpor_proto::NodeId> {
+    let mut members: Vec<_> =
+        topology.nodes.iter().filter(|info| info.role == NodeRole::Placement).collect();
+    members.sort_by_key(|info| info.zone != zone);
+    members.iter().map(|info| info.id).collect()
+}
+
+/// Makes the store receive messages and requests.
+fn start_gateway(process: &Process, store: &Arc<Store>) {
+    let node = &store.node;
+    let host = StoreHost(store.clone());
+    let gateway = Gateway::new(host, node.membership.node, node.topology.get_topology());
+    let router = gateway.get_router().clone();
+    process.public_routes.get_or_init(Routes::default);
+    node.set_core(Arc::new(StoreCore::new(store.clone(), gateway)));
+    tokio::spawn(maintain_topology(node.clone(), router, join::create_join_request(process)));
+}
+
+/// Registers this store's current addresses, then fetches the others' whenever a dial fails.
+async fn maintain_topology(node: Arc<Node>, router: Router<impl Network>, join: PlacementRequest) {
+    while router.call_placement(join.clone(), PLACEMENT_TIMEOUT).await.is_err() {
+        tokio::time::sleep(TOPOLOGY_REFRESH_INTERVAL).await;
+    }
+    loop {
+        if let Err(error) = router.refresh_topology(PLACEMENT_TIMEOUT).await {
+            tracing::debug!(%error, "cannot refresh the topology");
+        }
+        tokio::time::sleep(TOPOLOGY_REFRESH_INTERVAL).await;
+        node.topology.wait_for_refresh_request().await;
+    }
+}

@@ -1,0 +1,149 @@
+//! The thread of one worker. Each iteration handles its whole inbox, then emits one batch for the
+//! log, one for the control and one for each destination.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use torpor_proto::feed::FeedPoll;
+use torpor_proto::message::{NodeMessage, RegionMessage};
+use torpor_proto::request::RegionRequest;
+use torpor_proto::{MonotonicTime, NodeId};
+use torpor_store::{ControlInput, Task, TaskOutput, Token, Worker, WorkerAction, WorkerInput};
+
+use super::{Store, list_samples};
+use crate::clock;
+use crate::inbox::Inbox;
+use crate::log_writer::AppendPosition;
+use crate::metrics::{Metric, Sample};
+use crate::outbox::{Outbox, ReplyTarget, TokenTable};
+
+pub enum WorkerItem {
+    Request { target: ReplyTarget, request: RegionRequest },
+    PollFeed { target: ReplyTarget, poll: Box<FeedPoll> },
+    Input(WorkerInput),
+}
+
+/// The part of a worker that other threads use.
+pub struct WorkerHandle {
+    pub inbox: Inbox<WorkerItem>,
+    /// Shared with the worker's tasks, which reply without a detour through the worker.
+    targets: Mutex<TokenTable<ReplyTarget>>,
+    /// Published after each batch, so that a stuck worker does not block `/metrics`.
+    pub samples: Mutex<Vec<Sample>>,
+}
+
+impl WorkerHandle {
+    pub fn new() -> Self {
+        let targets = Mutex::new(TokenTable::new());
+        Self { inbox: Inbox::new(), targets, samples: Mutex::default() }
+    }
+
+    pub fn push_input(&self, input: WorkerInput) {
+        self.inbox.push_items([WorkerItem::Input(input)], 0);
+    }
+
+    fn create_token(&self, target: ReplyTarget) -> Token {
+        Token(self.targets.lock().insert_waiter(target))
+    }
+
+    fn take_target(&self, token: Token) -> ReplyTarget {
+        self.targets.lock().remove_waiter(token.0)
+    }
+}
+
+pub struct WorkerThread {
+    store: Arc<Store>,
+    index: usize,
+    worker: Worker,
+    outbox: Outbox,
+    control_inputs: Vec<ControlInput>,
+}
+
+impl WorkerThread {
+    pub fn new(store: Arc<Store>, index: usize, worker: Worker) -> Self {
+        let outbox = store.node.create_outbox();
+        Self { store, index, worker, outbox, control_inputs: Vec::new() }
+    }
+
+    pub fn run(mut self) {
+        let store = self.store.clone();
+        let handle = &store.workers[self.index];
+        let mut items = Vec::new();
+        loop {
+            self.worker.flush(clock::get_time());
+            self.perform_actions(handle);
+            let mut samples = handle.samples.lock();
+            samples.clear();
+            samples.extend(list_samples(self.worker.get_counters()));
+            drop(samples);
+
+            let deadline = self.worker.poll_timeout().map(clock::convert_to_instant);
+            handle.inbox.take_items(&mut items, deadline);
+            store.node.metrics.add(Metric::WorkerBatches, 1);
+            store.node.metrics.add(Metric::WorkerInputs, items.len() as u64);
+            let now = clock::get_time();
+            items.drain(..).for_each(|item| self.handle_item(handle, now, item));
+        }
+    }
+
+    fn handle_item(&mut self, handle: &WorkerHandle, now: MonotonicTime, item: WorkerItem) {
+        let input = match item {
+            WorkerItem::Request { target, request } => {
+                WorkerInput::Request { token: handle.create_token(target), request }
+            }
+            WorkerItem::PollFeed { target, poll } => {
+                WorkerInput::PollFeed { token: handle.create_token(target), poll }
+            }
+            WorkerItem::Input(input) => input,
+        };
+        self.worker.handle_input(now, input);
+    }
+
+    fn perform_actions(&mut self, handle: &WorkerHandle) {
+        let store = &self.store;
+        for action in self.worker.drain_actions() {
+            match action {
+                WorkerAction::Send { to, message } => add_message(&mut self.outbox, to, message),
+                WorkerAction::Reply { token, reply } => {
+                    self.outbox.add_reply(handle.take_target(token), reply);
+                }
+                WorkerAction::ToControl(message) => {
+                    self.control_inputs.push(ControlInput::FromWorker(message));
+                }
+                WorkerAction::AppendLog { sequence, record } => {
+                    let position = AppendPosition { writer_index: self.index, sequence };
+                    store.node.append_log(position, record);
+                }
+                WorkerAction::RunTask(task) => spawn_task(store.clone(), self.index, task),
+                WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),
+            }
+        }
+        // Region messages precede the check that may name their entries.
+        self.outbox.send_output();
+        if !self.control_inputs.is_empty() {
+            store.run_control(self.control_inputs.drain(..));
+        }
+    }
+}
+
+fn add_message(outbox: &mut Outbox, to: NodeId, message: RegionMessage) {
+    outbox.add_message(to, message.get_lane(), &NodeMessage::Region(message));
+}
+
+fn spawn_task(store: Arc<Store>, worker_index: usize, task: Task) {
+    store.task_count.fetch_add(1, Ordering::Relaxed);
+    store.node.metrics.add(Metric::BlockingTasks, 1);
+    store.client_runtime.clone().spawn_blocking(move || {
+        let (handle, mut outbox) = (&store.workers[worker_index], store.node.create_outbox());
+        match task.run(&*store.engine) {
+            TaskOutput::Reply { token, reply } => {
+                outbox.add_reply(handle.take_target(token), reply)
+            }
+            TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
+            TaskOutput::ToWorker(result) => handle.push_input(WorkerInput::TaskFinished(result)),
+        }
+        outbox.send_output();
+        store.task_count.fetch_sub(1, Ordering::Relaxed);
+    });
+}

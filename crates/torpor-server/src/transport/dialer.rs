@@ -1,0 +1,73 @@
+//! Opens the connection of a link, and replaces a silent one.
+//!
+//! TCP's retransmission backoff outlasts a partition, for a connection attempt too. So attempts
+//! overlap: one starts every [`DIAL_INTERVAL`], and the first that is answered wins.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::handshake::{self, AcceptedDial, HANDSHAKE_TIMEOUT, HandshakeError, Hello};
+use super::link::{ConnectionRank, Link};
+use crate::metrics::Metric;
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub async fn dial_until_connected(link: Arc<Link>) {
+    // Holds at most `HANDSHAKE_TIMEOUT / DIAL_INTERVAL` sockets.
+    let mut attempts = FuturesUnordered::new();
+    let mut ticks = interval(DIAL_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    if !link.continue_dialing() {
+        return;
+    }
+    attempts.push(dial_peer(&link));
+    ticks.reset();
+    loop {
+        tokio::select! {
+            biased;
+            () = link.connected.notified() => attempts.clear(),
+            Some(result) = attempts.next() => match result {
+                Some(accepted_dial) => {
+                    attempts.clear();
+                    confirm_dial(&link, accepted_dial).await;
+                }
+                None => link.record_dial_failure(),
+            },
+            _ = ticks.tick() => {
+                if !link.continue_dialing() {
+                    return;
+                }
+                attempts.push(dial_peer(&link));
+            }
+        }
+    }
+}
+
+async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
+    let (transport, peer) = (&link.transport, link.peer);
+    if let Some(address) = transport.topology.find_peer_address(peer) {
+        transport.metrics.add(Metric::PeerDials, 1);
+        let generation = link.get_generation();
+        let hello = Hello::new(transport.cluster, transport.node, peer, link.lane, generation);
+        match timeout(HANDSHAKE_TIMEOUT, handshake::dial(&address, hello)).await {
+            Ok(Ok(accepted_dial)) => return Some(accepted_dial),
+            Ok(Err(HandshakeError::Refused(reason))) => transport.report_refusal(&address, &reason),
+            Ok(Err(error)) => tracing::debug!(%peer, address, %error, "dial failed"),
+            Err(_) => tracing::debug!(%peer, address, "dial timed out"),
+        }
+    }
+    transport.topology.request_refresh();
+    None
+}
+
+async fn confirm_dial(link: &Arc<Link>, accepted_dial: AcceptedDial) {
+    let rank = ConnectionRank { generation: accepted_dial.generation, dialer: link.transport.node };
+    match accepted_dial.confirm().await {
+        Ok(stream) => link.install_connection(stream, rank),
+        Err(_) => link.record_dial_failure(),
+    }
+}

@@ -1,0 +1,149 @@
+//! The three frames that open a peer connection: hello, answer and confirmation.
+//!
+//! The confirmation shows the acceptor that the dialer still wants the connection. Without it, a
+//! process that resumes after a pause would adopt every abandoned attempt in its accept queue.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use torpor_proto::codec::DecodeError;
+use torpor_proto::message::Lane;
+use torpor_proto::{ClusterId, NodeId};
+
+use super::frame::{self, FrameError};
+use super::stream::ByteStream;
+
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
+const MIN_PROTOCOL_VERSION: u32 = 1;
+const MAX_PROTOCOL_VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum HandshakeError {
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+}
+
+/// A later protocol version may append fields to the handshake's messages.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    min_version: u32,
+    max_version: u32,
+    cluster: ClusterId,
+    pub from: NodeId,
+    to: NodeId,
+    pub lane: Lane,
+    /// The highest connection generation that the dialer has seen on this link.
+    pub generation: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Answer {
+    Accepted { version: u32, generation: u64 },
+    Refused { reason: String },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Confirmation {
+    version: u32,
+}
+
+impl Hello {
+    pub fn new(cluster: ClusterId, from: NodeId, to: NodeId, lane: Lane, generation: u64) -> Self {
+        let (min_version, max_version) = (MIN_PROTOCOL_VERSION, MAX_PROTOCOL_VERSION);
+        Self { min_version, max_version, cluster, from, to, lane, generation }
+    }
+
+    /// Returns the protocol version to use, or the reason why `node` refuses the connection.
+    fn negotiate_version(&self, cluster: ClusterId, node: NodeId) -> Result<u32, String> {
+        let version = self.max_version.min(MAX_PROTOCOL_VERSION);
+        if version < self.min_version.max(MIN_PROTOCOL_VERSION) {
+            return Err(format!(
+                "the dialer supports protocol versions {} to {}, and the acceptor \
+                 {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}",
+                self.min_version, self.max_version
+            ));
+        }
+        if self.cluster != cluster {
+            let dialer_cluster = self.cluster;
+            return Err(format!(
+                "the dialer belongs to cluster {dialer_cluster}, and the acceptor to {cluster}"
+            ));
+        }
+        if self.to != node || self.from == node {
+            return Err(format!("node {} dialed node {}, but reached {node}", self.from, self.to));
+        }
+        Ok(version)
+    }
+}
+
+/// A connection that the peer has accepted, and that the dialer has not confirmed yet.
+pub struct AcceptedDial {
+    stream: ByteStream,
+    version: u32,
+    pub generation: u64,
+}
+
+impl AcceptedDial {
+    pub async fn confirm(mut self) -> Result<ByteStream, HandshakeError> {
+        write_message(&mut self.stream, &Confirmation { version: self.version }).await?;
+        Ok(self.stream)
+    }
+}
+
+pub async fn dial(address: &str, hello: Hello) -> Result<AcceptedDial, HandshakeError> {
+    let mut stream = ByteStream::connect(address).await.map_err(FrameError::Io)?;
+    write_message(&mut stream, &hello).await?;
+    match read_message(&mut stream).await? {
+        Answer::Accepted { version, generation } => {
+            Ok(AcceptedDial { stream, version, generation })
+        }
+        Answer::Refused { reason } => Err(HandshakeError::Refused(reason)),
+    }
+}
+
+/// Runs the acceptor's side. Returns the hello, and the generation from `allocate_generation`.
+pub async fn accept(
+    stream: &mut ByteStream,
+    cluster: ClusterId,
+    node: NodeId,
+    allocate_generation: impl FnOnce(&Hello) -> u64,
+) -> Result<(Hello, u64), HandshakeError> {
+    let hello: Hello = read_message(stream).await?;
+    match hello.negotiate_version(cluster, node) {
+        Ok(version) => {
+            let generation = allocate_generation(&hello);
+            write_message(stream, &Answer::Accepted { version, generation }).await?;
+            read_message::<Confirmation>(stream).await?;
+            Ok((hello, generation))
+        }
+        Err(reason) => {
+            write_message(stream, &Answer::Refused { reason: reason.clone() }).await?;
+            Err(HandshakeError::Refused(reason))
+        }
+    }
+}
+
+async fn write_message(
+    stream: &mut ByteStream,
+    message: &impl Serialize,
+) -> Result<(), FrameError> {
+    let mut bytes = Vec::new();
+    frame::append_frame(&mut bytes, message, &[]);
+    stream.writer.write_all(&bytes).await?;
+    Ok(stream.writer.flush().await?)
+}
+
+async fn read_message<T: DeserializeOwned>(stream: &mut ByteStream) -> Result<T, FrameError> {
+    loop {
+        if let Some(payload) = frame::take_payload(&mut stream.reader.buffer, MAX_HANDSHAKE_BYTES)?
+        {
+            return Ok(postcard::from_bytes(&payload).map_err(DecodeError::from)?);
+        }
+        stream.reader.fill_buffer().await?;
+    }
+}

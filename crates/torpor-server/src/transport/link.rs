@@ -1,0 +1,285 @@
+//! The send queue and the current connection of one peer and lane.
+//!
+//! The thread that queues a frame also writes it to the socket, unless another is already writing:
+//! that one then takes the frame along. A task is woken only when the socket is full or the queue
+//! keeps refilling.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+use torpor_proto::message::Lane;
+use torpor_proto::{NodeId, codec};
+
+use super::frame::{self, MAX_PAYLOAD_BYTES};
+use super::stream::{ByteStream, MAX_RETAINED_BUFFER_BYTES, WriteHalf};
+use super::{Transport, dialer, reader};
+use crate::metrics::Metric;
+
+/// A queue of this size takes no further frame.
+const MAX_QUEUE_BYTES: usize = 64 << 20;
+/// The most writes that one caller of [`Link::flush`] makes before it leaves the rest to a task.
+const MAX_DIRECT_WRITES: usize = 2;
+/// The time for which a replaced connection still delivers the frames that are in flight.
+const REPLACED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Both ends compute the same rank for a connection and keep the highest, so they agree on one
+/// connection even if they dial each other at the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionRank {
+    pub generation: u64,
+    pub dialer: NodeId,
+}
+
+struct Connection {
+    rank: ConnectionRank,
+    /// `None` while a thread or task writes.
+    writer: Option<Writer>,
+    closed: CancellationToken,
+}
+
+struct Writer {
+    rank: ConnectionRank,
+    sink: WriteHalf,
+    closed: CancellationToken,
+    frames: Vec<u8>,
+    written_bytes: usize,
+}
+
+impl Writer {
+    /// Cancel-safe: a later call continues at `written_bytes`.
+    async fn write_frames(&mut self) -> std::io::Result<()> {
+        while self.written_bytes < self.frames.len() {
+            match self.sink.write(&self.frames[self.written_bytes..]).await? {
+                0 => return Err(std::io::ErrorKind::WriteZero.into()),
+                byte_count => self.written_bytes += byte_count,
+            }
+        }
+        self.sink.flush().await
+    }
+}
+
+#[derive(Default)]
+struct LinkState {
+    queue: Vec<u8>,
+    connection: Option<Connection>,
+    generation: u64,
+    is_dialing: bool,
+    /// The latest dial failed, so frames are refused until the next one starts.
+    is_unreachable: bool,
+    /// The sweeps since a message was first queued with nothing received afterwards.
+    unanswered_sweeps: Option<u32>,
+    /// The sweeps since a message was first received with nothing queued afterwards.
+    unacknowledged_sweeps: Option<u32>,
+}
+
+pub struct Link {
+    pub peer: NodeId,
+    pub lane: Lane,
+    pub transport: Arc<Transport>,
+    /// Notified when a connection is installed, which ends the dialing.
+    pub connected: Notify,
+    state: Mutex<LinkState>,
+}
+
+impl Link {
+    pub fn new(transport: Arc<Transport>, peer: NodeId, lane: Lane) -> Self {
+        Self { peer, lane, transport, connected: Notify::new(), state: Mutex::default() }
+    }
+
+    /// Queues one frame of encoded `messages` for [`Self::flush`]. Returns `false` if it is dropped.
+    pub fn enqueue(self: &Arc<Self>, messages: &[u8]) -> bool {
+        let metrics = &self.transport.metrics;
+        let mut state = self.state.lock();
+        let is_full = state.queue.len() >= MAX_QUEUE_BYTES || messages.len() >= MAX_PAYLOAD_BYTES;
+        if is_full || state.is_unreachable {
+            metrics.add(Metric::PeerFramesDropped, 1);
+            return false;
+        }
+        // The stamp is read after the messages were created, so it covers every log record that
+        // they acknowledge.
+        let start = state.queue.len();
+        frame::append_frame(&mut state.queue, &self.transport.get_stamp(), messages);
+        metrics.add(Metric::PeerFramesSent, 1);
+        metrics.add(Metric::PeerBytesSent, (state.queue.len() - start) as u64);
+        state.unacknowledged_sweeps = None;
+        if !messages.is_empty() {
+            state.unanswered_sweeps.get_or_insert(0);
+        }
+        if state.connection.is_none() {
+            self.start_dialing(&mut state);
+        }
+        true
+    }
+
+    /// Starts to write the queued frames. It never blocks.
+    pub fn flush(self: &Arc<Self>) {
+        let Some(mut writer) = self.take_writer(&mut self.state.lock()) else { return };
+        for _ in 0..MAX_DIRECT_WRITES {
+            match writer.write_frames().now_or_never() {
+                None => break,
+                Some(result) => match self.finish_write(writer, result) {
+                    Some(refilled_writer) => writer = refilled_writer,
+                    None => return,
+                },
+            }
+        }
+        self.transport.runtime.spawn(self.clone().drain_queue(writer));
+    }
+
+    async fn drain_queue(self: Arc<Self>, mut writer: Writer) {
+        let closed = writer.closed.clone();
+        while let Some(result) = closed.run_until_cancelled(writer.write_frames()).await {
+            let Some(refilled_writer) = self.finish_write(writer, result) else { return };
+            writer = refilled_writer;
+        }
+    }
+
+    /// Returns the idle writer, filled with the queued frames, if there are any.
+    fn take_writer(&self, state: &mut LinkState) -> Option<Writer> {
+        let connection = state.connection.as_mut().filter(|_| !state.queue.is_empty())?;
+        let mut writer = connection.writer.take()?;
+        mem::swap(&mut writer.frames, &mut state.queue);
+        self.transport.metrics.add(Metric::PeerSocketWrites, 1);
+        Some(writer)
+    }
+
+    /// Returns `writer` refilled if more frames have been queued for its connection.
+    fn finish_write(&self, mut writer: Writer, result: std::io::Result<()>) -> Option<Writer> {
+        if result.is_err() {
+            writer.closed.cancel();
+            return None;
+        }
+        writer.written_bytes = 0;
+        writer.frames.clear();
+        writer.frames.shrink_to(MAX_RETAINED_BUFFER_BYTES);
+        let mut state = self.state.lock();
+        let connection = state.connection.as_mut()?;
+        if connection.rank != writer.rank || writer.closed.is_cancelled() {
+            return None;
+        }
+        connection.writer = Some(writer);
+        self.take_writer(&mut state)
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.state.lock().generation
+    }
+
+    /// Returns a generation above every one that either end has seen.
+    pub fn allocate_generation(&self, dialer_generation: u64) -> u64 {
+        let mut state = self.state.lock();
+        state.generation = state.generation.max(dialer_generation).saturating_add(1);
+        state.generation
+    }
+
+    /// Reads from `stream`, and makes it the current connection unless that has a higher rank.
+    pub fn install_connection(self: &Arc<Self>, stream: ByteStream, rank: ConnectionRank) {
+        let closed = CancellationToken::new();
+        let (sink, frames) = (stream.writer, Vec::new());
+        let writer = Writer { rank, sink, closed: closed.clone(), frames, written_bytes: 0 };
+        let mut other = Some(Connection { rank, writer: Some(writer), closed: closed.clone() });
+        let greeting = codec::encode(&self.transport.get_handler().create_greeting(self.peer));
+        let mut greeting_frame = Vec::new();
+        frame::append_frame(&mut greeting_frame, &self.transport.get_stamp(), &greeting);
+
+        let mut state = self.state.lock();
+        state.generation = state.generation.max(rank.generation);
+        if state.connection.as_ref().is_none_or(|current| current.rank < rank) {
+            mem::swap(&mut state.connection, &mut other);
+            state.queue.splice(..0, greeting_frame);
+        }
+        state.is_unreachable = false;
+        state.unanswered_sweeps = state.unanswered_sweeps.map(|_| 0);
+        drop(state);
+
+        let runtime = &self.transport.runtime;
+        if let Some(Connection { closed, .. }) = other {
+            runtime.spawn(async move {
+                tokio::time::sleep(REPLACED_CONNECTION_TIMEOUT).await;
+                closed.cancel();
+            });
+        }
+        runtime.spawn(reader::read_connection(self.clone(), stream.reader, rank, closed));
+        self.transport.metrics.add(Metric::PeerConnectionsOpened, 1);
+        self.connected.notify_waiters();
+        self.flush();
+    }
+
+    pub fn remove_connection(&self, rank: ConnectionRank) {
+        let mut state = self.state.lock();
+        if state.connection.take_if(|connection| connection.rank == rank).is_some() {
+            self.drop_queue(&mut state);
+        }
+    }
+
+    fn drop_queue(&self, state: &mut LinkState) {
+        state.queue = Vec::new();
+        if state.connection.is_none() {
+            state.unanswered_sweeps = None;
+            state.unacknowledged_sweeps = None;
+        }
+        self.transport.calls.fail_calls(self.peer, self.lane);
+    }
+
+    /// Records that bytes arrived. `has_messages` is false if they were only empty frames.
+    pub fn record_receipt(&self, has_messages: bool) {
+        let mut state = self.state.lock();
+        state.unanswered_sweeps = None;
+        if has_messages {
+            state.unacknowledged_sweeps.get_or_insert(0);
+        }
+    }
+
+    /// Acknowledges one-way traffic with an empty frame, and redials a silent connection.
+    ///
+    /// Time is counted in sweeps, so that a pause of this process is not taken for silence.
+    pub fn sweep(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.unanswered_sweeps = state.unanswered_sweeps.map(|count| count.saturating_add(1));
+        state.unacknowledged_sweeps = state.unacknowledged_sweeps.map(|count| count + 1);
+        if self.is_silent(&state) {
+            self.start_dialing(&mut state);
+        }
+        let needs_acknowledgement = state.unacknowledged_sweeps.take_if(|count| *count > 1);
+        drop(state);
+        if needs_acknowledgement.is_some() && self.enqueue(&[]) {
+            self.flush();
+        }
+    }
+
+    fn is_silent(&self, state: &LinkState) -> bool {
+        state.unanswered_sweeps.is_some_and(|count| count >= super::SWEEPS_PER_SILENCE_TIMEOUT)
+    }
+
+    fn start_dialing(self: &Arc<Self>, state: &mut LinkState) {
+        if !mem::replace(&mut state.is_dialing, true) {
+            self.transport.runtime.spawn(dialer::dial_until_connected(self.clone()));
+        }
+    }
+
+    /// Returns whether the dialer should make another attempt. If not, it must end.
+    pub fn continue_dialing(&self) -> bool {
+        let mut state = self.state.lock();
+        state.is_unreachable = false;
+        state.is_dialing = match state.connection {
+            Some(_) => self.is_silent(&state),
+            None => !state.queue.is_empty(),
+        };
+        state.is_dialing
+    }
+
+    /// Drops the frames and fails the calls that wait for a peer that does not answer a dial.
+    pub fn record_dial_failure(&self) {
+        let mut state = self.state.lock();
+        state.is_unreachable = state.connection.is_none();
+        if state.is_unreachable || self.is_silent(&state) {
+            self.drop_queue(&mut state);
+        }
+    }
+}

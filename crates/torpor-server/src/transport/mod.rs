@@ -1,0 +1,222 @@
+//! The peer transport: one framed connection for each pair of nodes and lane, opened on demand.
+//!
+//! It may lose, delay or reorder messages, but never duplicates one. Sending never blocks.
+
+mod calls;
+mod dialer;
+mod frame;
+mod handshake;
+mod link;
+mod reader;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::time::{MissedTickBehavior, timeout, timeout_at};
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::placement::PlacementRequest;
+use torpor_proto::request::{Reply, Request};
+use torpor_proto::{ClusterId, MonotonicTime, NodeId, codec};
+use torpor_routing::CallError;
+use torpor_witness::Stamp;
+
+use self::calls::PendingCalls;
+pub use self::frame::Frame;
+use self::frame::FrameError;
+use self::handshake::{HANDSHAKE_TIMEOUT, HandshakeError};
+use self::link::ConnectionRank;
+pub use self::link::Link;
+use self::stream::ByteStream;
+use crate::clock;
+use crate::data_directory::Membership;
+use crate::metrics::{Metric, Metrics};
+use crate::topology::TopologyCache;
+
+const SWEEPS_PER_SILENCE_TIMEOUT: u32 = 6;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+pub trait FrameHandler: Send + Sync {
+    /// Returns the first message of a new connection to `peer`.
+    fn create_greeting(&self, peer: NodeId) -> NodeMessage;
+
+    /// Runs on a thread that reads other connections too, so it must not block.
+    fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>);
+}
+
+pub struct Transport {
+    cluster: ClusterId,
+    node: NodeId,
+    runtime: Handle,
+    metrics: Arc<Metrics>,
+    topology: Arc<TopologyCache>,
+    handler: OnceLock<Arc<dyn FrameHandler>>,
+    stamp: RwLock<Stamp>,
+    links: RwLock<FxHashMap<(NodeId, Lane), Arc<Link>>>,
+    calls: PendingCalls,
+    last_refusal_log: Mutex<Option<Instant>>,
+}
+
+impl Transport {
+    pub fn new(
+        membership: Membership,
+        stamp: Stamp,
+        topology: Arc<TopologyCache>,
+        metrics: Arc<Metrics>,
+        runtime: Handle,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            cluster: membership.cluster,
+            node: membership.node,
+            runtime,
+            metrics,
+            topology,
+            handler: OnceLock::new(),
+            stamp: RwLock::new(stamp),
+            links: RwLock::default(),
+            calls: PendingCalls::new(),
+            last_refusal_log: Mutex::new(None),
+        })
+    }
+
+    /// Must precede the first send. A connection is redialed after `silence_timeout` without an
+    /// answer.
+    pub fn start(
+        self: &Arc<Self>,
+        listener: std::net::TcpListener,
+        handler: Arc<dyn FrameHandler>,
+        silence_timeout: Duration,
+    ) -> std::io::Result<()> {
+        assert!(self.handler.set(handler).is_ok(), "the transport is started twice");
+        let _runtime_guard = self.runtime.enter();
+        self.runtime.spawn(self.clone().accept_connections(TcpListener::from_std(listener)?));
+        self.runtime.spawn(self.clone().sweep_links(silence_timeout / SWEEPS_PER_SILENCE_TIMEOUT));
+        Ok(())
+    }
+
+    fn get_handler(&self) -> &dyn FrameHandler {
+        &**self.handler.get().expect("the transport is started before the first send")
+    }
+
+    fn get_stamp(&self) -> Stamp {
+        *self.stamp.read()
+    }
+
+    /// Sets the witness stamp of every later frame.
+    pub fn set_stamp(&self, stamp: Stamp) {
+        *self.stamp.write() = stamp;
+    }
+
+    pub fn get_link(self: &Arc<Self>, peer: NodeId, lane: Lane) -> Arc<Link> {
+        if let Some(link) = self.links.read().get(&(peer, lane)) {
+            return link.clone();
+        }
+        let create_link = || Arc::new(Link::new(self.clone(), peer, lane));
+        self.links.write().entry((peer, lane)).or_insert_with(create_link).clone()
+    }
+
+    /// Sends `message` in a frame of its own. Returns `false` if it certainly was not sent.
+    pub fn send_message(self: &Arc<Self>, to: NodeId, lane: Lane, message: &NodeMessage) -> bool {
+        let link = self.get_link(to, lane);
+        let is_queued = link.enqueue(&codec::encode(message));
+        link.flush();
+        is_queued
+    }
+
+    /// Sends `request` to `node` once, and waits for the reply until `deadline`.
+    pub async fn call_node(
+        self: &Arc<Self>,
+        node: NodeId,
+        request: Request,
+        deadline: MonotonicTime,
+    ) -> Result<Reply, CallError> {
+        let lane = choose_lane(&request);
+        let mut call = self.calls.register_call(node, lane);
+        let message = NodeMessage::Request { id: call.id, request: Box::new(request) };
+        if !self.send_message(node, lane, &message) {
+            return Err(CallError::NotSent);
+        }
+        drop(message);
+        match timeout_at(clock::convert_to_instant(deadline).into(), &mut call.reply).await {
+            Ok(Ok(reply)) => Ok(reply),
+            Ok(Err(_)) | Err(_) => Err(CallError::NoReply),
+        }
+    }
+
+    /// Passes a received [`NodeMessage::Reply`] to its caller.
+    pub fn complete_call(&self, id: u64, reply: Reply) {
+        self.calls.complete_call(id, reply);
+    }
+
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    self.runtime.spawn(self.clone().admit_connection(socket, address.to_string()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn admit_connection(self: Arc<Self>, socket: TcpStream, address: String) {
+        let Ok(mut stream) = ByteStream::from_socket(socket) else { return };
+        let handshake = handshake::accept(&mut stream, self.cluster, self.node, |hello| {
+            self.get_link(hello.from, hello.lane).allocate_generation(hello.generation)
+        });
+        match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            Ok(Ok((hello, generation))) => {
+                let rank = ConnectionRank { generation, dialer: hello.from };
+                self.get_link(hello.from, hello.lane).install_connection(stream, rank);
+            }
+            Err(_) | Ok(Err(HandshakeError::Frame(FrameError::Io(_)))) => {}
+            Ok(Err(HandshakeError::Refused(reason))) => self.report_refusal(&address, &reason),
+            Ok(Err(HandshakeError::Frame(error))) => {
+                self.metrics.add(Metric::PeerMalformedFrames, 1);
+                self.report_refusal(&address, &error.to_string());
+            }
+        }
+    }
+
+    /// Limits the rate of the log lines, since a refused node dials again and again.
+    fn report_refusal(&self, address: &str, reason: &str) {
+        let mut last_log = self.last_refusal_log.lock();
+        if last_log.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            *last_log = Some(Instant::now());
+            tracing::warn!(address, reason, "a peer handshake failed");
+        }
+    }
+
+    async fn sweep_links(self: Arc<Self>, period: Duration) {
+        let mut ticks = tokio::time::interval(period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            self.links.read().values().for_each(Link::sweep);
+        }
+    }
+}
+
+/// A reply returns on its request's lane, so a request with a large reply takes the bulk lane.
+fn choose_lane(request: &Request) -> Lane {
+    match request {
+        Request::PollFeed(_) => Lane::Bulk,
+        Request::Placement(request) => match **request {
+            PlacementRequest::GetRoutes { .. }
+            | PlacementRequest::GetInitialRegions { .. }
+            | PlacementRequest::StageSplitKeys { .. } => Lane::Bulk,
+            _ => Lane::Interactive,
+        },
+        _ => Lane::Interactive,
+    }
+}

@@ -1,0 +1,55 @@
+//! The byte stream under a connection. Only this module knows that it is plain TCP.
+
+use std::io;
+
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
+
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// A buffer that has grown past this size is released when it empties.
+pub const MAX_RETAINED_BUFFER_BYTES: usize = 256 << 10;
+
+pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+
+pub struct ReadHalf {
+    source: Box<dyn AsyncRead + Send + Unpin>,
+    /// The bytes that have been received and not yet consumed.
+    pub buffer: BytesMut,
+}
+
+impl ReadHalf {
+    /// Appends at least one byte to `buffer`. The end of the stream is an error.
+    pub async fn fill_buffer(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(MAX_RETAINED_BUFFER_BYTES + 1) {
+            self.buffer = BytesMut::with_capacity(MAX_RETAINED_BUFFER_BYTES);
+        }
+        self.buffer.reserve(READ_BUFFER_BYTES);
+        match self.source.read_buf(&mut self.buffer).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub struct ByteStream {
+    pub reader: ReadHalf,
+    pub writer: WriteHalf,
+}
+
+impl ByteStream {
+    pub async fn connect(address: &str) -> io::Result<Self> {
+        let socket = TcpStream::connect(address).await?;
+        // A frozen process completes TCP handshakes but never closes them. Closing with a reset
+        // frees the local port of each abandoned attempt at once.
+        socket.set_zero_linger()?;
+        Self::from_socket(socket)
+    }
+
+    pub fn from_socket(socket: TcpStream) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        let (source, writer) = socket.into_split();
+        let reader = ReadHalf { source: Box::new(source), buffer: BytesMut::new() };
+        Ok(Self { reader, writer: Box::new(writer) })
+    }
+}

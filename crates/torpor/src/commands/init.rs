@@ -1,0 +1,136 @@
+//! `torpor init`: creates a cluster from three blank placement members and the stores that join.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use torpor_proto::Key;
+use torpor_proto::limits::{check_key, check_limit};
+use torpor_proto::placement::NodeRole;
+use torpor_server::{InitOptions, InitProgress};
+
+use crate::output::{print_json, print_line};
+
+const MAX_REGION_COUNT: u32 = 20_000_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The --listen addresses of the three placement members
+    #[arg(
+        long,
+        required = true,
+        env = "TORPOR_ENDPOINTS",
+        value_delimiter = ',',
+        value_name = "HOST:PORT,..."
+    )]
+    endpoints: Vec<String>,
+    /// The number of stores to wait for. Regions are created on the stores that have joined by then
+    #[arg(
+        long = "stores",
+        value_name = "COUNT",
+        default_value_t = 3,
+        value_parser = clap::value_parser!(u32).range(3..)
+    )]
+    store_count: u32,
+    /// The number of regions, split at PREFIX0000000001, PREFIX0000000002 and so on
+    #[arg(
+        long = "regions",
+        value_name = "COUNT",
+        default_value_t = 1,
+        value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_REGION_COUNT))
+    )]
+    region_count: u32,
+    /// The prefix of the split keys of --regions
+    #[arg(long, value_name = "PREFIX", default_value = "bench/")]
+    split_prefix: String,
+    /// A UTF-8 file with one split key on each line, in any order
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["region_count", "split_prefix"])]
+    split_keys: Option<PathBuf>,
+    /// The longest time to wait at each step: for the members, the stores and each request
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let split_keys = match &args.split_keys {
+        Some(path) => std::fs::read_to_string(path)
+            .map_err(anyhow::Error::from)
+            .and_then(|text| parse_split_keys(&text))
+            .with_context(|| format!("cannot read --split-keys {}", path.display()))?,
+        None => generate_split_keys(&args.split_prefix, args.region_count)?,
+    };
+    let (store_count, key_count) = (args.store_count as usize, split_keys.len());
+    let options =
+        InitOptions { endpoints: args.endpoints, store_count, split_keys, timeout: args.timeout };
+
+    let spinner =
+        indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);
+    let report_progress = |progress| {
+        spinner.set_message(match progress {
+            InitProgress::ContactingMembers => "contacting the placement members".to_owned(),
+            InitProgress::WaitingForStores { joined_count } => {
+                format!("{joined_count} of {store_count} stores have joined")
+            }
+            InitProgress::StagingKeys { staged_count } => {
+                format!("{staged_count} of {key_count} split keys sent")
+            }
+        });
+    };
+    let topology = torpor_server::init_cluster(&options, report_progress).await?;
+    spinner.finish_and_clear();
+
+    let (cluster, region_count) = (topology.cluster, topology.region_count);
+    let store_count = topology.nodes.iter().filter(|info| info.role == NodeRole::Store).count();
+    if args.json {
+        let cluster_id = cluster.to_string();
+        return print_json(&serde_json::json!({
+            "cluster_id": cluster_id, "stores": store_count, "regions": region_count
+        }));
+    }
+    print_line(format!("Created cluster {cluster}: stores {store_count}, regions {region_count}"))
+}
+
+fn generate_split_keys(prefix: &str, region_count: u32) -> Result<Vec<Key>> {
+    let format_key = |index: u32| Key::from(format!("{prefix}{index:010}").into_bytes());
+    check_key(&format_key(0)).context("--split-prefix is too long")?;
+    Ok((1..region_count).map(format_key).collect())
+}
+
+/// Returns the distinct keys in ascending order. Blank lines are skipped.
+fn parse_split_keys(text: &str) -> Result<Vec<Key>> {
+    let mut keys = Vec::new();
+    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        if !line.trim().is_empty() {
+            check_key(line.as_bytes()).with_context(|| format!("line {line_number}"))?;
+            check_limit("region count", keys.len() + 2, MAX_REGION_COUNT as usize)?;
+            keys.push(Key::copy_from_slice(line.as_bytes()));
+        }
+    }
+    keys.sort_unstable();
+    keys.dedup();
+    Ok(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_key_file_may_have_a_byte_order_mark_crlf_blank_lines_and_any_order() {
+        assert_eq!(parse_split_keys("\u{feff}m\r\n\r\nb c\r\nm\r\n  \r\n").unwrap(), ["b c", "m"]);
+    }
+
+    #[test]
+    fn oversized_split_key_is_refused_with_its_line_number() {
+        let error = parse_split_keys(&format!("a\n{}", "k".repeat(5000))).unwrap_err();
+        assert!(format!("{error:#}").starts_with("line 2: key size"), "{error:#}");
+    }
+
+    #[test]
+    fn generated_split_keys_have_ten_digits() {
+        assert_eq!(generate_split_keys("p/", 3).unwrap(), ["p/0000000001", "p/0000000002"]);
+    }
+}

@@ -1,0 +1,154 @@
+//! The settings of `torpor placement` and `torpor store`, from flags and a configuration file.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use serde::Deserialize;
+use torpor_server::{NodeOptions, StoreOptions, Tuning};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
+const MIN_MEMORY: ByteSize = ByteSize::mb(8);
+const DEFAULT_HOST: &str = "127.0.0.1";
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The directory of this node's data. It is created at the first start
+    #[arg(long = "data-dir", value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// The failure zone of this node. It cannot change later
+    #[arg(long)]
+    zone: Option<String>,
+    /// The gRPC address for clients [default: 127.0.0.1, port 7400 (store) or 7500 (placement)]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// The address for other nodes [default: 127.0.0.1, port 7401 or 7501]
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_listen: Option<String>,
+    /// The address of /metrics, /healthz and /readyz [default: 127.0.0.1, port 7402 or 7502]
+    #[arg(long, value_name = "HOST:PORT")]
+    http_listen: Option<String>,
+    /// The addresses that others dial, if not the listeners': a HOST for all three, or any of
+    /// client=HOST:PORT,peer=HOST:PORT,http=HOST:PORT
+    #[arg(long, value_name = "ADDRESSES")]
+    advertise: Option<String>,
+    /// The memory budget, which sizes the caches and the thread counts [default: 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Allow listeners off loopback, although connections are neither encrypted nor authenticated
+    #[arg(long = "insecure")]
+    is_insecure: bool,
+    /// A TOML file with these settings (as data_dir, peer_listen, ...) and a [tuning] table. Flags
+    /// override it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+/// A placement member ignores the settings that only a store has, so both can share one file.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConfigFile {
+    data_dir: Option<PathBuf>,
+    zone: Option<String>,
+    listen: Option<String>,
+    peer_listen: Option<String>,
+    http_listen: Option<String>,
+    advertise: Option<String>,
+    memory: Option<ByteSize>,
+    insecure: bool,
+    endpoints: Vec<String>,
+    workers: Option<usize>,
+    tuning: TuningTable,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct TuningTable {
+    #[serde(with = "humantime_serde")]
+    round_interval: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    leader_timeout: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    election_duration: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    hibernation_delay: Option<Duration>,
+    checkpoint_bytes: Option<ByteSize>,
+}
+
+impl NodeArgs {
+    pub fn read_config_file(&self) -> Result<ConfigFile> {
+        let Some(path) = &self.config else { return Ok(ConfigFile::default()) };
+        std::fs::read_to_string(path)
+            .map_err(anyhow::Error::from)
+            .and_then(|text| Ok(toml::from_str(&text)?))
+            .with_context(|| format!("cannot read --config {}", path.display()))
+    }
+
+    /// The listeners default to `base_port` and the two ports above it.
+    pub fn build_options(self, file: &ConfigFile, base_port: u16) -> Result<NodeOptions> {
+        let choose_address = |flag: Option<String>, setting: &Option<String>, offset: u16| {
+            flag.or(setting.clone()).unwrap_or(format!("{DEFAULT_HOST}:{}", base_port + offset))
+        };
+        let memory = self.memory.or(file.memory).unwrap_or(DEFAULT_MEMORY);
+        ensure!(memory >= MIN_MEMORY, "--memory is {memory}; give at least 8MB, with its unit");
+        let advertise = self.advertise.or(file.advertise.clone()).map(|text| text.parse());
+        let advertise = advertise.transpose().map_err(|error| anyhow!("--advertise: {error}"))?;
+        let data_directory = self.data_directory.or(file.data_dir.clone());
+        Ok(NodeOptions {
+            data_directory: data_directory.context("--data-dir is required")?,
+            zone: self.zone.or(file.zone.clone()).context("--zone is required")?,
+            client_listen: choose_address(self.listen, &file.listen, 0),
+            peer_listen: choose_address(self.peer_listen, &file.peer_listen, 1),
+            http_listen: choose_address(self.http_listen, &file.http_listen, 2),
+            advertise: advertise.unwrap_or_default(),
+            is_insecure: self.is_insecure || file.insecure,
+            memory_bytes: usize::try_from(memory.as_u64())?,
+        })
+    }
+}
+
+impl ConfigFile {
+    pub fn build_store_options(self, node: NodeOptions) -> Result<StoreOptions> {
+        let (table, defaults) = (self.tuning, Tuning::default());
+        let tuning = Tuning {
+            round_interval: table.round_interval.unwrap_or(defaults.round_interval),
+            leader_timeout: table.leader_timeout.unwrap_or(defaults.leader_timeout),
+            election_duration: table.election_duration.unwrap_or(defaults.election_duration),
+            hibernation_delay: table.hibernation_delay.unwrap_or(defaults.hibernation_delay),
+            ..defaults
+        };
+        ensure!(
+            tuning.round_interval.min(tuning.election_duration) >= Duration::from_millis(1),
+            "tuning.round_interval and tuning.election_duration must be at least 1ms"
+        );
+        ensure!(
+            tuning.leader_timeout / 3 >= tuning.round_interval,
+            "tuning.leader_timeout is {:?}; it must be at least 3 times round_interval, {:?}",
+            tuning.leader_timeout,
+            tuning.round_interval
+        );
+        Ok(StoreOptions {
+            node,
+            endpoints: self.endpoints,
+            worker_count: self.workers,
+            checkpoint_bytes: table.checkpoint_bytes.map(|size| size.as_u64() as usize),
+            tuning,
+        })
+    }
+}
+
+/// Logs to standard error, at the levels in `RUST_LOG` or else from `info` up.
+pub fn start_logging() {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+}
