@@ -31,7 +31,9 @@ impl Clock {
 
     /// Returns when the driver must call again for `deadline` to be met.
     pub fn get_poll_time(&self, deadline: RunningTime) -> MonotonicTime {
-        self.monotonic + deadline.saturating_sub(self.running).min(MAX_POLL_INTERVAL)
+        // `MonotonicTime` counts microseconds. Rounding down would ask for a call that is too early.
+        let round_up = Duration::from_nanos(999);
+        self.monotonic + (deadline.saturating_sub(self.running).min(MAX_POLL_INTERVAL) + round_up)
     }
 }
 
