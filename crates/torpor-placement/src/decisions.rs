@@ -144,7 +144,7 @@ impl DecisionTable {
         self.pages.extend(pages);
     }
 
-    /// Merges only pages that are both behind the cursor or just collected, and small.
+    /// Merges a small page, unless the cursor has yet to reach it.
     fn merge_into_previous_page(&mut self, start: AttemptId) {
         let Some((&previous_start, previous)) = self.pages.range(..start).next_back() else {
             return;

@@ -1,0 +1,307 @@
+//! Three members in one process, driven from a seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use torpor_placement::{
+    Action, Counter, Input, MEMBER_IDS, Member, MemberConfig, Recovery, Token, Tuning,
+};
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::{
+    BatchId, FromPlacement, NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
+    ToPlacement,
+};
+use torpor_proto::request::{Reply, Response};
+use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
+
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+const STORE: NodeId = NodeId(4);
+pub const ONE_WAY_DELAY_US: u64 = 500;
+
+#[derive(Default)]
+pub struct Node {
+    pub member: Option<Member>,
+    pub clock_offset_ms: i64,
+    pub sync_latency: Duration,
+    pub records: Vec<Vec<u8>>,
+    /// The wall time of the longest call into the member.
+    pub max_step_duration: Duration,
+    /// `Some` while the process is paused.
+    paused_inputs: Option<Vec<Input>>,
+    incarnation: u64,
+    /// The last sequence of the sync in progress, and when it started.
+    running_sync: Option<(u64, MonotonicTime)>,
+    last_sequence: u64,
+    synced_sequence: u64,
+    segment_start: usize,
+}
+
+pub struct Cluster {
+    pub now: MonotonicTime,
+    pub rng: SmallRng,
+    pub loss_probability: f64,
+    pub delay_us: Range<u64>,
+    /// Each is a sender and a receiver.
+    pub cut_links: BTreeSet<(NodeId, NodeId)>,
+    /// The answers to stores, by the sequence of their batch ID.
+    pub answers: BTreeMap<u64, FromPlacement>,
+    replies: BTreeMap<Token, Reply>,
+    nodes: [Node; 3],
+    tuning: Tuning,
+    in_transit: BTreeMap<(MonotonicTime, u64), (NodeId, Input)>,
+    last_id: u64,
+}
+
+impl Cluster {
+    /// Returns once there is a leader.
+    pub fn start(seed: u64, tuning: Tuning) -> Self {
+        let mut cluster = Self {
+            now: MonotonicTime(0),
+            rng: SmallRng::seed_from_u64(seed),
+            loss_probability: 0.0,
+            delay_us: ONE_WAY_DELAY_US..ONE_WAY_DELAY_US + 1,
+            cut_links: BTreeSet::new(),
+            answers: BTreeMap::new(),
+            replies: BTreeMap::new(),
+            nodes: Default::default(),
+            tuning,
+            in_transit: BTreeMap::new(),
+            last_id: 0,
+        };
+        for id in MEMBER_IDS {
+            cluster.get_node(id).sync_latency = Duration::from_millis(1);
+            cluster.restart_member(id);
+        }
+        cluster.run_for_ms(1000);
+        cluster
+    }
+
+    pub fn get_node(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id.0 as usize - 1]
+    }
+
+    pub fn get_true_unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.now.0 / 1000
+    }
+
+    /// Returns the leader of the highest term, and then the other two members.
+    pub fn get_roles(&self) -> [NodeId; 3] {
+        let get_led_term = |id: &NodeId| {
+            let member = self.nodes[id.0 as usize - 1].member.as_ref();
+            member.filter(|member| member.is_leader()).map(Member::get_term)
+        };
+        let mut ids = MEMBER_IDS;
+        ids.sort_by_key(|id| std::cmp::Reverse(get_led_term(id)));
+        assert!(get_led_term(&ids[0]).is_some(), "no member leads at {:?}", self.now);
+        ids
+    }
+
+    pub fn sum_counter(&self, counter: Counter) -> u64 {
+        let members = self.nodes.iter().filter_map(|node| node.member.as_ref());
+        members.map(|member| member.get_counters().get(counter)).sum()
+    }
+
+    /// Keeps a random part of the unsynced records.
+    pub fn crash_member(&mut self, id: NodeId) {
+        let node = &mut self.nodes[id.0 as usize - 1];
+        let lost_count = self.rng.random_range(0..=node.last_sequence - node.synced_sequence);
+        node.records.truncate(node.records.len() - lost_count as usize);
+        (node.member, node.paused_inputs, node.running_sync) = (None, None, None);
+        (node.last_sequence, node.synced_sequence) = (0, 0);
+    }
+
+    pub fn restart_member(&mut self, id: NodeId) {
+        self.crash_member(id);
+        let members = MEMBER_IDS.map(|id| NodeInfo {
+            id,
+            role: NodeRole::Placement,
+            zone: format!("zone-{id}"),
+            addresses: NodeAddresses::default(),
+        });
+        let (now, unix_ms) = (self.now, self.get_unix_ms(id));
+        let (seed, tuning) = (self.rng.random(), self.tuning.clone());
+        let node = self.get_node(id);
+        node.incarnation += 1;
+        let incarnation = node.incarnation;
+        let config = MemberConfig { cluster: ClusterId(7), members, id, incarnation, seed, tuning };
+        let mut recovery = Recovery::new();
+        node.records.iter().for_each(|record| recovery.replay(record).unwrap());
+        node.member = Some(recovery.finish(config, now, unix_ms).unwrap());
+    }
+
+    pub fn pause_member(&mut self, id: NodeId) {
+        self.get_node(id).paused_inputs.get_or_insert_default();
+    }
+
+    /// The member's timer fires before it reads its queued inputs, which is the harder order.
+    pub fn resume_member(&mut self, id: NodeId) {
+        if let Some(inputs) = self.get_node(id).paused_inputs.take() {
+            self.step_member(id, Vec::new());
+            self.step_member(id, inputs);
+        }
+    }
+
+    pub fn isolate_member(&mut self, id: NodeId) {
+        self.cut_links.extend(MEMBER_IDS.into_iter().flat_map(|other| [(id, other), (other, id)]));
+    }
+
+    /// Delivers a store's message at once, and returns the key of its answer in `answers`.
+    pub fn send_batch(
+        &mut self,
+        to: NodeId,
+        make_message: impl FnOnce(BatchId) -> ToPlacement,
+    ) -> u64 {
+        let sequence = self.allocate_id();
+        self.send_store_message(STORE, to, make_message(BatchId { incarnation: 1, sequence }));
+        sequence
+    }
+
+    pub fn send_store_message(&mut self, from: NodeId, to: NodeId, message: ToPlacement) {
+        self.step_member(to, vec![Input::FromStore { from, message }]);
+    }
+
+    /// Returns `None` after `timeout_ms`.
+    pub fn wait_for_answer(&mut self, sequence: u64, timeout_ms: u64) -> Option<FromPlacement> {
+        self.run_until(timeout_ms, |cluster| cluster.answers.contains_key(&sequence));
+        self.answers.remove(&sequence)
+    }
+
+    pub fn call(&mut self, to: NodeId, make_input: impl FnOnce(Token) -> Input) -> Reply {
+        let token = Token(self.allocate_id());
+        self.step_member(to, vec![make_input(token)]);
+        self.run_until(5000, |cluster| cluster.replies.contains_key(&token));
+        self.replies.remove(&token).expect("a running member replies to every token")
+    }
+
+    pub fn send_request(
+        &mut self,
+        to: NodeId,
+        request: PlacementRequest,
+    ) -> Result<PlacementResponse, Error> {
+        match self.call(to, |token| Input::Request { token, request })? {
+            Response::Placement(response) => Ok(*response),
+            other => panic!("unexpected response {other:?}"),
+        }
+    }
+
+    pub fn run_for_ms(&mut self, duration_ms: u64) {
+        self.run_until(duration_ms, |_| false);
+    }
+
+    pub fn run_until(&mut self, timeout_ms: u64, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_millis(timeout_ms);
+        while !is_done(self) {
+            let next_arrival = self.in_transit.first_key_value().map(|((time, _), _)| *time);
+            let next_times =
+                self.nodes.iter().flat_map(|node| [node.get_timeout(), node.get_sync_end()]);
+            let Some(time) =
+                next_times.chain([next_arrival]).flatten().min().filter(|time| *time <= deadline)
+            else {
+                self.now = deadline;
+                return;
+            };
+            self.now = self.now.max(time);
+            self.run_due_events();
+        }
+    }
+
+    fn run_due_events(&mut self) {
+        let now = self.now;
+        let mut inputs: [Vec<Input>; 3] = Default::default();
+        while let Some(entry) = self.in_transit.first_entry().filter(|entry| entry.key().0 <= now) {
+            let (to, input) = entry.remove();
+            inputs[to.0 as usize - 1].push(input);
+        }
+        for (id, mut inputs) in MEMBER_IDS.into_iter().zip(inputs) {
+            let node = self.get_node(id);
+            if node.get_sync_end().is_some_and(|time| time <= now) {
+                node.synced_sequence = node.running_sync.take().unwrap().0;
+                inputs.push(Input::LogSynced { sequence: node.synced_sequence });
+            }
+            if !inputs.is_empty() || node.get_timeout().is_some_and(|time| time <= now) {
+                self.step_member(id, inputs);
+            }
+        }
+    }
+
+    fn step_member(&mut self, id: NodeId, inputs: Vec<Input>) {
+        let (now, unix_ms) = (self.now, self.get_unix_ms(id));
+        let node = self.get_node(id);
+        let Some(member) = &mut node.member else { return };
+        if let Some(paused_inputs) = &mut node.paused_inputs {
+            return paused_inputs.extend(inputs);
+        }
+        let started_at = Instant::now();
+        inputs.into_iter().for_each(|input| member.handle_input(now, unix_ms, input));
+        member.flush(now, unix_ms);
+        node.max_step_duration = node.max_step_duration.max(started_at.elapsed());
+
+        let actions: Vec<Action> = member.drain_actions().collect();
+        let is_checkpoint_requested =
+            actions.iter().any(|a| matches!(a, Action::RequestCheckpoint));
+        actions.into_iter().for_each(|action| self.perform_action(id, action));
+        let node = self.get_node(id);
+        if node.running_sync.is_none() && node.last_sequence > node.synced_sequence {
+            node.running_sync = Some((node.last_sequence, now));
+        }
+        if is_checkpoint_requested {
+            self.step_member(id, vec![Input::Checkpoint]);
+        }
+    }
+
+    fn perform_action(&mut self, from: NodeId, action: Action) {
+        let node = self.get_node(from);
+        match action {
+            Action::Send { to, message: NodeMessage::Member(payload), .. } => {
+                if !self.cut_links.contains(&(from, to))
+                    && !self.rng.random_bool(self.loss_probability)
+                {
+                    let delay = Duration::from_micros(self.rng.random_range(self.delay_us.clone()));
+                    let key = (self.now + delay, self.allocate_id());
+                    self.in_transit.insert(key, (to, Input::FromMember { from, payload }));
+                }
+            }
+            Action::Send { message: NodeMessage::FromPlacement(answer), .. } => {
+                let (FromPlacement::Timestamps { id, .. } | FromPlacement::Decisions { id, .. }) =
+                    answer;
+                assert!(
+                    self.answers.insert(id.sequence, answer).is_none(),
+                    "{id:?} answered twice"
+                );
+            }
+            Action::Send { message, .. } => panic!("unexpected message {message:?}"),
+            Action::Reply { token, reply } => {
+                assert!(self.replies.insert(token, reply).is_none(), "{token:?} answered twice");
+            }
+            Action::AppendLog { sequence, record } => {
+                node.last_sequence = sequence;
+                node.records.push(record);
+            }
+            Action::RequestCheckpoint => node.segment_start = node.records.len(),
+            Action::CheckpointReady => _ = node.records.drain(..node.segment_start),
+            Action::TopologyChanged => {}
+        }
+    }
+
+    fn get_unix_ms(&self, id: NodeId) -> u64 {
+        self.get_true_unix_ms().saturating_add_signed(self.nodes[id.0 as usize - 1].clock_offset_ms)
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+impl Node {
+    fn get_timeout(&self) -> Option<MonotonicTime> {
+        self.member.as_ref().filter(|_| self.paused_inputs.is_none())?.poll_timeout()
+    }
+
+    fn get_sync_end(&self) -> Option<MonotonicTime> {
+        self.running_sync.map(|(_, started_at)| started_at + self.sync_latency)
+    }
+}

@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use torpor_placement::{Counter, Input, MEMBER_IDS, Tuning};
+use torpor_proto::placement::ToPlacement;
+use torpor_proto::request::Response;
+use torpor_proto::{ErrorCode, NodeId, Timestamp};
+
+use crate::cluster::{Cluster, ONE_WAY_DELAY_US};
+
+const HOUR_MS: i64 = 3_600_000;
+
+pub fn get_timestamp(cluster: &mut Cluster, member: NodeId) -> Timestamp {
+    match cluster.call(member, |token| Input::GetTimestamp { token }) {
+        Ok(Response::Timestamp(timestamp)) => timestamp,
+        other => panic!("member {member} replied {other:?}"),
+    }
+}
+
+/// Returns how far a new timestamp is ahead of the true time.
+fn measure_lead_ms(cluster: &mut Cluster, member: NodeId) -> i64 {
+    get_timestamp(cluster, member).physical_ms() as i64 - cluster.get_true_unix_ms() as i64
+}
+
+#[test]
+fn timestamp_costs_one_round_trip_at_every_member() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    for member in MEMBER_IDS.into_iter().cycle().take(60) {
+        cluster.run_for_ms(137);
+        let sent_at = cluster.now;
+        assert!((-3..=0).contains(&measure_lead_ms(&mut cluster, member)));
+        assert!(cluster.now - sent_at <= Duration::from_micros(2 * ONE_WAY_DELAY_US));
+    }
+}
+
+#[test]
+fn follower_merges_the_requests_of_many_stores() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let [_, follower, _] = cluster.get_roles();
+    for _ in 0..1000 {
+        cluster.send_batch(follower, |id| ToPlacement::Timestamps { id, count: 3 });
+    }
+    cluster.run_for_ms(3);
+    assert_eq!(cluster.answers.len(), 1000);
+    assert_eq!(cluster.sum_counter(Counter::BatchesSent), 5);
+}
+
+#[test]
+fn one_wrong_clock_neither_stalls_nor_advances_timestamps() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    for member in MEMBER_IDS {
+        for offset_ms in [HOUR_MS, -HOUR_MS, 0] {
+            cluster.get_node(member).clock_offset_ms = offset_ms;
+            cluster.run_for_ms(1000);
+            assert!((-3..=0).contains(&measure_lead_ms(&mut cluster, member)));
+        }
+    }
+}
+
+#[test]
+fn timestamps_rise_after_all_clocks_step_back_and_all_members_restart() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let before = get_timestamp(&mut cluster, MEMBER_IDS[0]);
+    for member in MEMBER_IDS {
+        cluster.get_node(member).clock_offset_ms = -HOUR_MS;
+        cluster.restart_member(member);
+    }
+    assert!(get_timestamp(&mut cluster, MEMBER_IDS[0]) > before);
+}
+
+#[test]
+fn repeated_restarts_do_not_push_timestamps_further_ahead() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    for _ in 0..50 {
+        MEMBER_IDS.into_iter().for_each(|member| cluster.restart_member(member));
+        assert!(measure_lead_ms(&mut cluster, MEMBER_IDS[0]) <= 250);
+    }
+}
+
+#[test]
+fn deposed_leader_issues_nothing() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.pause_member(leader);
+    cluster.isolate_member(leader);
+    get_timestamp(&mut cluster, follower);
+    cluster.resume_member(leader);
+    assert!(cluster.get_node(leader).member.as_ref().unwrap().is_leader());
+    let reply = cluster.call(leader, |token| Input::GetTimestamp { token });
+    assert_eq!(reply.unwrap_err().get_code(), ErrorCode::Unavailable);
+}
+
+#[test]
+fn reelected_leader_continues_above_its_successor() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    // With the clocks stopped an hour behind, only the replicated bound can raise a timestamp.
+    MEMBER_IDS.into_iter().for_each(|member| cluster.get_node(member).clock_offset_ms = -HOUR_MS);
+    let mut previous = Timestamp::ZERO;
+    for _ in 0..9 {
+        let [leader, follower, _] = cluster.get_roles();
+        cluster.pause_member(leader);
+        let timestamp = get_timestamp(&mut cluster, follower);
+        assert!(timestamp > previous);
+        cluster.resume_member(leader);
+        previous = get_timestamp(&mut cluster, leader);
+        assert!(previous > timestamp);
+    }
+    assert_eq!(cluster.sum_counter(Counter::ElectionsWon), 10);
+}
