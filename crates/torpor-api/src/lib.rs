@@ -1,6 +1,11 @@
 //! Torpor's gRPC services: the generated code, and conversions to the types of `torpor-proto`.
 
+mod cluster;
 pub mod direct;
+pub mod error;
+pub mod feed;
+pub mod read;
+pub mod write;
 
 /// The messages, client and server of the public `torpor.v1.Torpor` service.
 #[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]

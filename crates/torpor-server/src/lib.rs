@@ -11,6 +11,7 @@
 //! | `log` | Group commit |
 //! | `checkpoint`, and a blocking pool | Engine flushes, and reads that may wait for the disk |
 
+mod api;
 mod bootstrap;
 mod clock;
 mod data_directory;

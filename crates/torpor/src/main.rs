@@ -1,11 +1,12 @@
 //! The `torpor` command. Each subcommand is a module of [`commands`].
 
-#![allow(dead_code)]
-
 mod allocator;
+mod client_args;
 mod commands;
+mod format;
 mod node_args;
 mod output;
+mod parse;
 mod signals;
 
 use std::process::ExitCode;
@@ -22,6 +23,24 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Write one key
+    Put(commands::put::Args),
+    /// Read keys
+    Get(commands::get::Args),
+    /// Delete one key
+    Delete(commands::delete::Args),
+    /// Read a range of keys in one snapshot
+    Scan(commands::scan::Args),
+    /// Commit one transaction, given as JSON on standard input
+    Txn(commands::txn::Args),
+    /// Print the change feed as JSON Lines
+    Feed(commands::feed::Args),
+    /// Summarize the cluster's nodes and regions
+    Status(commands::status::Args),
+    /// Describe the region that holds a key
+    Region(commands::region::Args),
+    /// Run a cluster on this machine, and inject faults
+    Cluster(commands::cluster::Args),
     /// Run a member of the placement service
     Placement(commands::placement::Args),
     /// Run a store
@@ -32,6 +51,15 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Put(args) => block_on(commands::put::run(args)),
+        Command::Get(args) => block_on(commands::get::run(args)),
+        Command::Delete(args) => block_on(commands::delete::run(args)),
+        Command::Scan(args) => block_on(commands::scan::run(args)),
+        Command::Txn(args) => block_on(commands::txn::run(args)),
+        Command::Feed(args) => block_on(commands::feed::run(args)),
+        Command::Status(args) => block_on(commands::status::run(args)),
+        Command::Region(args) => block_on(commands::region::run(args)),
+        Command::Cluster(args) => block_on(commands::cluster::run(args)),
         Command::Placement(args) => commands::placement::run(args),
         Command::Store(args) => commands::store::run(args),
         Command::Init(args) => block_on(commands::init::run(args)),
@@ -47,8 +75,8 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
     result
 }
 
-#[allow(unreachable_code)]
 fn main() -> ExitCode {
+    torpor_local::raise_open_file_limit();
     match run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output::report_error(&error),

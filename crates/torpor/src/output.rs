@@ -9,16 +9,9 @@ use serde::Serialize;
 use torpor_proto::ErrorCode;
 
 /// The reader of standard output has exited. The command unwinds, and then exits successfully.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
 pub struct OutputClosed;
-
-impl Display for OutputClosed {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("standard output is closed")
-    }
-}
-
-impl std::error::Error for OutputClosed {}
 
 /// Writes `bytes` to standard output and flushes it.
 pub fn print_bytes(bytes: &[u8]) -> anyhow::Result<()> {
@@ -38,6 +31,11 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     print_line(serde_json::to_string(value)?)
 }
 
+/// Prints a line to standard error. If that is closed, only the exit status can report anything.
+pub fn print_notice(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
 /// Prints the cause, the stable code and the remedy of `error` to standard error.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<OutputClosed>() {
@@ -47,8 +45,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         Some(code) => format!("error [{code}]: {error:#}\nhint: {}", get_remedy(code)),
         None => format!("error: {error:#}"),
     };
-    // If standard error is closed too, only the exit status can report the failure.
-    let _ = writeln!(io::stderr(), "{report}");
+    print_notice(report);
     ExitCode::FAILURE
 }
 

@@ -115,7 +115,9 @@ fn start_gateway(process: &Process, store: &Arc<Store>) {
     let host = StoreHost(store.clone());
     let gateway = Gateway::new(host, node.membership.node, node.topology.get_topology());
     let router = gateway.get_router().clone();
-    process.public_routes.get_or_init(Routes::default);
+    process
+        .public_routes
+        .get_or_init(|| crate::api::add_services(Routes::default(), router.clone()));
     node.set_core(Arc::new(StoreCore::new(store.clone(), gateway)));
     tokio::spawn(maintain_topology(node.clone(), router, join::create_join_request(process)));
 }

@@ -1,0 +1,74 @@
+//! Conversions of the cluster's status and of a region's description.
+
+use torpor_proto::placement::{ClusterStatus, NodeRole, NodeStatus};
+use torpor_proto::region::ReplicaStatus;
+use torpor_routing::RegionInfo;
+
+use crate::v1;
+
+impl From<ClusterStatus> for v1::GetStatusResponse {
+    fn from(status: ClusterStatus) -> Self {
+        let (stores, members): (Vec<_>, Vec<_>) =
+            status.nodes.into_iter().partition(|node| node.info.role == NodeRole::Store);
+        Self {
+            cluster_id: status.cluster.0,
+            stores: stores.into_iter().map(v1::Node::from).collect(),
+            placement_members: members.into_iter().map(v1::Node::from).collect(),
+            placement_leader_id: status.placement_leader.unwrap_or_default().0,
+            regions: Some(v1::RegionCounts {
+                total: status.regions.total,
+                hibernated: status.regions.hibernated,
+                active: status.regions.active,
+                under_replicated: status.regions.under_replicated,
+            }),
+        }
+    }
+}
+
+impl From<NodeStatus> for v1::Node {
+    fn from(node: NodeStatus) -> Self {
+        let report = node.report.unwrap_or_default();
+        Self {
+            id: node.info.id.0,
+            zone: node.info.zone,
+            address: node.info.addresses.client,
+            http_address: node.info.addresses.http,
+            up: node.is_up,
+            replica_count: report.replica_count,
+            leader_count: report.leader_count,
+        }
+    }
+}
+
+impl From<RegionInfo> for v1::GetRegionResponse {
+    fn from(region: RegionInfo) -> Self {
+        let replicas = region.replicas.into_iter().map(|(store, status)| match status {
+            Ok(status) => status.into(),
+            Err(_) => v1::Replica { store_id: store.0, ..v1::Replica::default() },
+        });
+        Self {
+            region_id: region.descriptor.id.0,
+            epoch: region.descriptor.epoch.0,
+            range: Some(region.descriptor.range.into()),
+            replicas: replicas.collect(),
+            resolved_ts: region.confirmed_ts.unwrap_or_default().0,
+            leader_store_id: region.leader.unwrap_or_default().0,
+        }
+    }
+}
+
+impl From<ReplicaStatus> for v1::Replica {
+    fn from(status: ReplicaStatus) -> Self {
+        Self {
+            store_id: status.store.0,
+            reachable: true,
+            term: status.term.0,
+            leader_store_id: status.leader.unwrap_or_default().0,
+            hibernated: status.is_hibernated,
+            applied_index: status.applied_index.0,
+            resolved_ts: status.resolved_ts.0,
+            lock_count: status.lock_count,
+            blocker: status.blocker.map(|blocker| blocker.to_string()).unwrap_or_default(),
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Errors as gRPC statuses with stable codes.
+
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+use torpor_proto::{Error, ErrorCode};
+
+use crate::v1;
+
+/// The trailer that holds the [`ErrorCode`] of a failed call.
+pub const ERROR_CODE_TRAILER: &str = "torpor-error-code";
+
+pub fn to_status(error: Error) -> Status {
+    let code = error.get_code();
+    let grpc_code = match code {
+        ErrorCode::Conflict => Code::Aborted,
+        ErrorCode::OutcomeUnknown => Code::Unknown,
+        ErrorCode::Unavailable => Code::Unavailable,
+        ErrorCode::Overloaded => Code::ResourceExhausted,
+        ErrorCode::TooOld => Code::OutOfRange,
+        ErrorCode::TooLarge | ErrorCode::InvalidArgument => Code::InvalidArgument,
+    };
+    let mut status = Status::new(grpc_code, format!("{code}: {error}"));
+    let trailer = MetadataValue::try_from(code.to_string()).expect("error codes are ASCII");
+    status.metadata_mut().insert(ERROR_CODE_TRAILER, trailer);
+    status
+}
+
+impl From<Error> for v1::OperationError {
+    fn from(error: Error) -> Self {
+        Self { code: error.get_code().to_string(), message: error.to_string() }
+    }
+}
+
+pub(crate) fn invalid_argument(message: impl Into<String>) -> Error {
+    Error::InvalidArgument(message.into())
+}

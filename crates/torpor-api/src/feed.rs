@@ -1,0 +1,157 @@
+//! Converts a feed consumer's events into the events that users see, in the `Feed` call and in
+//! `torpor feed`.
+
+use std::time::Duration;
+
+use futures::{Stream, StreamExt};
+use prost::bytes::Bytes;
+use tokio::time::{Instant, MissedTickBehavior};
+use torpor_proto::txn::CommittedWrite;
+use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_routing::{Checkpoint, Delivery, FeedEvent, FeedOptions, FeedStart, RegionTable};
+
+use crate::error::invalid_argument;
+use crate::v1::feed_event::Event;
+use crate::v1::{self, feed_request};
+
+/// Under a second, so that each region is reported in every second despite scheduling delays.
+const REGION_REPORT_INTERVAL: Duration = Duration::from_millis(900);
+/// A few check rounds, after which the feed normally knows every region.
+const FIRST_REGION_REPORT_DELAY: Duration = Duration::from_millis(300);
+
+/// Which events a user asked for, and where they end.
+#[derive(Clone, Copy, Debug)]
+pub struct FeedFormat {
+    pub delivery: v1::Delivery,
+    /// Inclusive.
+    pub until_ts: Timestamp,
+}
+
+pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, FeedFormat), Error> {
+    let delivery = v1::Delivery::try_from(request.delivery)
+        .map_err(|_| invalid_argument(format!("delivery {} is unknown", request.delivery)))?;
+    let start = match request.from {
+        None => FeedStart::Now,
+        Some(feed_request::From::FromTs(ts)) => FeedStart::After(Timestamp(ts)),
+        Some(feed_request::From::FromCheckpoint(text)) => FeedStart::Checkpoint(text.parse()?),
+    };
+    let prefix_ranges = request.prefixes.iter().map(|prefix| KeyRange::from_prefix(prefix));
+    let options = FeedOptions {
+        ranges: prefix_ranges.chain(request.ranges.into_iter().map(KeyRange::from)).collect(),
+        start,
+        delivery: match delivery {
+            v1::Delivery::Ordered => Delivery::Ordered,
+            v1::Delivery::PerRegion | v1::Delivery::PerRegionCompact => Delivery::PerRegion,
+        },
+    };
+    let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };
+    Ok((options, FeedFormat { delivery, until_ts }))
+}
+
+/// Converts `source`, a feed that starts after `start`. An item can be empty.
+pub fn convert_feed<S: Stream<Item = Result<Vec<FeedEvent>, Error>>>(
+    source: S,
+    start: Checkpoint,
+    format: FeedFormat,
+) -> Result<impl Stream<Item = Result<Vec<Event>, Error>> + use<S>, Error> {
+    if format.until_ts < start.timestamp {
+        return Err(invalid_argument(format!(
+            "the feed would end at {}, before its start at {}; give an earlier start or a later end",
+            format.until_ts, start.timestamp
+        )));
+    }
+    let converter =
+        Converter { start, format, regions: RegionTable::default(), is_finished: false };
+    let first_report = Instant::now() + FIRST_REGION_REPORT_DELAY;
+    let mut reports = tokio::time::interval_at(first_report, REGION_REPORT_INTERVAL);
+    reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
+
+    let state = (Box::pin(source), converter, reports);
+    Ok(futures::stream::try_unfold(
+        state,
+        move |(mut source, mut converter, mut reports)| async move {
+            if converter.is_finished {
+                return Ok(None);
+            }
+            let events = tokio::select! {
+                _ = reports.tick(), if format.delivery == v1::Delivery::PerRegion => {
+                    converter.report_regions().collect()
+                }
+                events = source.next() => match events {
+                    Some(events) => converter.convert_events(events?),
+                    None => return Ok(None),
+                },
+            };
+            Ok(Some((events, (source, converter, reports))))
+        },
+    ))
+}
+
+/// Drops the changes above `until_ts`, and therefore reports no resolved timestamp above it.
+struct Converter {
+    start: Checkpoint,
+    format: FeedFormat,
+    regions: RegionTable,
+    is_finished: bool,
+}
+
+impl Converter {
+    fn convert_events(&mut self, events: Vec<FeedEvent>) -> Vec<Event> {
+        let FeedFormat { delivery, until_ts } = self.format;
+        let mut output = Vec::new();
+        for event in events {
+            match event {
+                FeedEvent::Txn(write) if write.commit_ts > until_ts => {}
+                FeedEvent::Txn(write) => output.push(convert_txn(&write)),
+                FeedEvent::Resolved(ts) if ts < until_ts => output.push(self.build_resolved(ts)),
+                FeedEvent::Resolved(_) => {
+                    output.extend(self.report_regions());
+                    output.push(self.build_resolved(until_ts));
+                    self.is_finished = true;
+                    break;
+                }
+                _ if delivery == v1::Delivery::PerRegion => self.regions.apply(&event),
+                FeedEvent::Region { region, range, group } => {
+                    let range = Some(range.into());
+                    output.push(Event::Region(v1::RegionMembership {
+                        region_id: region.0,
+                        range,
+                        group,
+                    }));
+                }
+                FeedEvent::GroupResolved { group, ts } => {
+                    let ts = ts.min(until_ts).0;
+                    output.push(Event::GroupResolved(v1::GroupResolved { group, ts }));
+                }
+            }
+        }
+        output
+    }
+
+    fn build_resolved(&self, timestamp: Timestamp) -> Event {
+        let checkpoint = Checkpoint { timestamp, ..self.start }.to_string();
+        Event::Resolved(v1::Resolved { ts: timestamp.0, checkpoint })
+    }
+
+    fn report_regions(&self) -> impl Iterator<Item = Event> {
+        self.regions.iter().map(|(region, range, ts)| {
+            Event::RegionResolved(v1::RegionResolved {
+                region_id: region.0,
+                range: Some(range.clone().into()),
+                ts: ts.min(self.format.until_ts).0,
+            })
+        })
+    }
+}
+
+fn convert_txn(write: &CommittedWrite) -> Event {
+    let changes = (write.mutations.iter()).map(|mutation| v1::Change {
+        key: mutation.key().clone(),
+        value: mutation.value().cloned(),
+    });
+    Event::Txn(v1::FeedTxn {
+        commit_ts: write.commit_ts.0,
+        id: Bytes::copy_from_slice(&write.header.id.0),
+        changes: changes.collect(),
+    })
+}

@@ -1,0 +1,114 @@
+//! Conversions of writes and their outcomes.
+
+use torpor_proto::limits::check_key;
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
+use torpor_proto::{Error, KeyRange, Timestamp, TxnId};
+use torpor_routing::CommitRequest;
+
+use crate::error::invalid_argument;
+use crate::v1::{self, condition, mutation};
+
+impl From<v1::PutRequest> for v1::CommitRequest {
+    fn from(v1::PutRequest { key, value, identity }: v1::PutRequest) -> Self {
+        let kind = Some(mutation::Kind::Put(mutation::Put { key, value }));
+        Self { mutations: vec![v1::Mutation { kind }], identity, ..Self::default() }
+    }
+}
+
+impl From<v1::DeleteRequest> for v1::CommitRequest {
+    fn from(v1::DeleteRequest { key, identity }: v1::DeleteRequest) -> Self {
+        let kind = Some(mutation::Kind::Delete(mutation::Delete { key }));
+        Self { mutations: vec![v1::Mutation { kind }], identity, ..Self::default() }
+    }
+}
+
+impl TryFrom<v1::CommitRequest> for CommitRequest {
+    type Error = Error;
+
+    fn try_from(request: v1::CommitRequest) -> Result<Self, Error> {
+        let identity = request.identity.map(parse_identity).transpose()?;
+        let mutations = request.mutations.into_iter().enumerate().map(parse_mutation);
+        let conditions = request.conditions.into_iter().enumerate().map(parse_condition);
+        Ok(Self {
+            mutations: mutations.collect::<Result<_, _>>()?,
+            conditions: conditions.collect::<Result<_, _>>()?,
+            read_set: parse_read_set(request.read_set.unwrap_or_default())?,
+            id: identity.map(|(id, _)| id),
+            first_try_ms: identity.map(|(_, first_try_ms)| first_try_ms),
+            ..Self::default()
+        })
+    }
+}
+
+fn parse_identity(identity: v1::TxnIdentity) -> Result<(TxnId, u64), Error> {
+    let id = identity.id[..].try_into().map_err(|_| {
+        invalid_argument(format!("identity.id has {} bytes; it must have 16", identity.id.len()))
+    })?;
+    if identity.first_try_ms == 0 {
+        return Err(invalid_argument("identity.first_try_ms is 0; it must be the Unix time in ms"));
+    }
+    Ok((TxnId(id), identity.first_try_ms))
+}
+
+/// Protobuf decodes a kind from a later release as no kind. Skipping it would commit only a part of
+/// the transaction.
+fn parse_mutation((index, mutation): (usize, v1::Mutation)) -> Result<Mutation, Error> {
+    match mutation.kind {
+        Some(mutation::Kind::Put(put)) => Ok(Mutation::Put { key: put.key, value: put.value }),
+        Some(mutation::Kind::Delete(delete)) => Ok(Mutation::Delete { key: delete.key }),
+        None => Err(invalid_argument(format!(
+            "mutations[{index}] has an unknown kind; it must be put or delete"
+        ))),
+    }
+}
+
+fn parse_condition((index, condition): (usize, v1::Condition)) -> Result<Condition, Error> {
+    let expected = match condition.expected {
+        Some(condition::Expected::Absent(true)) => Expected::Absent,
+        Some(condition::Expected::Value(value)) => Expected::Value(value),
+        Some(condition::Expected::CommitTs(ts)) => Expected::CommitTs(Timestamp(ts)),
+        Some(condition::Expected::Absent(false)) | None => {
+            return Err(invalid_argument(format!(
+                "conditions[{index}] must set value, commit_ts or absent = true"
+            )));
+        }
+    };
+    Ok(Condition { key: condition.key, expected })
+}
+
+fn parse_read_set(read_set: v1::ReadSet) -> Result<ReadSet, Error> {
+    read_set.keys.iter().try_for_each(|key| check_key(key))?;
+    let key_spans = read_set.keys.iter().map(|key| KeyRange::from_key(key));
+    let spans: Vec<_> = key_spans.chain(read_set.ranges.into_iter().map(KeyRange::from)).collect();
+    if !spans.is_empty() && read_set.read_ts == 0 {
+        return Err(invalid_argument(
+            "read_set.read_ts is 0; pass the read_ts of MultiGet or Scan",
+        ));
+    }
+    if spans.iter().any(|span| !span.end.is_empty() && span.start > span.end) {
+        return Err(invalid_argument("a range of read_set has its start above its end"));
+    }
+    Ok(ReadSet { read_ts: Timestamp(read_set.read_ts), spans })
+}
+
+impl TryFrom<Outcome> for v1::CommitResponse {
+    type Error = Error;
+
+    fn try_from(outcome: Outcome) -> Result<Self, Error> {
+        match outcome {
+            Outcome::Committed(commit_ts) => {
+                Ok(Self { committed: true, commit_ts: commit_ts.0, failed_condition: None })
+            }
+            Outcome::ConditionFailed { condition_index, actual } => {
+                let (actual_value, actual_commit_ts) = actual.unzip();
+                let failed_condition = Some(v1::FailedCondition {
+                    index: condition_index,
+                    actual_value,
+                    actual_commit_ts: actual_commit_ts.unwrap_or_default().0,
+                });
+                Ok(Self { committed: false, commit_ts: 0, failed_condition })
+            }
+            Outcome::Conflict => Err(Error::Conflict),
+        }
+    }
+}

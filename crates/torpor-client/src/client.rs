@@ -1,0 +1,200 @@
+//! The client's operations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, TryStreamExt};
+use torpor_proto::limits::MAX_READ_KEYS;
+use torpor_routing::Router;
+
+use crate::{
+    ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed, FeedOptions,
+    Freshness, GetResult, Key, KeyRange, MultiGetResult, Mutation, Outcome, ReadOptions,
+    RegionInfo, Row, Scan, ScanPage, Timestamp, Topology, Txn, Value,
+};
+
+/// Reads at one snapshot, and buffers its writes until it commits.
+pub type Transaction = torpor_routing::Transaction<DirectNetwork>;
+
+/// A handle to a cluster. Clones share the connections and the route cache.
+///
+/// The connections run on the Tokio runtime that called [`connect`](Self::connect). Dropping the
+/// future of a call is safe; a write may then still commit.
+#[derive(Clone)]
+pub struct Client {
+    router: Router<DirectNetwork>,
+    timeout: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ScanOptions {
+    pub is_reverse: bool,
+    /// The most rows in the whole scan.
+    pub limit: Option<u64>,
+    pub read: ReadOptions,
+}
+
+impl Client {
+    pub async fn connect(config: ClientConfig) -> Result<Self, Error> {
+        let (network, topology) = DirectNetwork::connect(&config).await?;
+        Ok(Self { router: Router::new(network, config.zone, topology), timeout: config.timeout })
+    }
+
+    /// Returns a clone whose calls have another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { router: self.router.clone(), timeout }
+    }
+
+    /// Reads `key` at the nearest replica. The result reflects every acknowledged write.
+    pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Row>, Error> {
+        Ok(self.get_with(key, ReadOptions::default()).await?.row)
+    }
+
+    /// Reads `key` in the past or at one store, and reports which store served it.
+    pub async fn get_with(
+        &self,
+        key: impl Into<Key>,
+        options: ReadOptions,
+    ) -> Result<GetResult, Error> {
+        self.router.get(key.into(), options, self.timeout).await
+    }
+
+    /// Reads `keys` in one snapshot. The results are in the order of `keys`.
+    pub async fn get_many(
+        &self,
+        keys: &[Key],
+        options: ReadOptions,
+    ) -> Result<MultiGetResult, Error> {
+        self.router.get_many(keys, options, self.timeout).await
+    }
+
+    /// Reads `range` in one snapshot, into memory. For a large range, use
+    /// [`scan_pages`](Self::scan_pages).
+    pub async fn scan(&self, range: KeyRange, options: ScanOptions) -> Result<Vec<Row>, Error> {
+        let mut rows = Vec::new();
+        let mut pages = std::pin::pin!(self.scan_pages(range, options));
+        while let Some(page) = pages.try_next().await? {
+            rows.extend(page.rows.into_iter().map(|scanned| scanned.row));
+        }
+        Ok(rows)
+    }
+
+    /// Reads `range` in one snapshot, a page at a time. The timeout applies to each page.
+    pub fn scan_pages(
+        &self,
+        range: KeyRange,
+        options: ScanOptions,
+    ) -> impl Stream<Item = Result<ScanPage, Error>> + Send {
+        let first_page = (Some(range), options.limit.unwrap_or(u64::MAX), options.read);
+        futures::stream::try_unfold(first_page, move |(range, row_limit, read)| async move {
+            let Some(range) = range.filter(|_| row_limit > 0) else { return Ok(None) };
+            let page_limit = row_limit.min(MAX_READ_KEYS as u64) as u32;
+            let scan = Scan { range, is_reverse: options.is_reverse, row_limit: page_limit };
+            let page = self.router.scan(scan, read, self.timeout).await?;
+            let next_read = ReadOptions { freshness: Freshness::At(page.read_ts), ..read };
+            let next_page = (page.remaining.clone(), row_limit - page.rows.len() as u64, next_read);
+            Ok(Some((page, next_page)))
+        })
+    }
+
+    /// Writes one key, and returns the commit timestamp.
+    pub async fn put(
+        &self,
+        key: impl Into<Key>,
+        value: impl Into<Value>,
+    ) -> Result<Timestamp, Error> {
+        self.write(vec![Mutation::Put { key: key.into(), value: value.into() }]).await
+    }
+
+    /// Deletes one key, which can be absent, and returns the commit timestamp.
+    pub async fn delete(&self, key: impl Into<Key>) -> Result<Timestamp, Error> {
+        self.write(vec![Mutation::Delete { key: key.into() }]).await
+    }
+
+    /// Applies `mutations` atomically, and returns the commit timestamp.
+    pub async fn write(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
+        match self.commit(Vec::new(), mutations).await? {
+            Outcome::Committed(commit_ts) => Ok(commit_ts),
+            Outcome::ConditionFailed { .. } | Outcome::Conflict => Err(Error::Conflict),
+        }
+    }
+
+    /// Applies `mutations` atomically if every condition holds. A failed condition is an
+    /// [`Outcome`], not an error.
+    pub async fn commit(
+        &self,
+        conditions: Vec<Condition>,
+        mutations: Vec<Mutation>,
+    ) -> Result<Outcome, Error> {
+        let request = CommitRequest { conditions, mutations, ..CommitRequest::default() };
+        self.router.commit(request, self.timeout).await
+    }
+
+    /// Checks `request` against the limits, and gives it an ID for [`commit_txn`](Self::commit_txn).
+    pub fn prepare_txn(&self, request: CommitRequest) -> Result<Txn, Error> {
+        self.router.prepare_txn(request)
+    }
+
+    /// Commits `txn`. After an error, call this again with the same `txn`: for 10 minutes, every
+    /// call returns the outcome of the first.
+    pub async fn commit_txn(&self, txn: &Txn) -> Result<Outcome, Error> {
+        self.router.commit_txn(txn, self.timeout).await
+    }
+
+    /// Runs `body` in a strictly serializable transaction, again after each conflict, and returns
+    /// its result and the commit timestamp. An error from `body` writes nothing.
+    ///
+    /// ```no_run
+    /// # async fn run(client: torpor_client::Client) -> Result<(), torpor_client::Error> {
+    /// client
+    ///     .transact(async |txn| {
+    ///         let status = txn.get("shipment/17".into()).await?.unwrap_or_default();
+    ///         txn.put("archive/17", status);
+    ///         txn.delete("shipment/17");
+    ///         Ok::<_, torpor_client::Error>(())
+    ///     })
+    ///     .await?;
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub async fn transact<T, E: From<Error>>(
+        &self,
+        body: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<(T, Timestamp), E> {
+        self.router.run_transaction(self.timeout, body).await
+    }
+
+    /// Begins a transaction that the caller commits, and repeats after [`Error::Conflict`].
+    pub fn begin(&self) -> Transaction {
+        self.router.begin(self.timeout)
+    }
+
+    /// Starts a change feed. The timeout covers only the start: the feed outlasts any outage.
+    pub async fn subscribe(&self, options: FeedOptions) -> Result<Feed, Error> {
+        Ok(Feed::spawn(self.router.subscribe(options, self.timeout).await?))
+    }
+
+    /// Returns a timestamp above that of every acknowledged write.
+    pub async fn get_timestamp(&self) -> Result<Timestamp, Error> {
+        self.router.get_timestamp(self.timeout).await
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
+        self.router.get_status(self.timeout).await
+    }
+
+    /// Describes the region that holds `key`, without waking it.
+    pub async fn get_region(&self, key: impl Into<Key>) -> Result<RegionInfo, Error> {
+        self.router.get_region_info(key.into(), self.timeout).await
+    }
+
+    /// Returns the nodes as this client last learned them.
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.router.get_topology()
+    }
+
+    /// Returns the underlying router, which takes a timeout in each call.
+    pub fn get_router(&self) -> &Router<DirectNetwork> {
+        &self.router
+    }
+}

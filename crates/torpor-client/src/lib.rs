@@ -1,0 +1,40 @@
+//! The asynchronous Rust client of Torpor.
+//!
+//! ```no_run
+//! use torpor_client::{Client, ClientConfig};
+//!
+//! # async fn run() -> Result<(), torpor_client::Error> {
+//! let client = Client::connect(ClientConfig::new(["127.0.0.1:7400"])).await?;
+//! let commit_ts = client.put("shipment/17", "loaded").await?;
+//! let row = client.get("shipment/17").await?.expect("a read reflects every acknowledged write");
+//! assert_eq!(row.commit_ts, commit_ts);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! The client sends each request straight to a replica: reads to the nearest one, writes to the
+//! leader. It retries until [`ClientConfig::timeout`], and its retries never apply a write twice.
+//! Concurrent calls are batched without waiting, so share one [`Client`] among all tasks.
+//!
+//! Routing, retries and the feed consumer are in `torpor-routing`, which the stores and the
+//! simulator run too. This crate adds the sockets.
+
+mod client;
+mod config;
+mod feed;
+mod network;
+
+pub use client::{Client, ScanOptions, Transaction};
+pub use config::ClientConfig;
+pub use feed::Feed;
+pub use network::DirectNetwork;
+pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
+pub use torpor_proto::read::Row;
+pub use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, Txn};
+pub use torpor_proto::{
+    Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
+};
+pub use torpor_routing::{
+    Checkpoint, CommitRequest, Delivery, FeedEvent, FeedOptions, FeedStart, Freshness, GetResult,
+    MultiGetResult, ReadOptions, RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
+};

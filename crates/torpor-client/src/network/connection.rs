@@ -1,0 +1,259 @@
+//! One established stream to a node: batching, reply matching, deadlines and silence detection.
+//!
+//! A caller encodes its request into the outbox, and the HTTP/2 task takes all that has accumulated
+//! whenever it runs. So a lone request leaves at once, and batches grow with the load. A call has no
+//! timer: one periodic sweep expires them all, and stops while the connection is idle.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+use torpor_api::direct::{Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch};
+use torpor_proto::codec::DecodeError;
+use torpor_proto::request::{Reply, Request};
+use torpor_routing::CallError;
+
+use super::SILENCE_TIMEOUT;
+use super::dial::{DialError, OpenStream, Target, open_stream};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+/// Silence is counted in sweeps, so that a pause of this process is not blamed on the node.
+const SILENCE_SWEEP_COUNT: u32 = (SILENCE_TIMEOUT.as_millis() / SWEEP_INTERVAL.as_millis()) as u32;
+/// A ping tells a slow request from a silent node. It leaves half of the timeout for its answer.
+const PING_SWEEP_COUNT: u32 = SILENCE_SWEEP_COUNT / 2;
+const MAX_PENDING_CALLS: usize = 1 << 16;
+const MAX_OUTBOX_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Responsive,
+    Silent,
+    Closed,
+}
+
+/// The owner of a stream. Once it is dropped, the stream closes when its last call has ended, so
+/// replacing a connection that was only slow, for example behind a large request, loses no call.
+pub struct Connection {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    /// Wakes the sweep of an idle connection.
+    activity: Notify,
+    health: watch::Sender<Health>,
+}
+
+#[derive(Default)]
+struct State {
+    outbox: Outbox,
+    pending_calls: FxHashMap<u64, PendingCall>,
+    next_id: u64,
+    /// The sweeps since the last message from the node.
+    silent_sweep_count: u32,
+    is_sweeping: bool,
+    is_retired: bool,
+    is_closed: bool,
+}
+
+struct PendingCall {
+    deadline: Instant,
+    reply_sender: oneshot::Sender<Reply>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    full_batches: VecDeque<Bytes>,
+    full_batch_bytes: usize,
+    open_batch: Vec<u8>,
+    sender_waker: Option<Waker>,
+}
+
+impl Outbox {
+    fn close_batch(&mut self) {
+        let capacity = self.open_batch.len().min(TARGET_BATCH_BYTES / 16);
+        let batch = std::mem::replace(&mut self.open_batch, Vec::with_capacity(capacity));
+        self.full_batch_bytes += batch.len();
+        self.full_batches.push_back(batch.into());
+    }
+
+    fn poll_batch(&mut self, context: &Context<'_>) -> Poll<Bytes> {
+        if self.full_batches.is_empty() && !self.open_batch.is_empty() {
+            self.close_batch();
+        }
+        let Some(batch) = self.full_batches.pop_front() else {
+            self.sender_waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        self.full_batch_bytes -= batch.len();
+        Poll::Ready(batch)
+    }
+}
+
+impl Connection {
+    /// Dials `target`, and returns once the node has accepted the stream.
+    pub async fn open(target: &Target) -> Result<(Self, Handshake), DialError> {
+        let shared = Arc::new(Shared {
+            state: Mutex::default(),
+            activity: Notify::new(),
+            health: watch::Sender::new(Health::Responsive),
+        });
+        let stream = open_stream(target, shared.clone().stream_batches()).await?;
+        let identity = stream.identity;
+        tokio::spawn(shared.clone().run_receiver(stream));
+        Ok((Self { shared }, identity))
+    }
+
+    pub fn watch_health(&self) -> watch::Receiver<Health> {
+        self.shared.health.subscribe()
+    }
+
+    /// Queues `request`. The receiver fails at `deadline`, or when the connection closes.
+    pub fn submit(
+        &self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<oneshot::Receiver<Reply>, CallError> {
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        let mut state = self.shared.state.lock();
+        if state.is_closed
+            || state.silent_sweep_count >= SILENCE_SWEEP_COUNT
+            || state.pending_calls.len() >= MAX_PENDING_CALLS
+            || state.outbox.full_batch_bytes >= MAX_OUTBOX_BYTES
+        {
+            return Err(CallError::NotSent);
+        }
+        let id = state.next_id;
+        state.next_id += 1;
+        state.pending_calls.insert(id, PendingCall { deadline, reply_sender });
+        append_entry(&mut state.outbox.open_batch, id, request);
+        if state.outbox.open_batch.len() >= TARGET_BATCH_BYTES {
+            state.outbox.close_batch();
+        }
+        let sender_waker = state.outbox.sender_waker.take();
+        let was_sweeping = std::mem::replace(&mut state.is_sweeping, true);
+        drop(state);
+
+        if !was_sweeping {
+            self.shared.activity.notify_one();
+        }
+        if let Some(waker) = sender_waker {
+            waker.wake();
+        }
+        Ok(reply_receiver)
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.shared.state.lock().is_retired = true;
+        self.shared.activity.notify_one();
+    }
+}
+
+impl Shared {
+    fn stream_batches(self: Arc<Self>) -> impl futures::Stream<Item = Envelope> {
+        let mut was_waiting = false;
+        futures::stream::poll_fn(move |context| {
+            // Tokio runs a woken task ahead of all others, which would give batches of one request.
+            // Going to the back of the run queue once lets the ready tasks add their requests.
+            if std::mem::take(&mut was_waiting) {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let batch = self.state.lock().outbox.poll_batch(context);
+            was_waiting = batch.is_pending();
+            batch.map(|payload| Some(Envelope { payload }))
+        })
+    }
+
+    async fn run_receiver(self: Arc<Self>, mut stream: OpenStream) {
+        let receive_replies = async {
+            let mut replies = Vec::new();
+            while let Ok(Some(envelope)) = stream.replies.message().await {
+                if self.deliver_replies(&envelope.payload, &mut replies).is_err() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = receive_replies => {}
+            () = self.sweep_until_drained() => {}
+        }
+        // Dropping the pending calls fails them.
+        *self.state.lock() = State { is_closed: true, ..State::default() };
+        self.health.send_replace(Health::Closed);
+    }
+
+    /// `replies` is a scratch buffer. Decoding and waking callers both happen outside the lock.
+    fn deliver_replies(
+        &self,
+        payload: &[u8],
+        replies: &mut Vec<(u64, Reply)>,
+    ) -> Result<(), DecodeError> {
+        for entry in decode_batch(payload) {
+            replies.push(entry?);
+        }
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.silent_sweep_count) >= SILENCE_SWEEP_COUNT {
+            self.health.send_replace(Health::Responsive);
+        }
+        let calls: Vec<_> = replies.iter().map(|(id, _)| state.pending_calls.remove(id)).collect();
+        drop(state);
+
+        for (call, (_, reply)) in calls.into_iter().zip(replies.drain(..)) {
+            // The call can have expired, and its caller can have been dropped.
+            if let Some(call) = call {
+                let _ = call.reply_sender.send(reply);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the connection is retired and has no pending call.
+    async fn sweep_until_drained(&self) {
+        let mut sweeps = tokio::time::interval(SWEEP_INTERVAL);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.activity.notified().await;
+            sweeps.reset();
+            loop {
+                sweeps.tick().await;
+                let mut state = self.state.lock();
+                self.sweep_calls(&mut state);
+                if state.is_retired && state.pending_calls.is_empty() {
+                    return;
+                }
+                if !state.is_sweeping {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn sweep_calls(&self, state: &mut State) {
+        // Silence keeps counting after the calls have expired, until the node answers the ping.
+        state.is_sweeping = !state.pending_calls.is_empty() || state.silent_sweep_count > 0;
+        if !state.is_sweeping {
+            return;
+        }
+        let now = Instant::now();
+        state.pending_calls.retain(|_, call| call.deadline > now && !call.reply_sender.is_closed());
+        state.silent_sweep_count = state.silent_sweep_count.saturating_add(1);
+        if state.silent_sweep_count == PING_SWEEP_COUNT {
+            state.outbox.full_batches.push_front(Bytes::new());
+            if let Some(waker) = state.outbox.sender_waker.take() {
+                waker.wake();
+            }
+        } else if state.silent_sweep_count == SILENCE_SWEEP_COUNT {
+            self.health.send_replace(Health::Silent);
+        }
+    }
+}

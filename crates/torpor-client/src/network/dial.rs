@@ -1,0 +1,105 @@
+//! Opens one `Direct` stream on its own TCP connection.
+
+use std::error::Error as StdError;
+use std::io;
+
+use futures::Stream;
+use futures::future::BoxFuture;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tonic::transport::Endpoint;
+use tonic::{Status, Streaming};
+use torpor_api::MAX_MESSAGE_BYTES;
+use torpor_api::direct::direct_client::DirectClient;
+use torpor_api::direct::{Envelope, Handshake};
+
+/// Large enough that flow control never stalls a stream within one cross-zone round trip.
+const WINDOW_BYTES: u32 = 16 << 20;
+
+#[derive(Clone)]
+pub struct Target {
+    /// `host:port`.
+    pub address: String,
+    pub expected: Handshake,
+}
+
+pub struct DialError {
+    pub cause: String,
+    /// No process listens at the address.
+    pub is_refused: bool,
+}
+
+impl DialError {
+    pub fn new(cause: impl ToString) -> Self {
+        Self { cause: cause.to_string(), is_refused: false }
+    }
+
+    fn from_root_cause(error: &(dyn StdError + 'static)) -> Self {
+        let causes = std::iter::successors(Some(error), |&error| error.source());
+        let root_cause = causes.last().unwrap_or(error);
+        let kind = root_cause.downcast_ref::<io::Error>().map(io::Error::kind);
+        let is_refused = kind == Some(io::ErrorKind::ConnectionRefused);
+        Self { cause: root_cause.to_string(), is_refused }
+    }
+}
+
+impl From<Status> for DialError {
+    fn from(status: Status) -> Self {
+        match status.source() {
+            Some(source) => Self::from_root_cause(source),
+            None if status.message().is_empty() => Self::new(status.code()),
+            None => Self::new(status.message()),
+        }
+    }
+}
+
+/// A stream that the node has accepted. Dropping it closes the socket.
+pub struct OpenStream {
+    pub identity: Handshake,
+    pub replies: Streaming<Envelope>,
+    _transport_guard: DropGuard,
+}
+
+/// Runs the HTTP/2 tasks of one socket until the token is cancelled. A graceful close would wait
+/// for the peer, so every dial of a paused node would leak a socket.
+#[derive(Clone)]
+struct CancellableExecutor(CancellationToken);
+
+impl hyper::rt::Executor<BoxFuture<'static, ()>> for CancellableExecutor {
+    fn execute(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
+    }
+}
+
+/// Returns the gRPC endpoint of `address`, or `None` if that is not `host:port`.
+pub fn parse_address(address: &str) -> Option<Endpoint> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}")).ok()?;
+    let uri = endpoint.uri();
+    (uri.port().is_some() && uri.host() != Some("") && uri.path() == "/").then_some(endpoint)
+}
+
+pub async fn open_stream(
+    target: &Target,
+    requests: impl Stream<Item = Envelope> + Send + 'static,
+) -> Result<OpenStream, DialError> {
+    let cancellation = CancellationToken::new();
+    let transport_guard = cancellation.clone().drop_guard();
+    let channel = parse_address(&target.address)
+        .ok_or_else(|| DialError::new("the address is not host:port"))?
+        .tcp_nodelay(true)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .executor(CancellableExecutor(cancellation))
+        .connect()
+        .await
+        .map_err(|error| DialError::from_root_cause(&error))?;
+
+    let mut request = tonic::Request::new(requests);
+    target.expected.write(request.metadata_mut());
+    let mut client = DirectClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let response = client.exchange(request).await?;
+    Ok(OpenStream {
+        identity: Handshake::read(response.metadata())?,
+        replies: response.into_inner(),
+        _transport_guard: transport_guard,
+    })
+}

@@ -1,0 +1,120 @@
+//! Finds the cluster: fetches the topology from the first endpoint that answers.
+
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use torpor_api::direct::Handshake;
+use torpor_proto::placement::{PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{Error, NodeId};
+
+use super::SILENCE_TIMEOUT;
+use super::connection::Connection;
+use super::dial::{DialError, Target, parse_address};
+use crate::ClientConfig;
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REPORTED_ENDPOINTS: usize = 5;
+
+pub struct Discovery {
+    pub topology: Topology,
+    /// The endpoint that answered, its node, and the connection to it.
+    pub address: String,
+    pub node: Option<NodeId>,
+    pub connection: Connection,
+}
+
+/// Tries the endpoints in turn. The next attempt starts when one fails or has been silent for
+/// `SILENCE_TIMEOUT`, and a silent attempt stays open in case it is only slow.
+pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error> {
+    let addresses = parse_endpoints(&config.endpoints)?;
+    let start_time = Instant::now();
+    let mut failures: Vec<Option<DialError>> = addresses.iter().map(|_| None).collect();
+    let mut attempts = FuturesUnordered::new();
+    for (index, &address) in addresses.iter().enumerate().cycle() {
+        let is_refused =
+            failures.iter().all(|failure| failure.as_ref().is_some_and(|f| f.is_refused));
+        let timeout =
+            if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
+        let Some(remaining_time) = timeout.checked_sub(start_time.elapsed()) else { break };
+        attempts.push(async move {
+            let result = tokio::time::timeout(ATTEMPT_TIMEOUT, fetch_topology(address)).await;
+            (index, result.unwrap_or_else(|_| Err(DialError::new("no answer"))))
+        });
+
+        let next_attempt = tokio::time::sleep(SILENCE_TIMEOUT.min(remaining_time));
+        tokio::pin!(next_attempt);
+        // The last endpoint always waits, which paces the passes over the list.
+        let is_last = index + 1 == addresses.len();
+        loop {
+            tokio::select! {
+                Some((attempt_index, result)) = attempts.next() => match result {
+                    Ok(discovery) => return Ok(discovery),
+                    Err(failure) => {
+                        failures[attempt_index] = Some(failure);
+                        if attempt_index == index && !is_last {
+                            break;
+                        }
+                    }
+                },
+                () = &mut next_attempt => break,
+            }
+        }
+    }
+    Err(describe_failures(&addresses, &failures, start_time.elapsed()))
+}
+
+fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
+    let mut addresses = Vec::new();
+    for endpoint in endpoints.iter().map(|text| text.trim()).filter(|text| !text.is_empty()) {
+        let address = endpoint.trim_start_matches("http://").trim_end_matches('/');
+        if parse_address(address).is_none() {
+            return Err(Error::InvalidArgument(format!("endpoint {endpoint:?} is not host:port")));
+        }
+        addresses.push(address);
+    }
+    if addresses.is_empty() {
+        return Err(Error::InvalidArgument("the list of endpoints is empty".into()));
+    }
+    Ok(addresses)
+}
+
+async fn fetch_topology(address: &str) -> Result<Discovery, DialError> {
+    let target = Target { address: address.to_owned(), expected: Handshake::default() };
+    let (connection, identity) = Connection::open(&target).await?;
+    let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
+    let reply = match connection.submit(&request, Instant::now() + ATTEMPT_TIMEOUT) {
+        Ok(receiver) => receiver.await.ok(),
+        Err(_) => None,
+    };
+    let response = reply.ok_or_else(|| DialError::new("no answer"))?.map_err(DialError::new)?;
+    if let Response::Placement(response) = response
+        && let PlacementResponse::Topology(topology) = *response
+    {
+        return Ok(Discovery {
+            topology,
+            address: target.address,
+            node: identity.node,
+            connection,
+        });
+    }
+    Err(DialError::new("the answer is not a topology"))
+}
+
+fn describe_failures(
+    addresses: &[&str],
+    failures: &[Option<DialError>],
+    elapsed: Duration,
+) -> Error {
+    let mut causes: Vec<String> = (addresses.iter().zip(failures).take(MAX_REPORTED_ENDPOINTS))
+        .map(|(address, failure)| {
+            format!("{address}: {}", failure.as_ref().map_or("no answer", |failure| &failure.cause))
+        })
+        .collect();
+    if addresses.len() > causes.len() {
+        causes.push(format!("and {} more", addresses.len() - causes.len()));
+    }
+    let causes = causes.join("; ");
+    Error::Unavailable(format!("the cluster is unreachable after {elapsed:.1?} ({causes})"))
+}

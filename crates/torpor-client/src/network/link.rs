@@ -1,0 +1,161 @@
+//! Keeps one working connection to a node, for as long as there are calls for it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use torpor_proto::request::{Reply, Request};
+use torpor_routing::CallError;
+
+use super::SILENCE_TIMEOUT;
+use super::connection::{Connection, Health};
+use super::dial::Target;
+
+/// Dials overlap, so a slow one can still succeed. This bounds their number.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// An unreachable node is dialed until it has had no call for this long.
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Link {
+    shared: Arc<Shared>,
+    _maintenance_task: AbortOnDropHandle<()>,
+}
+
+struct Shared {
+    target: Target,
+    state: watch::Sender<LinkState>,
+    /// Notified by each call that finds no working connection.
+    demand: Notify,
+}
+
+enum LinkState {
+    /// Calls start a dial, and wait for it.
+    Disconnected,
+    /// A dial has failed or is unanswered. Calls fail at once, so the router tries another node.
+    Unreachable,
+    Connected(Connection),
+}
+
+type Submission = Result<oneshot::Receiver<Reply>, CallError>;
+
+impl Link {
+    pub fn new(runtime: &Handle, target: Target, connection: Option<Connection>) -> Self {
+        let state = connection.map_or(LinkState::Disconnected, LinkState::Connected);
+        let shared =
+            Arc::new(Shared { target, state: watch::Sender::new(state), demand: Notify::new() });
+        let task = runtime.spawn(shared.clone().maintain_connection());
+        Self { shared, _maintenance_task: AbortOnDropHandle::new(task) }
+    }
+
+    pub async fn call(&self, request: &Request, deadline: Instant) -> Result<Reply, CallError> {
+        let submission = match self.try_submit(request, deadline) {
+            Some(submission) => submission,
+            // Boxed, so that this rare path does not enlarge the future of every call.
+            None => Box::pin(self.submit_after_dial(request, deadline)).await,
+        };
+        submission?.await.map_err(|_| CallError::NoReply)
+    }
+
+    /// Returns `None` if the call must wait for a dial.
+    fn try_submit(&self, request: &Request, deadline: Instant) -> Option<Submission> {
+        let submission = match &*self.shared.state.borrow() {
+            LinkState::Connected(connection) => Some(connection.submit(request, deadline)),
+            LinkState::Unreachable => Some(Err(CallError::NotSent)),
+            LinkState::Disconnected => None,
+        };
+        if !matches!(submission, Some(Ok(_))) {
+            self.shared.demand.notify_one();
+        }
+        submission
+    }
+
+    async fn submit_after_dial(&self, request: &Request, deadline: Instant) -> Submission {
+        let mut state_changes = self.shared.state.subscribe();
+        loop {
+            if let Some(submission) = self.try_submit(request, deadline) {
+                return submission;
+            }
+            if tokio::time::timeout_at(deadline.into(), state_changes.changed()).await.is_err() {
+                return Err(CallError::NotSent);
+            }
+        }
+    }
+}
+
+impl Shared {
+    async fn maintain_connection(self: Arc<Self>) {
+        loop {
+            let health = match &*self.state.borrow() {
+                LinkState::Connected(connection) => Some(connection.watch_health()),
+                LinkState::Disconnected | LinkState::Unreachable => None,
+            };
+            let connection = match health {
+                Some(health) => self.wait_for_replacement(health).await,
+                None => {
+                    self.demand.notified().await;
+                    self.dial_while_demanded().await
+                }
+            };
+            self.state
+                .send_replace(connection.map_or(LinkState::Disconnected, LinkState::Connected));
+        }
+    }
+
+    /// Returns once the current connection is of no further use, with its successor if one answered.
+    ///
+    /// TCP's retransmission backoff outlasts a partition, so a fresh connection can answer long
+    /// before the silent one does.
+    async fn wait_for_replacement(
+        &self,
+        mut health: watch::Receiver<Health>,
+    ) -> Option<Connection> {
+        loop {
+            let current_health = *health.borrow_and_update();
+            match current_health {
+                Health::Closed => return None,
+                Health::Responsive => health.changed().await.ok()?,
+                Health::Silent => tokio::select! {
+                    change = health.changed() => change.ok()?,
+                    connection = self.dial_while_demanded() => return connection,
+                },
+            }
+        }
+    }
+
+    async fn dial_while_demanded(&self) -> Option<Connection> {
+        let start_dial = || timeout(DIAL_TIMEOUT, Connection::open(&self.target));
+        let mut dials = FuturesUnordered::from_iter([start_dial()]);
+        let mut redials = tokio::time::interval(SILENCE_TIMEOUT);
+        redials.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        redials.reset();
+        let mut last_demand = Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = dials.next() => if let Ok(Ok((connection, _))) = result {
+                    return Some(connection);
+                },
+                _ = redials.tick() => {
+                    if futures::FutureExt::now_or_never(self.demand.notified()).is_some() {
+                        last_demand = Instant::now();
+                    } else if last_demand.elapsed() > DEMAND_TIMEOUT {
+                        return None;
+                    }
+                    dials.push(start_dial());
+                }
+            }
+            self.state.send_if_modified(|state| {
+                let is_first_failure = matches!(state, LinkState::Disconnected);
+                if is_first_failure {
+                    *state = LinkState::Unreachable;
+                }
+                is_first_failure
+            });
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The router's [`Network`], over `Direct` gRPC streams.
+//!
+//! - [`discovery`] finds the cluster through its endpoints.
+//! - A [`link`] keeps one working connection to a node, and dials on demand.
+//! - A [`connection`] batches requests, matches replies and enforces deadlines.
+//! - [`dial`] opens the gRPC stream.
+
+mod connection;
+mod dial;
+mod discovery;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use torpor_api::direct::Handshake;
+use torpor_proto::placement::Topology;
+use torpor_proto::request::{Reply, Request};
+use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
+use torpor_routing::{CallError, Network};
+
+use self::connection::Connection;
+use self::dial::Target;
+use self::link::Link;
+use crate::ClientConfig;
+
+/// A node that has sent nothing for this long is skipped, and dialed again at this interval.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The connections of one [`Client`](crate::Client).
+pub struct DirectNetwork {
+    cluster: ClusterId,
+    clock_origin: Instant,
+    runtime: Handle,
+    nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
+}
+
+struct NodeLinks {
+    advertised_address: String,
+    requests: Link,
+    /// Separate, so that large feed frames delay no read and no commit.
+    feed_polls: Link,
+}
+
+impl DirectNetwork {
+    /// Fetches the topology from the first endpoint that answers.
+    pub(crate) async fn connect(config: &ClientConfig) -> Result<(Self, Topology), Error> {
+        let discovery = discovery::discover_cluster(config).await?;
+        let topology = discovery.topology;
+        let network = Self {
+            cluster: topology.cluster,
+            clock_origin: Instant::now(),
+            runtime: Handle::current(),
+            nodes: RwLock::default(),
+        };
+        // The endpoint is known to work from here, whatever address its node advertises.
+        if let Some(node) = topology.nodes.iter().find(|node| Some(node.id) == discovery.node) {
+            let connection = Some(discovery.connection);
+            let links = network.create_links(
+                node.id,
+                &node.addresses.client,
+                &discovery.address,
+                connection,
+            );
+            network.nodes.write().insert(node.id, links);
+        }
+        Ok((network, topology))
+    }
+
+    fn create_links(
+        &self,
+        node: NodeId,
+        advertised_address: &str,
+        address: &str,
+        connection: Option<Connection>,
+    ) -> Arc<NodeLinks> {
+        let expected = Handshake { cluster: Some(self.cluster), node: Some(node) };
+        let target = Target { address: address.to_owned(), expected };
+        Arc::new(NodeLinks {
+            advertised_address: advertised_address.to_owned(),
+            requests: Link::new(&self.runtime, target.clone(), connection),
+            feed_polls: Link::new(&self.runtime, target, None),
+        })
+    }
+
+    fn to_instant(&self, time: MonotonicTime) -> Instant {
+        self.clock_origin + Duration::from_micros(time.0)
+    }
+}
+
+impl NodeLinks {
+    fn select_link(&self, request: &Request) -> &Link {
+        match request {
+            Request::PollFeed(_) => &self.feed_polls,
+            Request::Forward { request, .. } => self.select_link(request),
+            _ => &self.requests,
+        }
+    }
+}
+
+impl Network for DirectNetwork {
+    async fn call(
+        &self,
+        node: NodeId,
+        request: Request,
+        deadline: MonotonicTime,
+    ) -> Result<Reply, CallError> {
+        let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
+        links.select_link(&request).call(&request, self.to_instant(deadline)).await
+    }
+
+    async fn sleep_until(&self, deadline: MonotonicTime) {
+        tokio::time::sleep_until(self.to_instant(deadline).into()).await;
+    }
+
+    fn now(&self) -> MonotonicTime {
+        MonotonicTime::default() + self.clock_origin.elapsed()
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+
+    fn get_random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn learn_topology(&self, topology: &Topology) {
+        let mut nodes = self.nodes.write();
+        for node in &topology.nodes {
+            let address = &node.addresses.client;
+            if nodes.get(&node.id).is_none_or(|links| links.advertised_address != *address) {
+                nodes.insert(node.id, self.create_links(node.id, address, address, None));
+            }
+        }
+    }
+}

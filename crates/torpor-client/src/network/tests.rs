@@ -1,0 +1,174 @@
+//! Tests of the network against a mock node.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tonic::transport::server::TcpIncoming;
+use tonic::{Status, Streaming};
+use torpor_api::direct::direct_server::{Direct, DirectServer};
+use torpor_api::direct::{Envelope, accept_handshake, append_entry, decode_batch};
+use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, PlacementResponse};
+use torpor_proto::request::Response;
+use torpor_proto::{ErrorCode, Timestamp};
+
+use super::*;
+
+const CLUSTER: ClusterId = ClusterId(77);
+const NODE: NodeId = NodeId(4);
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Answers `GetTopology` and `GetTimestamp`, and holds any other request forever.
+#[derive(Default)]
+struct MockNode {
+    address: String,
+    stream_count: AtomicUsize,
+    /// Streams with a lower index than this send nothing more, like one behind a partition.
+    silenced_stream_count: AtomicUsize,
+    batch_count: AtomicUsize,
+}
+
+impl MockNode {
+    async fn start() -> Arc<Self> {
+        let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = incoming.local_addr().unwrap().to_string();
+        let node = Arc::new(Self { address, ..Self::default() });
+        let service = DirectServer::new(MockService(node.clone()));
+        tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(service, incoming));
+        node
+    }
+
+    async fn connect(&self) -> DirectNetwork {
+        let config = ClientConfig { timeout: TEST_TIMEOUT, ..ClientConfig::new([&self.address]) };
+        DirectNetwork::connect(&config).await.unwrap().0
+    }
+
+    fn get_topology(&self) -> Topology {
+        let addresses = NodeAddresses { client: self.address.clone(), ..NodeAddresses::default() };
+        let node = NodeInfo { id: NODE, role: NodeRole::Store, zone: "a".into(), addresses };
+        Topology { cluster: CLUSTER, nodes: vec![node], region_count: 1 }
+    }
+
+    fn answer_batch(&self, payload: &[u8]) -> Envelope {
+        self.batch_count.fetch_add(1, SeqCst);
+        let mut replies = Vec::new();
+        for (id, request) in decode_batch(payload).map(Result::unwrap) {
+            let response = match request {
+                Request::GetTimestamp => Response::Timestamp(Timestamp(id)),
+                Request::Placement(_) => {
+                    Response::Placement(Box::new(PlacementResponse::Topology(self.get_topology())))
+                }
+                _ => continue,
+            };
+            append_entry(&mut replies, id, &Reply::Ok(response));
+        }
+        Envelope { payload: replies.into() }
+    }
+}
+
+struct MockService(Arc<MockNode>);
+
+#[tonic::async_trait]
+impl Direct for MockService {
+    type ExchangeStream = BoxStream<'static, Result<Envelope, Status>>;
+
+    async fn exchange(
+        &self,
+        request: tonic::Request<Streaming<Envelope>>,
+    ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
+        let headers = accept_handshake(request.metadata(), CLUSTER, NODE)?;
+        let node = self.0.clone();
+        let stream_index = node.stream_count.fetch_add(1, SeqCst);
+        let replies = request.into_inner().filter_map(move |envelope| {
+            let is_silenced = stream_index < node.silenced_stream_count.load(SeqCst);
+            let reply = envelope.map(|envelope| node.answer_batch(&envelope.payload));
+            std::future::ready((!is_silenced).then_some(reply))
+        });
+        Ok(tonic::Response::from_parts(headers, replies.boxed(), Default::default()))
+    }
+
+    async fn bootstrap(
+        &self,
+        _: tonic::Request<Envelope>,
+    ) -> Result<tonic::Response<Envelope>, Status> {
+        Err(Status::unimplemented("the mock node has no bootstrap"))
+    }
+}
+
+async fn call_node(
+    network: &DirectNetwork,
+    request: Request,
+    timeout: Duration,
+) -> Result<Reply, CallError> {
+    network.call(NODE, request, network.now() + timeout).await
+}
+
+#[tokio::test]
+async fn concurrent_calls_share_a_message_and_get_their_own_replies() {
+    let node = MockNode::start().await;
+    let network = node.connect().await;
+    let calls = (0..1000).map(|_| call_node(&network, Request::GetTimestamp, TEST_TIMEOUT));
+    let replies = futures::future::join_all(calls).await;
+
+    // The topology request had ID 0, and the mock echoes each ID.
+    for (id, reply) in (1..).zip(replies) {
+        assert_eq!(reply, Ok(Ok(Response::Timestamp(Timestamp(id)))));
+    }
+    assert!(node.batch_count.load(SeqCst) < 100);
+}
+
+#[tokio::test]
+async fn unanswered_call_ends_at_its_deadline() {
+    let node = MockNode::start().await;
+    let network = node.connect().await;
+    let held_request = Request::Coordinate(Box::default());
+    let (timeout, start_time) = (Duration::from_millis(400), Instant::now());
+    assert_eq!(call_node(&network, held_request, timeout).await, Err(CallError::NoReply));
+    assert!(start_time.elapsed() >= timeout - Duration::from_millis(1));
+}
+
+#[tokio::test]
+async fn silent_connection_is_replaced_and_no_request_is_resent() {
+    let node = MockNode::start().await;
+    let network = node.connect().await;
+    node.silenced_stream_count.store(node.stream_count.load(SeqCst), SeqCst);
+
+    let call_until_answered = async {
+        while call_node(&network, Request::GetTimestamp, SILENCE_TIMEOUT).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = call_node(&network, Request::GetTimestamp, TEST_TIMEOUT) => {
+            panic!("the call on the silent connection ended with {result:?}")
+        }
+        () = call_until_answered => assert!(node.stream_count.load(SeqCst) > 1),
+    }
+}
+
+#[tokio::test]
+async fn node_with_another_id_gets_no_request() {
+    let node = MockNode::start().await;
+    let network = node.connect().await;
+    let mut topology = node.get_topology();
+    topology.nodes[0].id = NodeId(5);
+    network.learn_topology(&topology);
+    let result = network.call(NodeId(5), Request::GetTimestamp, network.now() + TEST_TIMEOUT).await;
+    assert_eq!(result, Err(CallError::NotSent));
+}
+
+#[tokio::test]
+async fn silent_endpoint_is_skipped_or_reported() {
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = silent_listener.local_addr().unwrap().to_string();
+    let node = MockNode::start().await;
+    let config = ClientConfig::new([&silent_address, &node.address]);
+    let (_, topology) = DirectNetwork::connect(&config).await.unwrap();
+    assert_eq!(topology.cluster, CLUSTER);
+
+    let config = ClientConfig { timeout: SILENCE_TIMEOUT, ..ClientConfig::new([&silent_address]) };
+    let error = DirectNetwork::connect(&config).await.err().unwrap();
+    assert_eq!(error.get_code(), ErrorCode::Unavailable);
+    assert!(error.to_string().contains(&format!("{silent_address}: no answer")), "{error}");
+}

@@ -1,0 +1,145 @@
+//! The public `torpor.v1.Torpor` gRPC service, on a router that runs inside the store.
+
+mod operations;
+mod streams;
+
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status, Streaming};
+use torpor_api::error::to_status;
+use torpor_api::v1::torpor_server::{Torpor, TorporServer};
+use torpor_api::{MAX_MESSAGE_BYTES, v1};
+use torpor_proto::Error;
+use torpor_routing::{Network, Router};
+
+use self::operations::Operations;
+
+/// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
+    let service = TorporServer::new(PublicService { router });
+    routes.add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
+}
+
+struct PublicService<N: Network> {
+    router: Router<N>,
+}
+
+impl<N: Network> PublicService<N> {
+    /// Returns the operations, bound to the deadline of `request`, and the request's message.
+    fn begin_call<T>(&self, request: Request<T>) -> (Operations<N>, T) {
+        let header = request.metadata().get("grpc-timeout").and_then(|value| value.to_str().ok());
+        // Ending before the caller's deadline gives it the cause and a stable code.
+        let timeout = (header.and_then(parse_grpc_timeout))
+            .map_or(DEFAULT_TIMEOUT, |timeout| (timeout - timeout / 10).min(MAX_TIMEOUT));
+        (Operations { router: self.router.clone(), timeout }, request.into_inner())
+    }
+}
+
+/// Parses the `grpc-timeout` header: a number, then a unit.
+fn parse_grpc_timeout(header: &str) -> Option<Duration> {
+    let (number, unit) = header.split_at_checked(header.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(number.parse().ok()?)
+}
+
+type GrpcResult<T> = Result<Response<T>, Status>;
+
+fn build_response<T>(result: Result<T, Error>) -> GrpcResult<T> {
+    result.map(Response::new).map_err(to_status)
+}
+
+#[tonic::async_trait]
+impl<N: Network> Torpor for PublicService<N> {
+    async fn get(&self, request: Request<v1::GetRequest>) -> GrpcResult<v1::GetResponse> {
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.get(request).await)
+    }
+
+    async fn multi_get(
+        &self,
+        request: Request<v1::MultiGetRequest>,
+    ) -> GrpcResult<v1::MultiGetResponse> {
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.get_many(request).await)
+    }
+
+    async fn scan(&self, request: Request<v1::ScanRequest>) -> GrpcResult<v1::ScanResponse> {
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.scan(request).await)
+    }
+
+    async fn put(&self, request: Request<v1::PutRequest>) -> GrpcResult<v1::WriteResponse> {
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.write(request.into()).await)
+    }
+
+    async fn delete(&self, request: Request<v1::DeleteRequest>) -> GrpcResult<v1::WriteResponse> {
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.write(request.into()).await)
+    }
+
+    async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.commit(request).await)
+    }
+
+    type BatchStream = BoxStream<'static, Result<v1::BatchResponse, Status>>;
+
+    async fn batch(
+        &self,
+        request: Request<Streaming<v1::BatchRequest>>,
+    ) -> GrpcResult<Self::BatchStream> {
+        let operations = Operations { router: self.router.clone(), timeout: DEFAULT_TIMEOUT };
+        Ok(Response::new(streams::serve_batches(operations, request.into_inner())))
+    }
+
+    type FeedStream = BoxStream<'static, Result<v1::FeedResponse, Status>>;
+
+    async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
+        let (operations, request) = self.begin_call(request);
+        build_response(streams::serve_feed(operations, request).await)
+    }
+
+    async fn get_status(
+        &self,
+        request: Request<v1::GetStatusRequest>,
+    ) -> GrpcResult<v1::GetStatusResponse> {
+        let (Operations { router, timeout }, _) = self.begin_call(request);
+        build_response(router.get_status(timeout).await.map(Into::into))
+    }
+
+    async fn get_region(
+        &self,
+        request: Request<v1::GetRegionRequest>,
+    ) -> GrpcResult<v1::GetRegionResponse> {
+        let (Operations { router, timeout }, request) = self.begin_call(request);
+        build_response(router.get_region_info(request.key, timeout).await.map(Into::into))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grpc_timeout_has_a_number_and_a_unit() {
+        assert_eq!(parse_grpc_timeout("1500m"), Some(Duration::from_millis(1500)));
+        assert_eq!(parse_grpc_timeout("2M"), Some(Duration::from_secs(120)));
+        for malformed in ["", "S", "10", "-1S"] {
+            assert_eq!(parse_grpc_timeout(malformed), None);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The reads and writes that unary calls and the `Batch` stream share.
+
+use std::time::Duration;
+
+use torpor_api::read::{build_scan_response, parse_scan_request};
+use torpor_api::v1;
+use torpor_api::v1::operation::Request;
+use torpor_api::v1::operation_result::Response;
+use torpor_proto::Error;
+use torpor_routing::{Network, Router};
+
+pub struct Operations<N: Network> {
+    pub router: Router<N>,
+    pub timeout: Duration,
+}
+
+impl<N: Network> Operations<N> {
+    pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse, Error> {
+        let options = request.options.unwrap_or_default().into();
+        let result = self.router.get(request.key.clone(), options, self.timeout).await?;
+        let read_ts = result.read_ts.unwrap_or_default().0;
+        Ok(v1::GetResponse { row: Some(v1::Row::from_result(request.key, result)), read_ts })
+    }
+
+    pub async fn get_many(
+        &self,
+        request: v1::MultiGetRequest,
+    ) -> Result<v1::MultiGetResponse, Error> {
+        let options = request.options.unwrap_or_default().into();
+        let snapshot = self.router.get_many(&request.keys, options, self.timeout).await?;
+        let rows = (request.keys.into_iter().zip(snapshot.results))
+            .map(|(key, result)| v1::Row::from_result(key, result));
+        Ok(v1::MultiGetResponse { rows: rows.collect(), read_ts: snapshot.read_ts.0 })
+    }
+
+    pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse, Error> {
+        let (scan, options) = parse_scan_request(request)?;
+        let is_reverse = scan.is_reverse;
+        Ok(build_scan_response(self.router.scan(scan, options, self.timeout).await?, is_reverse))
+    }
+
+    pub async fn commit(&self, request: v1::CommitRequest) -> Result<v1::CommitResponse, Error> {
+        self.router.commit(request.try_into()?, self.timeout).await?.try_into()
+    }
+
+    /// Commits a request without conditions.
+    pub async fn write(&self, request: v1::CommitRequest) -> Result<v1::WriteResponse, Error> {
+        let response = self.commit(request).await?;
+        if !response.committed {
+            let message = "identity belongs to an earlier transaction with other contents";
+            return Err(Error::InvalidArgument(message.into()));
+        }
+        Ok(v1::WriteResponse { commit_ts: response.commit_ts })
+    }
+
+    pub async fn run_operation(&self, operation: v1::Operation) -> v1::OperationResult {
+        let result = match operation.request {
+            Some(Request::Get(request)) => self.get(request).await.map(Response::Get),
+            Some(Request::MultiGet(request)) => {
+                self.get_many(request).await.map(Response::MultiGet)
+            }
+            Some(Request::Scan(request)) => self.scan(request).await.map(Response::Scan),
+            Some(Request::Put(request)) => self.write(request.into()).await.map(Response::Put),
+            Some(Request::Delete(request)) => {
+                self.write(request.into()).await.map(Response::Delete)
+            }
+            Some(Request::Commit(request)) => self.commit(request).await.map(Response::Commit),
+            None => Err(Error::InvalidArgument("the operation has an unknown kind".into())),
+        };
+        let response = result.unwrap_or_else(|error| Response::Error(error.into()));
+        v1::OperationResult { id: operation.id, response: Some(response) }
+    }
+}

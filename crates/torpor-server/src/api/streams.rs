@@ -1,0 +1,87 @@
+//! The `Batch` and `Feed` streams. Both advance only as fast as the client reads, which bounds
+//! their memory.
+
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tonic::{Status, Streaming};
+use torpor_api::error::to_status;
+use torpor_api::feed::{convert_feed, parse_feed_request};
+use torpor_api::v1;
+use torpor_proto::Error;
+use torpor_routing::Network;
+
+use super::operations::Operations;
+
+const MAX_CONCURRENT_OPERATIONS: usize = 512;
+/// Well below the 4 MiB that gRPC clients accept by default.
+const TARGET_MESSAGE_BYTES: usize = 1 << 20;
+
+pub fn serve_batches<N: Network>(
+    operations: Operations<N>,
+    requests: Streaming<v1::BatchRequest>,
+) -> BoxStream<'static, Result<v1::BatchResponse, Status>> {
+    let operations = Arc::new(operations);
+    requests
+        .map_ok(|batch| stream::iter(batch.operations).map(Ok::<_, Status>))
+        .try_flatten()
+        .map_ok(move |operation| {
+            let operations = operations.clone();
+            async move { Ok(operations.run_operation(operation).await) }
+        })
+        .try_buffer_unordered(MAX_CONCURRENT_OPERATIONS)
+        .try_ready_chunks(MAX_CONCURRENT_OPERATIONS)
+        .map_err(|error| error.1)
+        .map_ok(|results| stream::iter(split_by_size(results)))
+        .map_ok(|chunks| chunks.map(|results| Ok(v1::BatchResponse { results })))
+        .try_flatten()
+        .boxed()
+}
+
+pub async fn serve_feed<N: Network>(
+    operations: Operations<N>,
+    request: v1::FeedRequest,
+) -> Result<BoxStream<'static, Result<v1::FeedResponse, Status>>, Error> {
+    let (options, format) = parse_feed_request(request)?;
+    let feed = operations.router.subscribe(options, operations.timeout).await?;
+    let start = feed.get_checkpoint(feed.get_start_ts());
+    let source = stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
+    Ok(convert_feed(source, start, format)?
+        .map_err(to_status)
+        .map_ok(|events| events.into_iter().map(|event| v1::FeedEvent { event: Some(event) }))
+        .map_ok(|events| stream::iter(split_by_size(events)))
+        .map_ok(|chunks| chunks.map(|events| Ok(v1::FeedResponse { events })))
+        .try_flatten()
+        .boxed())
+}
+
+/// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.
+fn split_by_size<T: prost::Message>(
+    items: impl IntoIterator<Item = T>,
+) -> impl Iterator<Item = Vec<T>> {
+    let mut items = items.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut chunk = vec![items.next()?];
+        let mut byte_count = chunk[0].encoded_len();
+        while let Some(item) = items.next_if(|item| {
+            byte_count += item.encoded_len();
+            byte_count <= TARGET_MESSAGE_BYTES
+        }) {
+            chunk.push(item);
+        }
+        Some(chunk)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_item_gets_its_own_message() {
+        let items = [10, 10, 3 * TARGET_MESSAGE_BYTES, 10].map(|length| vec![1u8; length]);
+        let chunk_lengths: Vec<_> = split_by_size(items).map(|chunk| chunk.len()).collect();
+        assert_eq!(chunk_lengths, [2, 1, 1]);
+    }
+}

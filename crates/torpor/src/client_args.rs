@@ -1,0 +1,86 @@
+//! The flags that client commands share.
+
+use std::path::Path;
+use std::time::Duration;
+
+use torpor_client::{Client, ClientConfig, Freshness, NodeId, ReadOptions, Timestamp};
+use torpor_local::{
+    DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster, PORTS_PER_NODE, ZONES,
+};
+
+use crate::parse::{parse_duration, parse_timestamp};
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ClientArgs {
+    /// Addresses of any nodes, separated by commas [default: the local cluster]
+    #[arg(long, env = "TORPOR_ENDPOINTS", value_delimiter = ',', value_name = "HOST:PORT")]
+    pub endpoints: Vec<String>,
+    /// The zone that this client runs in; reads prefer its replicas
+    #[arg(long, env = "TORPOR_ZONE")]
+    pub zone: Option<String>,
+    /// The limit of a request, all retries included [default: 10s]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    pub timeout: Option<Duration>,
+    /// Print only JSON, one object per line
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl ClientArgs {
+    /// Returns `--endpoints`, or else the endpoints of the cluster in the default data directory,
+    /// or else those of a cluster on the default ports.
+    pub fn resolve_endpoints(&self) -> Vec<String> {
+        if self.endpoints.iter().any(|endpoint| !endpoint.is_empty()) {
+            return self.endpoints.clone();
+        }
+        match LocalCluster::open(Path::new(DEFAULT_DATA_DIRECTORY)) {
+            Ok(cluster) => cluster.get_endpoints().to_vec(),
+            Err(_) => ((DEFAULT_BASE_PORT..).step_by(PORTS_PER_NODE).take(ZONES.len()))
+                .map(|port| format!("127.0.0.1:{port}"))
+                .collect(),
+        }
+    }
+
+    pub fn build_config(&self) -> ClientConfig {
+        let mut config = ClientConfig::new(self.resolve_endpoints());
+        config.zone = self.zone.clone();
+        // An explicit timeout also waits for a cluster that is not listening yet.
+        if let Some(timeout) = self.timeout {
+            (config.timeout, config.refusal_timeout) = (timeout, timeout);
+        }
+        config
+    }
+
+    /// Connects. The client's timeout is what connecting has left of `--timeout`.
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        let config = self.build_config();
+        let (timeout, start_time) = (config.timeout, std::time::Instant::now());
+        let client = Client::connect(config).await?;
+        Ok(client.with_timeout(timeout.saturating_sub(start_time.elapsed())))
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReadArgs {
+    /// Read at this store's replica, or fail
+    #[arg(long, value_name = "ID")]
+    store: Option<u32>,
+    /// Read the snapshot at this timestamp or RFC 3339 time
+    #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
+    at: Option<Timestamp>,
+    /// Accept a snapshot that is up to this old, such as 2s
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION", conflicts_with = "at")]
+    max_staleness: Option<Duration>,
+}
+
+impl ReadArgs {
+    pub fn build_options(&self) -> ReadOptions {
+        let freshness = match (self.at, self.max_staleness) {
+            (Some(timestamp), _) => Freshness::At(timestamp),
+            (None, Some(staleness)) => Freshness::MaxStaleness(staleness),
+            (None, None) => Freshness::Fresh,
+        };
+        ReadOptions { freshness, store: self.store.map(NodeId) }
+    }
+}

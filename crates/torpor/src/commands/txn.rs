@@ -1,0 +1,156 @@
+//! `torpor txn`: one transaction from JSON on standard input.
+
+use std::io::IsTerminal;
+
+use anyhow::Result;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::{Deserialize, Deserializer};
+use torpor_api::v1;
+use torpor_client::{Condition, Error, Expected, Key, Mutation, Timestamp};
+use torpor_proto::limits::MAX_TXN_BYTES;
+
+use crate::client_args::ClientArgs;
+use crate::format::JsonObject;
+use crate::output::{print_json, print_notice};
+use crate::parse::read_bounded;
+
+/// A JSON escape takes up to six bytes for one, and the rest is room for the syntax.
+const MAX_INPUT_BYTES: usize = 8 * MAX_TXN_BYTES;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Input:
+  {"conditions": [{"key": "a", "value": "1"}], "mutations": [{"put": "a", "value": "2"}, {"delete": "b"}]}
+
+A condition tests a key's "value" (null for absent) or its "commit_ts". For binary data, use
+"key_base64", "value_base64", "put_base64" and "delete_base64". The output is always JSON."#)]
+pub struct Args {
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    if std::io::stdin().is_terminal() {
+        print_notice("reading a transaction as JSON from standard input; end it with Ctrl-D");
+    }
+    let input = read_bounded(std::io::stdin(), "the transaction's JSON", MAX_INPUT_BYTES)?;
+    let (conditions, mutations) = parse_txn(&input)?;
+    let outcome = args.client.connect().await?.commit(conditions, mutations).await?;
+
+    let response = v1::CommitResponse::try_from(outcome)?;
+    let result = JsonObject::default().add("committed", response.committed);
+    print_json(&match response.failed_condition {
+        None => result.add_timestamp("commit_ts", response.commit_ts),
+        Some(failed) => {
+            let actual = JsonObject::default()
+                .add_bytes("value", failed.actual_value.as_deref())
+                .add_timestamp("commit_ts", failed.actual_commit_ts);
+            result.add("failed_condition", failed.index).add_object("actual", actual)
+        }
+    })
+}
+
+fn parse_txn(input: &[u8]) -> Result<(Vec<Condition>, Vec<Mutation>), Error> {
+    let input = input.strip_prefix(BYTE_ORDER_MARK).unwrap_or(input);
+    let txn: TxnJson = serde_json::from_slice(input).map_err(|error| {
+        Error::InvalidArgument(format!("malformed transaction JSON on standard input: {error}"))
+    })?;
+    Ok((
+        convert_list("conditions", txn.conditions, ConditionJson::into_condition)?,
+        convert_list("mutations", txn.mutations, MutationJson::into_mutation)?,
+    ))
+}
+
+fn convert_list<T, U>(
+    name: &str,
+    items: Option<Vec<T>>,
+    convert: fn(T) -> Result<U, String>,
+) -> Result<Vec<U>, Error> {
+    let results = items.into_iter().flatten().enumerate().map(|(index, item)| {
+        convert(item).map_err(|cause| Error::InvalidArgument(format!("{name}[{index}]: {cause}")))
+    });
+    results.collect()
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with conditions and mutations")]
+struct TxnJson {
+    conditions: Option<Vec<ConditionJson>>,
+    mutations: Option<Vec<MutationJson>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a condition object")]
+struct ConditionJson {
+    key: Option<String>,
+    key_base64: Option<String>,
+    /// `Some(None)` is an explicit null.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    value: Option<Option<String>>,
+    value_base64: Option<String>,
+    commit_ts: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a mutation object")]
+struct MutationJson {
+    put: Option<String>,
+    put_base64: Option<String>,
+    delete: Option<String>,
+    delete_base64: Option<String>,
+    value: Option<String>,
+    value_base64: Option<String>,
+}
+
+fn deserialize_present<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<String>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
+}
+
+/// Returns the bytes of the field `name`, which is given as `text` or as `base64`.
+fn decode_field(
+    name: &str,
+    text: Option<String>,
+    base64: Option<String>,
+) -> Result<Option<Key>, String> {
+    match (text, base64) {
+        (Some(_), Some(_)) => Err(format!("{name} and {name}_base64 are both given")),
+        (text, None) => Ok(text.map(Key::from)),
+        (None, Some(encoded)) => match BASE64.decode(encoded) {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(error) => Err(format!("{name}_base64 is not base64: {error}")),
+        },
+    }
+}
+
+impl ConditionJson {
+    fn into_condition(self) -> Result<Condition, String> {
+        let key = decode_field("key", self.key, self.key_base64)?.ok_or("key is missing")?;
+        let is_null = self.value == Some(None);
+        let value = decode_field("value", self.value.flatten(), self.value_base64)?;
+        let expected = match (is_null, value, self.commit_ts) {
+            (true, None, None) => Expected::Absent,
+            (false, Some(value), None) => Expected::Value(value),
+            (false, None, Some(text)) => Expected::CommitTs(Timestamp(
+                text.parse()
+                    .map_err(|_| format!("commit_ts {text:?} is not a decimal timestamp"))?,
+            )),
+            _ => return Err("expected exactly one of value (null for absent) and commit_ts".into()),
+        };
+        Ok(Condition { key, expected })
+    }
+}
+
+impl MutationJson {
+    fn into_mutation(self) -> Result<Mutation, String> {
+        let put = decode_field("put", self.put, self.put_base64)?;
+        let delete = decode_field("delete", self.delete, self.delete_base64)?;
+        match (put, delete, decode_field("value", self.value, self.value_base64)?) {
+            (Some(key), None, Some(value)) => Ok(Mutation::Put { key, value }),
+            (None, Some(key), None) => Ok(Mutation::Delete { key }),
+            _ => Err(r#"expected {"put": KEY, "value": VALUE} or {"delete": KEY}"#.into()),
+        }
+    }
+}

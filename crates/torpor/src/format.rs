@@ -1,0 +1,148 @@
+//! How keys, values, timestamps and tables are written, as JSON and as text.
+
+use std::fmt::Write;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::ser::{Serialize, SerializeMap, Serializer};
+use serde_json::Value;
+use torpor_api::v1;
+use torpor_client::Timestamp;
+
+/// A JSON object in Torpor's conventions, with its fields in the order in which they were added.
+#[derive(Default)]
+pub struct JsonObject(Vec<(std::borrow::Cow<'static, str>, Field)>);
+
+enum Field {
+    Scalar(Value),
+    Object(JsonObject),
+    List(Vec<JsonObject>),
+}
+
+impl JsonObject {
+    pub fn add(mut self, name: &'static str, value: impl Into<Value>) -> Self {
+        self.0.push((name.into(), Field::Scalar(value.into())));
+        self
+    }
+
+    pub fn add_object(mut self, name: &'static str, object: Self) -> Self {
+        self.0.push((name.into(), Field::Object(object)));
+        self
+    }
+
+    pub fn add_list(mut self, name: &'static str, items: impl IntoIterator<Item = Self>) -> Self {
+        self.0.push((name.into(), Field::List(items.into_iter().collect())));
+        self
+    }
+
+    /// Adds a decimal string, because timestamps exceed 2^53. 0 means none, and gives null.
+    pub fn add_timestamp(self, name: &'static str, timestamp: u64) -> Self {
+        self.add(name, (timestamp != 0).then(|| timestamp.to_string()))
+    }
+
+    /// Adds `name` as a string or null, or `name_base64` if `bytes` is not valid UTF-8.
+    pub fn add_bytes(mut self, name: &'static str, bytes: Option<&[u8]>) -> Self {
+        let Some(bytes) = bytes else { return self.add(name, Value::Null) };
+        if let Ok(text) = std::str::from_utf8(bytes) {
+            return self.add(name, text);
+        }
+        self.0.push((format!("{name}_base64").into(), Field::Scalar(BASE64.encode(bytes).into())));
+        self
+    }
+
+    pub fn add_range(self, range: Option<v1::KeyRange>) -> Self {
+        let range = range.unwrap_or_default();
+        self.add_bytes("start", Some(&range.start)).add_bytes("end", Some(&range.end))
+    }
+
+    /// Appends the object and a newline to `output`.
+    pub fn append_line(&self, output: &mut Vec<u8>) {
+        serde_json::to_writer(&mut *output, self).expect("writing to a Vec cannot fail");
+        output.push(b'\n');
+    }
+}
+
+impl Serialize for JsonObject {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(self.0.len()))?;
+        for (name, field) in &self.0 {
+            match field {
+                Field::Scalar(value) => map.serialize_entry(name, value)?,
+                Field::Object(object) => map.serialize_entry(name, object)?,
+                Field::List(items) => map.serialize_entry(name, items)?,
+            }
+        }
+        map.end()
+    }
+}
+
+/// Appends the line of `row`: JSON, or its key and value separated by a tab.
+pub fn append_row(output: &mut Vec<u8>, row: &v1::Row, read_ts: Option<Timestamp>, is_json: bool) {
+    if is_json {
+        let mut object = JsonObject::default()
+            .add_bytes("key", Some(&row.key))
+            .add_bytes("value", row.value.as_deref())
+            .add_timestamp("commit_ts", row.commit_ts)
+            .add("store_id", row.store_id);
+        if let Some(read_ts) = read_ts {
+            object = object.add_timestamp("read_ts", read_ts.0);
+        }
+        object.append_line(output);
+    } else if let Some(value) = &row.value {
+        output.extend(format!("{}\t{}\n", escape_bytes(&row.key), escape_bytes(value)).bytes());
+    }
+}
+
+/// Escapes backslashes, control characters and invalid UTF-8, so that data can neither forge a line
+/// nor drive the terminal.
+pub fn escape_bytes(bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    for chunk in bytes.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            if character.is_control() || character == '\\' {
+                text.extend(character.escape_default());
+            } else {
+                text.push(character);
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
+}
+
+/// Returns a timestamp with its time, or `none` for 0.
+pub fn describe_timestamp(timestamp: u64) -> String {
+    match jiff::Timestamp::from_millisecond(Timestamp(timestamp).physical_ms() as i64) {
+        Ok(time) if timestamp != 0 => format!("{timestamp} ({time:.3})"),
+        _ => "none".into(),
+    }
+}
+
+/// Aligns `rows` under `header`. The result has no final newline.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> = [header.map(String::from)].into_iter().chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let lines = rows.iter().map(|row| {
+        let mut line = String::new();
+        for (cell, width) in row.iter().zip(widths) {
+            write!(line, "{cell:width$}  ").expect("writing to a String cannot fail");
+        }
+        line.trim_end().to_owned()
+    });
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_output_escapes_separators_and_terminal_controls() {
+        assert_eq!(escape_bytes(b"caf\xc3\xa9\t\n\\\x1b\xff\""), r#"café\t\n\\\u{1b}\xff""#);
+    }
+}

@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Installs what the build needs and this machine lacks: a C++ compiler, and libclang for RocksDB's
+# bindings. It changes nothing if both are present.
+set -euo pipefail
+
+has_command() { command -v "$1" >/dev/null; }
+
+has_compiler() { has_command "${CXX:-c++}" && has_command "${CC:-cc}"; }
+
+has_libclang() {
+    [[ -n ${LIBCLANG_PATH:-} ]] && return
+    local directory
+    for directory in /usr/lib /usr/lib64 /usr/local/lib /usr/lib/llvm*/lib /usr/lib/*-linux-gnu; do
+        compgen -G "$directory/libclang.so*" >/dev/null && return
+    done
+    return 1
+}
+
+run_as_root() {
+    if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+if ! has_command cargo; then
+    echo "error: cargo is not on PATH; install Rust 1.95 or later from https://rustup.rs" >&2
+    exit 1
+fi
+if has_compiler && has_libclang; then
+    exit 0
+fi
+
+echo "Installing a C++ compiler and libclang, which RocksDB needs." >&2
+if has_command apt-get; then
+    run_as_root apt-get update -qq
+    run_as_root env DEBIAN_FRONTEND=noninteractive \
+        apt-get install -y -qq --no-install-recommends g++ libclang-dev
+elif has_command dnf; then
+    run_as_root dnf install -y gcc-c++ clang-devel
+elif has_command pacman; then
+    run_as_root pacman -S --needed --noconfirm gcc clang
+else
+    echo "error: found no apt-get, dnf or pacman; install a C++20 compiler and libclang," \
+        "and set LIBCLANG_PATH if libclang.so is outside /usr/lib" >&2
+    exit 1
+fi
