@@ -1,0 +1,108 @@
+//! One checker per property. Each judges the history of a finished run.
+
+mod durability;
+mod feed;
+mod fresh_reads;
+mod model;
+pub(crate) mod recovery;
+mod resolved_freshness;
+mod resolved_safety;
+mod serializability;
+mod silence;
+
+use std::fmt;
+use std::sync::Arc;
+
+use torpor_proto::txn::CommittedWrite;
+use torpor_proto::{NodeId, RegionId, Timestamp};
+
+use crate::config::ClusterConfig;
+use crate::coverage::Coverage;
+use crate::history::{History, ObservedRow};
+use crate::time::VirtualTime;
+use model::Model;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+pub enum Property {
+    #[strum(to_string = "P1 durability")]
+    Durability,
+    #[strum(to_string = "P2 fresh reads")]
+    FreshReads,
+    #[strum(to_string = "P3 resolved timestamp safety")]
+    ResolvedSafety,
+    #[strum(to_string = "P4 resolved timestamp freshness")]
+    ResolvedFreshness,
+    #[strum(to_string = "P5 silence")]
+    Silence,
+    #[strum(to_string = "strict serializability")]
+    Serializability,
+    #[strum(to_string = "feed completeness and order")]
+    Feed,
+    #[strum(to_string = "recovery")]
+    Recovery,
+    /// An assertion failed, in the production code or in the simulator.
+    #[strum(to_string = "assertion")]
+    Assertion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub property: Property,
+    pub time: VirtualTime,
+    pub region: Option<RegionId>,
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} at {}", self.property, self.time)?;
+        if let Some(region) = self.region {
+            write!(formatter, " in region {region}")?;
+        }
+        write!(formatter, ": {}", self.message)
+    }
+}
+
+impl Property {
+    pub(crate) fn report(
+        self,
+        time: VirtualTime,
+        region: impl Into<Option<RegionId>>,
+        message: String,
+    ) -> Violation {
+        Violation { property: self, time, region: region.into(), message }
+    }
+}
+
+/// What a client reads from the cluster after the last fault and the last transaction.
+pub(crate) struct Audit {
+    pub time: VirtualTime,
+    /// A fresh timestamp. The audit covers everything at or below it.
+    pub end_ts: Timestamp,
+    /// The whole change feed.
+    pub writes: Vec<Arc<CommittedWrite>>,
+    /// The rows at `end_ts` of every surviving replica.
+    pub replicas: Vec<(RegionId, NodeId, Vec<ObservedRow>)>,
+}
+
+type CheckResult = Result<(), Violation>;
+
+/// Returns the first violation of each property that the run violated.
+pub(crate) fn check_history(
+    config: &ClusterConfig,
+    history: &History,
+    audit: &Audit,
+    coverage: &mut Coverage,
+) -> Vec<Violation> {
+    let model = Model::new(history, audit);
+    let results = [
+        durability::check_durability(history, audit, &model),
+        fresh_reads::check_fresh_reads(history, &model),
+        resolved_safety::check_resolved_safety(history, &model),
+        resolved_freshness::check_resolved_freshness(history, audit.time, coverage),
+        silence::check_silence(history, config),
+        serializability::check_serializability(history, audit, &model),
+        feed::check_feeds(history, audit, &model),
+    ];
+    results.into_iter().filter_map(Result::err).collect()
+}

@@ -1,0 +1,107 @@
+//! The expected content of the store at every timestamp.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use torpor_proto::{Key, KeyRange, Timestamp, Value};
+
+use super::Audit;
+use crate::history::{History, ObservedRow, ReadRecord, decode_origin};
+
+/// A commit timestamp, and the value that the commit wrote or `None` for a deletion.
+type Version = (Timestamp, Option<Value>);
+
+/// The replay of the committed transactions in timestamp order. A transaction is committed if it
+/// was acknowledged, or if the audit's feed holds it. Its effects are those that the client sent.
+pub(super) struct Model {
+    /// For each transaction of the history.
+    pub commit_timestamps: Vec<Option<Timestamp>>,
+    /// Commit timestamps and transaction indexes, in ascending order.
+    pub commits: Vec<(Timestamp, usize)>,
+    versions: BTreeMap<Key, Vec<Version>>,
+}
+
+impl Model {
+    pub fn new(history: &History, audit: &Audit) -> Self {
+        let acknowledged = history.txns.iter().map(|txn| Some(txn.get_acknowledgement()?.1));
+        let mut commit_timestamps: Vec<_> = acknowledged.collect();
+        for write in &audit.writes {
+            let txn_index = decode_origin(&write.header.origin);
+            if let Some(commit_ts) = txn_index.and_then(|index| commit_timestamps.get_mut(index)) {
+                commit_ts.get_or_insert(write.commit_ts);
+            }
+        }
+        let indexed = commit_timestamps.iter().enumerate();
+        let mut commits: Vec<_> = indexed.filter_map(|(index, ts)| Some(((*ts)?, index))).collect();
+        commits.sort();
+        let mut versions = BTreeMap::<Key, Vec<Version>>::new();
+        for &(commit_ts, txn_index) in &commits {
+            for mutation in &history.txns[txn_index].mutations {
+                let version = (commit_ts, mutation.value().cloned());
+                versions.entry(mutation.key().clone()).or_default().push(version);
+            }
+        }
+        Self { commit_timestamps, commits, versions }
+    }
+
+    fn get_versions(&self, span: &KeyRange) -> impl Iterator<Item = (&Key, &Vec<Version>)> {
+        let from_start =
+            self.versions.range::<Key, _>((Bound::Included(&span.start), Bound::Unbounded));
+        from_start.take_while(|(key, _)| span.ends_after(key))
+    }
+
+    /// Returns the rows of `span` at `read_ts`, in key order.
+    pub fn get_rows(&self, span: &KeyRange, read_ts: Timestamp) -> Vec<ObservedRow> {
+        let rows = self.get_versions(span).filter_map(|(key, versions)| {
+            let visible = &versions[..versions.partition_point(|(ts, _)| *ts <= read_ts)];
+            let (commit_ts, value) = visible.last()?;
+            Some(ObservedRow {
+                key: key.clone(),
+                value: value.clone()?,
+                commit_ts: Some(*commit_ts),
+            })
+        });
+        rows.collect()
+    }
+
+    /// Returns the rows that `read` must return at `read_ts`.
+    pub fn get_expected_rows(&self, read: &ReadRecord, read_ts: Timestamp) -> Vec<ObservedRow> {
+        let rows = read.spans.iter().flat_map(|span| self.get_rows(span, read_ts));
+        let mut rows: Vec<_> = rows.collect();
+        if read.is_reverse {
+            rows.reverse();
+        }
+        rows
+    }
+
+    /// Returns the smallest commit timestamp above `after` of a write to `spans`.
+    pub fn find_next_write(&self, spans: &[KeyRange], after: Timestamp) -> Option<Timestamp> {
+        let keys = spans.iter().flat_map(|span| self.get_versions(span));
+        let next_versions = keys.filter_map(|(_, versions)| {
+            versions.get(versions.partition_point(|(commit_ts, _)| *commit_ts <= after))
+        });
+        next_versions.map(|(commit_ts, _)| *commit_ts).min()
+    }
+
+    /// Returns the smallest timestamp from `min_ts` on at which `spans`, which are in key order,
+    /// hold exactly `rows`.
+    pub fn find_snapshot(
+        &self,
+        spans: &[KeyRange],
+        rows: &[ObservedRow],
+        min_ts: Timestamp,
+    ) -> Option<Timestamp> {
+        std::iter::successors(Some(min_ts), |&ts| self.find_next_write(spans, ts)).find(|&ts| {
+            let expected: Vec<_> = spans.iter().flat_map(|span| self.get_rows(span, ts)).collect();
+            are_rows_equal(rows, &expected)
+        })
+    }
+}
+
+pub(super) fn are_rows_equal(observed: &[ObservedRow], expected: &[ObservedRow]) -> bool {
+    observed.len() == expected.len()
+        && observed.iter().zip(expected).all(|(observed, expected)| {
+            (&observed.key, &observed.value) == (&expected.key, &expected.value)
+                && (observed.commit_ts.is_none() || observed.commit_ts == expected.commit_ts)
+        })
+}

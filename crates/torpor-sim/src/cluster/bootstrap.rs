@@ -1,0 +1,110 @@
+//! Creates a cluster through the placement service's own protocol.
+
+use std::time::Duration;
+
+use torpor_proto::placement::{
+    NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse, Topology,
+};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{ClusterId, NodeId, RegionId};
+use torpor_store::create_replicas;
+use torpor_store::engine::Engine;
+
+use super::Cluster;
+use crate::config::{AUDITOR, ZONES, get_key, get_zone_index};
+use crate::node_set::NodeSet;
+
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(super) fn create_initial_topology() -> Topology {
+    let create_member = |id| NodeInfo {
+        id,
+        role: NodeRole::Placement,
+        zone: ZONES[get_zone_index(id)].into(),
+        addresses: create_addresses(id),
+    };
+    let nodes = NodeSet::MEMBERS.iter().map(create_member).collect();
+    Topology { cluster: ClusterId(1), nodes, region_count: 0 }
+}
+
+/// The simulated network routes by node ID, so nothing resolves these.
+fn create_addresses(node: NodeId) -> NodeAddresses {
+    let create_address = |port| format!("node-{node}.invalid:{port}");
+    NodeAddresses { client: create_address(1), peer: create_address(2), http: create_address(3) }
+}
+
+impl Cluster {
+    pub(crate) fn bootstrap(&mut self) {
+        self.start_nodes(NodeSet::MEMBERS | AUDITOR);
+        for store in self.get_stores().iter() {
+            let zone = ZONES[get_zone_index(store)].into();
+            let addresses = create_addresses(store);
+            let response = self.call_placement(PlacementRequest::Join {
+                token: store.0.into(),
+                zone,
+                addresses,
+            });
+            assert_eq!(response, PlacementResponse::Joined { cluster: ClusterId(1), store });
+        }
+        let region_count = self.environment.config.region_count;
+        let keys = (2..=region_count).map(|id| get_key(RegionId(id), 0)).collect();
+        self.call_placement(PlacementRequest::StageSplitKeys { offset: 0, keys });
+        self.call_placement(PlacementRequest::CreateRegions { split_key_count: region_count - 1 });
+
+        let mut all_regions = Vec::new();
+        for store in self.get_stores().iter() {
+            let regions = self.fetch_initial_regions(store);
+            let storage = &mut self.nodes[store.0 as usize].storage;
+            create_replicas(&*storage.engine, &regions);
+            storage.engine.flush();
+            storage.is_first_start = true;
+            all_regions.extend(regions);
+        }
+        all_regions.sort_by_key(|region| region.id);
+        all_regions.dedup();
+        self.environment.recorder.history.borrow_mut().regions = all_regions;
+
+        // A member answers from its own state, which can be behind.
+        while self.environment.topology.region_count == 0 {
+            match self.call_placement(PlacementRequest::GetTopology) {
+                PlacementResponse::Topology(topology) => self.environment.topology = topology,
+                response => panic!("GetTopology gave {response:?}"),
+            }
+        }
+        self.nodes[AUDITOR.0 as usize].crash(&mut self.environment, false);
+        self.start_nodes(
+            self.get_stores() | self.get_clients().into_iter().collect::<NodeSet>() | AUDITOR,
+        );
+        let creation_ts = self.execute(AUDITOR, async |session| {
+            session.get_router().get_timestamp(STEP_TIMEOUT).await
+        });
+        self.creation_ts = creation_ts.expect("a new cluster issues timestamps");
+    }
+
+    fn fetch_initial_regions(&mut self, store: NodeId) -> Vec<RegionDescriptor> {
+        let request = PlacementRequest::GetInitialRegions { store, offset: 0, limit: u32::MAX };
+        match self.call_placement(request) {
+            PlacementResponse::Regions(regions) => regions,
+            response => panic!("GetInitialRegions gave {response:?}"),
+        }
+    }
+
+    fn start_nodes(&mut self, nodes: NodeSet) {
+        for node in nodes.iter() {
+            self.nodes[node.0 as usize].schedule_start(&mut self.environment);
+        }
+        let is_serving =
+            |cluster: &Self| nodes.iter().all(|node| cluster.nodes[node.0 as usize].is_serving());
+        assert!(
+            self.run_until(self.get_time() + STEP_TIMEOUT, is_serving),
+            "nodes {nodes:?} do not start"
+        );
+    }
+
+    fn call_placement(&mut self, request: PlacementRequest) -> PlacementResponse {
+        let response = self.execute(AUDITOR, async |session| {
+            session.get_router().call_placement(request, STEP_TIMEOUT).await
+        });
+        response.expect("a new placement service answers")
+    }
+}

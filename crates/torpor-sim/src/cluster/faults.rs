@@ -1,0 +1,104 @@
+//! Injects and repairs faults.
+
+use torpor_proto::NodeId;
+
+use super::Cluster;
+use crate::connectivity::Connectivity;
+use crate::fault::{Fault, FaultId, Links};
+use crate::network::Payload;
+use crate::node::{Conditions, Storage};
+use crate::node_set::NodeSet;
+
+impl Cluster {
+    pub fn inject(&mut self, fault: Fault) -> FaultId {
+        self.fault_count += 1;
+        let id = FaultId(self.fault_count);
+        self.environment
+            .trace
+            .record_fault(self.get_time(), format_args!("inject #{} {fault:?}", id.0));
+        self.environment.coverage.add_count("fault", (&fault).into(), 1);
+        if let Fault::Crash { node, is_power_loss } = fault {
+            self.nodes[node.0 as usize].crash(&mut self.environment, is_power_loss);
+        }
+        self.faults.insert(id, fault);
+        self.apply_faults();
+        id
+    }
+
+    /// # Panics
+    /// If the fault has been repaired already.
+    pub fn repair(&mut self, id: FaultId) {
+        let fault = self.faults.remove(&id).unwrap_or_else(|| panic!("{id:?} is not active"));
+        self.environment
+            .trace
+            .record_fault(self.get_time(), format_args!("repair #{} {fault:?}", id.0));
+        self.apply_faults();
+        if let Fault::Crash { node, .. } = fault
+            && !self.nodes[node.0 as usize].conditions.is_crashed
+        {
+            self.nodes[node.0 as usize].schedule_start(&mut self.environment);
+        }
+    }
+
+    pub fn repair_all(&mut self) {
+        while let Some((&id, _)) = self.faults.first_key_value() {
+            self.repair(id);
+        }
+    }
+
+    /// Loses the messages in transit and fails the calls in progress. New connections work at once.
+    pub fn break_connections(&mut self, left: impl Into<NodeSet>, right: impl Into<NodeSet>) {
+        let (links, now) = (Links::between(left, right), self.get_time());
+        self.environment.trace.record_fault(now, format_args!("break connections {links:?}"));
+        self.environment.coverage.add_count("fault", "break_connections", 1);
+        self.environment.network.break_connections(now, links);
+        for from in NodeSet::ALL.iter() {
+            let receivers = links.get_receivers(from);
+            receivers.iter().for_each(|to| self.environment.send_payload(from, to, Payload::Reset));
+            let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
+            *greeted_peers = *greeted_peers - receivers;
+        }
+    }
+
+    pub fn copy_disk(&mut self, node: NodeId) -> Storage {
+        self.environment
+            .trace
+            .record_fault(self.get_time(), format_args!("copy the disk of n{node}"));
+        self.nodes[node.0 as usize].storage.create_copy(self.environment.random.draw_u64())
+    }
+
+    pub fn create_empty_disk(&mut self) -> Storage {
+        Storage::new(&mut self.environment)
+    }
+
+    /// Restarts `node` on an old or empty disk. The checkers then require that it never serves.
+    pub fn replace_disk(&mut self, node: NodeId, mut storage: Storage) {
+        let crash = self.inject(Fault::Crash { node, is_power_loss: true });
+        self.environment
+            .trace
+            .record_fault(self.get_time(), format_args!("replace the disk of n{node}"));
+        self.environment.coverage.add_count("fault", "replace_disk", 1);
+        storage.is_old = true;
+        self.nodes[node.0 as usize].storage = storage;
+        self.repair(crash);
+    }
+
+    fn apply_faults(&mut self) {
+        for node in &mut self.nodes {
+            node.set_conditions(
+                &mut self.environment,
+                Conditions::new(node.id, self.faults.values()),
+            );
+        }
+        for packet in self.environment.network.set_faults(self.faults.values()) {
+            self.environment.transmit(packet);
+        }
+        self.record_connectivity();
+    }
+
+    pub(super) fn record_connectivity(&mut self) {
+        let connectivity = Connectivity::new(self.get_serving_nodes(), self.faults.values());
+        let mut history = self.environment.recorder.history.borrow_mut();
+        history.timeline.record_change(self.get_time(), connectivity);
+    }
+}

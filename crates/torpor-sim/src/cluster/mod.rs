@@ -1,0 +1,217 @@
+//! A simulated cluster, and the scripting interface to it.
+//!
+//! Time passes only inside the methods that say so. A random scenario is a script like any other.
+
+mod bootstrap;
+mod faults;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use rustc_hash::FxHasher;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{NodeId, RegionId, Timestamp};
+
+use crate::checker::recovery::{audit_cluster, check_recovery};
+use crate::checker::{Violation, check_history};
+use crate::config::{CLIENT_COUNT, ClusterConfig};
+use crate::coverage::Coverage;
+use crate::environment::{Environment, Event, SentMessage};
+use crate::fault::{Fault, FaultId, MessageFilter};
+use crate::history::{TrafficKind, get_voter_stores};
+use crate::node::Node;
+use crate::node_set::{FIRST_CLIENT_ID, NODE_ID_LIMIT, NodeSet};
+use crate::time::VirtualTime;
+use crate::trace::Trace;
+pub use requests::Pending;
+
+/// The most events at one instant. More mean that virtual time has stopped.
+const MAX_EVENTS_PER_INSTANT: u64 = 1_000_000;
+
+pub struct Cluster {
+    pub(crate) environment: Environment,
+    /// Indexed by node ID. A node that has never been started stays down.
+    nodes: Vec<Node>,
+    faults: BTreeMap<FaultId, Fault>,
+    fault_count: u32,
+    /// Below every commit timestamp.
+    pub(crate) creation_ts: Timestamp,
+    event_count: u64,
+    digest: FxHasher,
+}
+
+impl Cluster {
+    /// Creates a cluster, and runs it until every node serves.
+    pub fn new(config: ClusterConfig) -> Self {
+        let mut cluster = Self::create_stopped(config);
+        cluster.bootstrap();
+        cluster
+    }
+
+    pub(crate) fn create_stopped(config: ClusterConfig) -> Self {
+        let mut environment = Environment::new(config, bootstrap::create_initial_topology());
+        let node_ids = (0..NODE_ID_LIMIT as u32).map(NodeId);
+        Self {
+            nodes: node_ids.map(|id| Node::new(id, &mut environment)).collect(),
+            environment,
+            faults: BTreeMap::new(),
+            fault_count: 0,
+            creation_ts: Timestamp::ZERO,
+            event_count: 0,
+            digest: FxHasher::default(),
+        }
+    }
+
+    pub fn get_time(&self) -> VirtualTime {
+        self.environment.now
+    }
+
+    /// Lets `duration` pass.
+    pub fn advance(&mut self, duration: Duration) {
+        self.run_until(self.get_time() + duration, |_| false);
+    }
+
+    /// Lets time pass until `is_done` holds after an event, or until `deadline`. Returns whether
+    /// `is_done` holds.
+    pub fn run_until(&mut self, deadline: VirtualTime, is_done: impl Fn(&Self) -> bool) -> bool {
+        let mut instant_event_count = 0;
+        while !is_done(self) {
+            let Some((time, event)) = self.environment.queue.pop_until(deadline) else {
+                self.environment.set_time(deadline.max(self.get_time()));
+                return false;
+            };
+            instant_event_count = if time == self.get_time() { instant_event_count + 1 } else { 0 };
+            assert!(instant_event_count < MAX_EVENTS_PER_INSTANT, "virtual time stopped at {time}");
+            self.environment.set_time(time);
+            self.dispatch_event(event);
+        }
+        true
+    }
+
+    /// Lets time pass until a node sends a message that `filter` selects, for at most `timeout`.
+    pub fn wait_for_message(
+        &mut self,
+        filter: MessageFilter,
+        timeout: Duration,
+    ) -> Option<SentMessage> {
+        self.environment.awaited_filter = Some(filter);
+        self.run_until(self.get_time() + timeout, |cluster| {
+            cluster.environment.awaited_message.is_some()
+        });
+        self.environment.awaited_filter = None;
+        self.environment.awaited_message.take()
+    }
+
+    fn dispatch_event(&mut self, event: Event) {
+        let id = match &event {
+            Event::Arrival(packet) if !self.environment.network.is_connection_intact(packet) => {
+                return;
+            }
+            Event::Arrival(packet) => packet.to,
+            Event::Local { node, .. } => *node,
+        };
+        self.event_count += 1;
+        (self.environment.now, id).hash(&mut self.digest);
+        let node = &mut self.nodes[id.0 as usize];
+        let was_serving = node.is_serving();
+        node.handle_event(&mut self.environment, event);
+        if node.is_serving() != was_serving {
+            let change = if was_serving { "stops serving" } else { "serves" };
+            self.environment
+                .trace
+                .record_fault(self.environment.now, format_args!("n{id} {change}"));
+            self.record_connectivity();
+        }
+    }
+
+    pub fn get_stores(&self) -> NodeSet {
+        self.environment.config.get_stores()
+    }
+
+    /// Returns the client nodes. Consecutive ones are in different zones.
+    pub fn get_clients(&self) -> Vec<NodeId> {
+        (FIRST_CLIENT_ID..FIRST_CLIENT_ID + CLIENT_COUNT).map(NodeId).collect()
+    }
+
+    pub fn get_serving_nodes(&self) -> NodeSet {
+        self.nodes.iter().filter(|node| node.is_serving()).map(|node| node.id).collect()
+    }
+
+    /// Returns the nodes whose disk has been replaced with an old or an empty one.
+    pub fn get_old_disk_nodes(&self) -> NodeSet {
+        self.nodes.iter().filter(|node| node.storage.is_old).map(|node| node.id).collect()
+    }
+
+    pub fn get_regions(&self) -> Vec<RegionDescriptor> {
+        self.environment.recorder.history.borrow().regions.clone()
+    }
+
+    pub fn get_replica_stores(&self, region: RegionId) -> NodeSet {
+        let history = self.environment.recorder.history.borrow();
+        get_voter_stores(&history.regions[history.get_region_index(region)])
+    }
+
+    /// Returns the store of the newest leader that `region` has had. It may be down or cut off.
+    pub fn get_leader(&self, region: RegionId) -> NodeId {
+        self.environment.recorder.history.borrow().find_leader(region)
+    }
+
+    /// Returns the running member that leads the placement service in the highest term.
+    pub fn get_placement_leader(&self) -> Option<NodeId> {
+        let get_term = |node: &Node| Some((node.process.as_ref()?.get_placement_term()?, node.id));
+        self.nodes.iter().filter_map(get_term).max().map(|(_, id)| id)
+    }
+
+    /// Returns the number of messages that `region` has sent since `start`, besides those of reads.
+    pub fn count_raft_messages(&self, region: RegionId, start: VirtualTime) -> usize {
+        let history = self.environment.recorder.history.borrow();
+        let recent = history.traffic.iter().rev().take_while(|record| record.time >= start);
+        let is_raft =
+            |kind| matches!(kind, TrafficKind::LeaderMessage(_) | TrafficKind::OtherMessage);
+        recent.filter(|record| record.region == region && is_raft(record.kind)).count()
+    }
+
+    /// Returns the counters of every process that has run, and those of the simulator.
+    pub fn get_coverage(&self) -> Coverage {
+        let mut coverage = self.environment.coverage.clone();
+        for process in self.nodes.iter().filter_map(|node| node.process.as_ref()) {
+            process.add_coverage(&mut coverage);
+        }
+        self.environment.recorder.history.borrow().add_coverage(&mut coverage);
+        coverage.add_count("simulator", "events", self.event_count);
+        coverage
+    }
+
+    /// Returns a hash of the time and the node of every event so far.
+    pub fn get_digest(&self) -> u64 {
+        self.digest.finish()
+    }
+
+    pub fn take_trace(&mut self) -> Trace {
+        std::mem::take(&mut self.environment.trace)
+    }
+
+    /// Repairs every fault, checks that the cluster recovers, and runs all checkers on the history.
+    pub fn find_violations(&mut self) -> Vec<Violation> {
+        self.repair_all();
+        match check_recovery(self).and_then(|()| audit_cluster(self)) {
+            Err(violation) => vec![violation],
+            Ok(audit) => {
+                let Environment { config, recorder, coverage, .. } = &mut self.environment;
+                check_history(config, &recorder.history.borrow(), &audit, coverage)
+            }
+        }
+    }
+
+    /// Ends a script.
+    ///
+    /// # Panics
+    /// With the trace, if [`Self::find_violations`] finds any.
+    pub fn verify(mut self) {
+        if let Some(violation) = self.find_violations().first() {
+            panic!("{}{violation}", self.take_trace());
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The shape and settings of a simulated cluster.
+
+use std::time::Duration;
+
+use torpor_proto::{Key, NodeId, RegionId};
+
+use crate::node_set::{FIRST_CLIENT_ID, NodeSet};
+use crate::random::Random;
+use crate::trace::TraceFilter;
+
+pub(crate) const ZONES: [&str; 3] = ["zone-a", "zone-b", "zone-c"];
+const FIRST_STORE_ID: u32 = 4;
+pub(crate) const CLIENT_COUNT: u32 = 6;
+/// The client that creates and audits the cluster.
+pub(crate) const AUDITOR: NodeId = NodeId(FIRST_CLIENT_ID + CLIENT_COUNT);
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// Seeds every delay, and the randomness of the nodes.
+    pub seed: u64,
+    /// The worker count of each store. Stores take IDs from 4, and zones in turn.
+    pub worker_counts: Vec<usize>,
+    /// At most 99.
+    pub region_count: u64,
+    pub store_tuning: torpor_store::Tuning,
+    pub member_tuning: torpor_placement::Tuning,
+    pub latencies: Latencies,
+    pub checkpoint_interval: Duration,
+    pub cache_miss_percent: u32,
+    pub trace_filter: Option<TraceFilter>,
+}
+
+/// The delays of a cluster without faults.
+#[derive(Clone, Copy, Debug)]
+pub struct Latencies {
+    /// One way. A message takes between one and two times this.
+    pub same_zone: Duration,
+    pub cross_zone: Duration,
+    /// The longest usual wait of a thread that has input.
+    pub scheduling: Duration,
+    /// The longest sync, engine flush or task.
+    pub disk: Duration,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            worker_counts: vec![2; 3],
+            region_count: 3,
+            store_tuning: Default::default(),
+            member_tuning: Default::default(),
+            latencies: Latencies {
+                same_zone: Duration::from_micros(100),
+                cross_zone: Duration::from_micros(700),
+                scheduling: Duration::from_micros(100),
+                disk: Duration::from_millis(1),
+            },
+            checkpoint_interval: Duration::from_secs(10),
+            cache_miss_percent: 0,
+            trace_filter: None,
+        }
+    }
+}
+
+impl ClusterConfig {
+    pub(crate) fn get_stores(&self) -> NodeSet {
+        (FIRST_STORE_ID..).take(self.worker_counts.len()).map(NodeId).collect()
+    }
+
+    pub(crate) fn get_worker_count(&self, store: NodeId) -> usize {
+        self.worker_counts[(store.0 - FIRST_STORE_ID) as usize]
+    }
+
+    pub(crate) fn draw(random: &mut Random) -> Self {
+        let store_count = random.choose(&[3, 3, 3, 3, 4, 4, 5, 5, 6, 7]);
+        let max_worker_count = random.draw_usize(1, 3);
+        let region_count = random.choose(&[2, 3, 4, 6, 8, 12, 20, 36]);
+        let mut draw_us = |values: &[u64]| Duration::from_micros(random.choose(values));
+        let latencies = Latencies {
+            same_zone: draw_us(&[30, 100, 300]),
+            cross_zone: draw_us(&[300, 700, 2000, 5000]),
+            scheduling: draw_us(&[10, 100, 1000, 3000]),
+            disk: draw_us(&[200, 1000, 5000, 15_000]),
+        };
+        Self {
+            seed: random.draw_u64(),
+            worker_counts: (0..store_count)
+                .map(|_| random.draw_usize(1, max_worker_count))
+                .collect(),
+            region_count,
+            store_tuning: draw_store_tuning(random, region_count as usize),
+            member_tuning: draw_member_tuning(random),
+            latencies,
+            checkpoint_interval: random.draw_log_uniform_ms(1000, 64_000),
+            cache_miss_percent: random.choose(&[0, 10, 50, 100]),
+            trace_filter: None,
+        }
+    }
+}
+
+/// Draws each bound as tiny, small or the default. The timeouts stay, since P4 is stated for them.
+fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::Tuning {
+    let default = torpor_store::Tuning::default();
+    // These two keep at least the default's ratio to a full store of 20,000 replicas, or P4 would
+    // fail for the setting alone.
+    let tiny_campaign_count = region_count.div_ceil(10);
+    let tiny_claim_count = region_count.div_ceil(8);
+    torpor_store::Tuning {
+        hibernation_delay: random.choose(&[Duration::from_millis(50), default.hibernation_delay]),
+        max_campaigns: random.choose(&[tiny_campaign_count, default.max_campaigns]),
+        max_claims_per_round: random.choose(&[tiny_claim_count, default.max_claims_per_round]),
+        max_pending_requests: random.choose(&[16, 64, default.max_pending_requests]),
+        max_log_tail_bytes: random.choose(&[1, 1000, default.max_log_tail_bytes]),
+        recent_write_bytes: random.choose(&[1, 2000, default.recent_write_bytes]),
+        snapshot_chunk_bytes: random.choose(&[300, 3000, default.snapshot_chunk_bytes]),
+        feed_frame_bytes: random.choose(&[500, 3000, default.feed_frame_bytes]),
+        ..default
+    }
+}
+
+fn draw_member_tuning(random: &mut Random) -> torpor_placement::Tuning {
+    let default = torpor_placement::Tuning::default();
+    torpor_placement::Tuning {
+        decision_retention: random.choose(&[Duration::from_secs(3), default.decision_retention]),
+        checkpoint_log_bytes: random.choose(&[1000, 10_000, default.checkpoint_log_bytes]),
+        log_tail_bytes: random.choose(&[1, 1000, default.log_tail_bytes]),
+        chunk_bytes: random.choose(&[200, default.chunk_bytes]),
+        ..default
+    }
+}
+
+/// Returns a key of `region`. Keys ascend with `key_index`, and the first is the split key.
+pub fn get_key(region: RegionId, key_index: usize) -> Key {
+    match key_index {
+        0 => format!("r{:02}", region.0).into(),
+        _ => format!("r{:02}/{key_index:02}", region.0).into(),
+    }
+}
+
+pub(crate) fn get_zone_index(node: NodeId) -> usize {
+    (node.0 as usize + 2) % ZONES.len()
+}

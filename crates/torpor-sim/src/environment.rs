@@ -1,0 +1,174 @@
+//! Everything outside the nodes: time, randomness, the network and the records of a run.
+
+use std::rc::Rc;
+
+use torpor_proto::message::{NodeMessage, RegionBody};
+use torpor_proto::placement::{FromPlacement, ToPlacement, Topology};
+use torpor_proto::raft::RaftBody;
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{NodeId, RegionId};
+
+use crate::config::ClusterConfig;
+use crate::coverage::Coverage;
+use crate::fault::MessageFilter;
+use crate::filters::find_region_request;
+use crate::history::{Recorder, TrafficKind, TrafficRecord};
+use crate::network::{Packet, Payload, SimulatedNetwork, Transit};
+use crate::node::LocalEvent;
+use crate::node_set::{NODE_ID_LIMIT, NodeSet};
+use crate::random::Random;
+use crate::time::{EventQueue, VirtualTime};
+use crate::trace::{Topic, Trace};
+
+pub(crate) enum Event {
+    Arrival(Packet),
+    /// Ignored unless the process with this generation number still runs.
+    Local {
+        node: NodeId,
+        generation: u32,
+        event: LocalEvent,
+    },
+}
+
+/// A message that a script waited for. It has been sent, and has not arrived yet.
+#[derive(Clone, Copy, Debug)]
+pub struct SentMessage {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub region: Option<RegionId>,
+}
+
+pub(crate) struct Environment {
+    pub config: ClusterConfig,
+    pub now: VirtualTime,
+    pub queue: EventQueue<Event>,
+    pub random: Random,
+    pub network: SimulatedNetwork,
+    pub recorder: Rc<Recorder>,
+    pub trace: Trace,
+    pub coverage: Coverage,
+    /// What a starting process is told about the cluster.
+    pub topology: Topology,
+    /// For each node, the peers that have its greeting on the current connection.
+    pub greeted_peers: [NodeSet; NODE_ID_LIMIT],
+    /// Numbers calls across all processes, so that no ID is reused.
+    pub call_count: u64,
+    pub awaited_filter: Option<MessageFilter>,
+    pub awaited_message: Option<SentMessage>,
+}
+
+impl Environment {
+    pub fn new(config: ClusterConfig, topology: Topology) -> Self {
+        Self {
+            now: VirtualTime(0),
+            queue: EventQueue::new(),
+            random: Random::new(config.seed),
+            network: SimulatedNetwork::new(config.latencies),
+            recorder: Rc::default(),
+            trace: Trace::new(config.trace_filter.clone()),
+            coverage: Coverage::default(),
+            topology,
+            greeted_peers: Default::default(),
+            call_count: 0,
+            awaited_filter: None,
+            awaited_message: None,
+            config,
+        }
+    }
+
+    pub fn set_time(&mut self, now: VirtualTime) {
+        self.now = now;
+        self.recorder.now.set(now);
+    }
+
+    pub fn count_branch(&mut self, branch: &'static str) {
+        self.coverage.add_count("simulator", branch, 1);
+    }
+
+    pub fn send_payload(&mut self, from: NodeId, to: NodeId, payload: Payload) {
+        let packet = Packet { from, to, sent_at: self.now, payload };
+        if let Some(message) = packet.get_message() {
+            self.observe_message(from, to, message);
+        }
+        self.transmit(packet);
+    }
+
+    pub fn transmit(&mut self, packet: Packet) {
+        let nodes = (packet.from, packet.to);
+        let description = packet.get_message().filter(|_| self.trace.is_enabled());
+        let description = description.map(|message| (find_topic(message), format!("{message:?}")));
+        let fate = match self.network.transmit(self.now, &mut self.random, packet) {
+            Transit::Arrives(time, packet) => {
+                self.queue.push(time, Event::Arrival(packet));
+                Ok(time - self.now)
+            }
+            Transit::Lost => Err("lost"),
+            Transit::Held => Err("held"),
+        };
+        if let Some((topic, text)) = description {
+            let fate = fate.map_or_else(String::from, |delay| format!("+{delay:.1?}"));
+            let text = format_args!("n{} -> n{} ({fate}) {text}", nodes.0, nodes.1);
+            self.trace.record(self.now, [nodes.0, nodes.1].into(), topic, text);
+        }
+    }
+
+    pub fn record_traffic(&self, region: RegionId, store: NodeId, kind: TrafficKind) {
+        let record = TrafficRecord { time: self.now, region, store, kind };
+        self.recorder.history.borrow_mut().traffic.push(record);
+    }
+
+    fn observe_message(&mut self, from: NodeId, to: NodeId, message: &NodeMessage) {
+        match message {
+            NodeMessage::Region(message) => {
+                self.record_traffic(message.region, from, classify_message(&message.body));
+            }
+            NodeMessage::Check(_) => {
+                self.recorder.history.borrow_mut().checks.push((self.now, from, to));
+            }
+            _ => {}
+        }
+        if self.awaited_filter.take_if(|filter| (filter.matches)(message)).is_some() {
+            let region = match find_topic(message) {
+                Topic::Regions(regions) => regions.first().copied(),
+                Topic::Fault | Topic::Round => None,
+            };
+            self.awaited_message = Some(SentMessage { from, to, region });
+        }
+    }
+}
+
+fn classify_message(body: &RegionBody) -> TrafficKind {
+    match body {
+        RegionBody::Raft(message) if matches!(message.body, RaftBody::Append { .. }) => {
+            TrafficKind::LeaderMessage(message.term)
+        }
+        RegionBody::ReadIndexRequest { .. }
+        | RegionBody::ReadIndexReply { .. }
+        | RegionBody::TermRequest { .. }
+        | RegionBody::TermReply { .. } => TrafficKind::ReadMessage,
+        _ => TrafficKind::OtherMessage,
+    }
+}
+
+fn find_topic(message: &NodeMessage) -> Topic {
+    match message {
+        NodeMessage::Region(message) => Topic::Regions(vec![message.region]),
+        NodeMessage::Check(check) if !check.claims.is_empty() || !check.verdicts.is_empty() => {
+            let claimed = check.claims.iter().map(|update| update.region);
+            Topic::Regions(
+                claimed.chain(check.verdicts.iter().map(|verdict| verdict.region)).collect(),
+            )
+        }
+        NodeMessage::Request { request, .. } if !matches!(**request, Request::PollFeed(_)) => {
+            Topic::Regions(
+                find_region_request(request).iter().map(|request| request.region).collect(),
+            )
+        }
+        NodeMessage::Reply { reply, .. } if !matches!(**reply, Ok(Response::Feed(_))) => {
+            Topic::Regions(Vec::new())
+        }
+        NodeMessage::ToPlacement(ToPlacement::Decisions { .. })
+        | NodeMessage::FromPlacement(FromPlacement::Decisions { .. }) => Topic::Regions(Vec::new()),
+        _ => Topic::Round,
+    }
+}

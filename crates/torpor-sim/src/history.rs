@@ -1,0 +1,239 @@
+//! What clients sent and received during a run, and the traffic that regions caused.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use torpor_proto::read::Row;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::txn::{CommittedWrite, Condition, Mutation, Outcome};
+use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Term, Timestamp, Value};
+
+use crate::connectivity::Timeline;
+use crate::coverage::Coverage;
+use crate::node_set::NodeSet;
+use crate::time::VirtualTime;
+
+/// A point in real time. Sequence numbers order the points that share a virtual time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Moment {
+    pub sequence: u64,
+    pub time: VirtualTime,
+}
+
+/// The history, shared by the driver and the client tasks.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    pub history: RefCell<History>,
+    pub now: Cell<VirtualTime>,
+    moment_count: Cell<u64>,
+}
+
+impl Recorder {
+    pub fn take_moment(&self) -> Moment {
+        self.moment_count.update(|count| count + 1);
+        Moment { sequence: self.moment_count.get(), time: self.now.get() }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// In key order.
+    pub regions: Vec<RegionDescriptor>,
+    /// A transaction's origin tag is its index here.
+    pub txns: Vec<TxnRecord>,
+    /// Only the reads that succeeded.
+    pub reads: Vec<ReadRecord>,
+    pub subscriptions: Vec<SubscriptionRecord>,
+    pub traffic: Vec<TrafficRecord>,
+    /// The time, sender and receiver of every check message.
+    pub checks: Vec<(VirtualTime, NodeId, NodeId)>,
+    /// The time and sender of every message that carries a node's data or opinion, although the
+    /// node runs on an old copy of its disk.
+    pub old_disk_messages: Vec<(VirtualTime, NodeId)>,
+    pub timeline: Timeline,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct TxnRecord {
+    /// Strictly ascending by key.
+    pub mutations: Vec<Mutation>,
+    pub conditions: Vec<Condition>,
+    pub read_ts: Timestamp,
+    /// The spans whose content the transaction saw.
+    pub read_spans: Vec<KeyRange>,
+    /// The spans that it asked for. They are wider if a scan stopped at its row limit.
+    pub requested_spans: Vec<KeyRange>,
+    /// The start of the first try.
+    pub invoked: Moment,
+    pub try_count: usize,
+    /// The result of each try that returned.
+    pub results: Vec<(Moment, Result<Outcome, Error>)>,
+}
+
+impl TxnRecord {
+    /// Returns the first outcome that any try received.
+    pub fn get_outcome(&self) -> Option<(Moment, &Outcome)> {
+        self.results.iter().find_map(|(moment, result)| Some((*moment, result.as_ref().ok()?)))
+    }
+
+    pub fn get_acknowledgement(&self) -> Option<(Moment, Timestamp)> {
+        match self.get_outcome()? {
+            (moment, Outcome::Committed(commit_ts)) => Some((moment, *commit_ts)),
+            _ => None,
+        }
+    }
+
+    pub fn get_first_key(&self) -> &Key {
+        self.mutations.first().map_or_else(|| &self.conditions[0].key, Mutation::key)
+    }
+}
+
+pub(crate) fn encode_origin(txn_index: usize) -> Bytes {
+    txn_index.to_string().into()
+}
+
+pub(crate) fn decode_origin(origin: &[u8]) -> Option<usize> {
+    str::from_utf8(origin).ok()?.parse().ok()
+}
+
+#[derive(Debug)]
+pub(crate) struct ReadRecord {
+    pub invoked: Moment,
+    pub completed: Moment,
+    /// The spans that the answer covers: disjoint, in the order of the rows.
+    pub spans: Vec<KeyRange>,
+    pub is_reverse: bool,
+    pub rows: Vec<ObservedRow>,
+    pub read_ts: Option<Timestamp>,
+    pub expectation: ReadExpectation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadExpectation {
+    Fresh,
+    At(Timestamp),
+    NotBefore(Timestamp),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ObservedRow {
+    pub key: Key,
+    pub value: Value,
+    /// `None` where the interface does not return it.
+    pub commit_ts: Option<Timestamp>,
+}
+
+impl From<&Row> for ObservedRow {
+    fn from(row: &Row) -> Self {
+        Self { key: row.key.clone(), value: row.value.clone(), commit_ts: Some(row.commit_ts) }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct SubscriptionRecord {
+    pub node: NodeId,
+    /// Not empty.
+    pub ranges: Vec<KeyRange>,
+    pub is_ordered: bool,
+    /// The consumer reads without a break, so a lag is the cluster's and not its own.
+    pub is_eager: bool,
+    pub started: VirtualTime,
+    /// `None` while the consumer runs.
+    pub ended: Option<VirtualTime>,
+    /// Exclusive.
+    pub start_ts: Timestamp,
+    pub events: Vec<(Moment, FeedRecord)>,
+    pub error: Option<Error>,
+}
+
+impl SubscriptionRecord {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.ranges.iter().any(|range| range.contains(key))
+    }
+
+    pub fn overlaps(&self, other: &KeyRange) -> bool {
+        self.ranges.iter().any(|range| range.overlaps(other))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum FeedRecord {
+    Write(Arc<CommittedWrite>),
+    /// The minimum over the subscription.
+    Resolved(Timestamp),
+    /// The value of the region with this index in [`History::regions`].
+    RegionResolved(usize, Timestamp),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TrafficRecord {
+    pub time: VirtualTime,
+    pub region: RegionId,
+    /// The sender of a message, or the store that received a request.
+    pub store: NodeId,
+    pub kind: TrafficKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TrafficKind {
+    ReadRequest,
+    WriteRequest,
+    LockRequest,
+    /// A message that serves a read.
+    ReadMessage,
+    /// A message that only the leader of this term sends.
+    LeaderMessage(Term),
+    OtherMessage,
+}
+
+impl History {
+    pub fn add_coverage(&self, coverage: &mut Coverage) {
+        for txn in &self.txns {
+            let branch = match txn.get_outcome() {
+                Some((_, Outcome::Committed(_))) => "txns_committed",
+                Some((_, Outcome::Conflict)) => "txns_conflicted",
+                Some((_, Outcome::ConditionFailed { .. })) => "txns_with_failed_condition",
+                None => "txns_without_outcome",
+            };
+            coverage.add_count("client", branch, 1);
+            let outcome_count = txn.results.iter().filter(|(_, result)| result.is_ok()).count();
+            coverage.add_count(
+                "client",
+                "repeated_outcomes",
+                outcome_count.saturating_sub(1) as u64,
+            );
+        }
+        coverage.add_count("client", "reads_served", self.reads.len() as u64);
+        coverage.add_count("client", "subscriptions", self.subscriptions.len() as u64);
+    }
+
+    pub fn find_region_index(&self, key: &[u8]) -> usize {
+        self.regions.partition_point(|region| region.range.start[..] <= *key) - 1
+    }
+
+    pub fn find_region(&self, key: &[u8]) -> RegionId {
+        self.regions[self.find_region_index(key)].id
+    }
+
+    pub fn get_region_index(&self, region: RegionId) -> usize {
+        let index = self.regions.binary_search_by_key(&region, |descriptor| descriptor.id);
+        index.unwrap_or_else(|_| panic!("region {region} does not exist"))
+    }
+
+    /// Returns the store that sent the last message of a leader, among those of the highest term.
+    pub fn find_leader(&self, region: RegionId) -> NodeId {
+        let leaders = self.traffic.iter().filter_map(|record| match record.kind {
+            TrafficKind::LeaderMessage(term) if record.region == region => {
+                Some((term, record.store))
+            }
+            _ => None,
+        });
+        let first_leader = self.regions[self.get_region_index(region)].voters[0].store;
+        leaders.max().map_or(first_leader, |(_, store)| store)
+    }
+}
+
+pub(crate) fn get_voter_stores(region: &RegionDescriptor) -> NodeSet {
+    region.voters.iter().map(|peer| peer.store).collect()
+}

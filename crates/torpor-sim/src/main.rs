@@ -1,0 +1,204 @@
+//! Runs seeds of the simulator in parallel, or replays one with a trace.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use clap::{Args, Parser};
+use torpor_proto::{NodeId, RegionId};
+use torpor_sim::{
+    CoverageSummary, NodeSet, RunOptions, RunReport, TraceFilter, Violation, VirtualTime, run_seed,
+};
+
+/// The number of lines in the trace that `run` prints for its first failure.
+const FAILURE_TRACE_LINE_COUNT: usize = 40;
+const MAX_MESSAGE_BYTES: usize = 400;
+
+#[derive(Parser)]
+#[command(about = "Runs Torpor's protocol logic in a deterministic simulation")]
+enum Command {
+    /// Runs a range of seeds, and prints the failures and the branches that they reached.
+    Run(RunArgs),
+    /// Runs one seed, and prints its trace.
+    Replay(ReplayArgs),
+}
+
+#[derive(Args)]
+struct RunArgs {
+    /// The seeds A to B - 1.
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
+    seeds: Range<u64>,
+    /// The number of threads [default: the number of cores].
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+    /// Stops after this many failing seeds.
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+    /// The simulated seconds of load and faults per seed.
+    #[arg(long, default_value_t = 60)]
+    seconds: u32,
+}
+
+#[derive(Args)]
+struct ReplayArgs {
+    #[arg(long)]
+    seed: u64,
+    /// The simulated seconds of load and faults.
+    #[arg(long, default_value_t = 60)]
+    seconds: u32,
+    /// Prints only the lines about this region.
+    #[arg(long)]
+    region: Option<u64>,
+    /// Prints only the lines that involve this node. Can be repeated.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..32))]
+    node: Vec<u32>,
+    /// Prints only the lines from this simulated second on.
+    #[arg(long, value_parser = parse_time)]
+    from: Option<VirtualTime>,
+    /// Prints only the lines up to this simulated second.
+    #[arg(long, value_parser = parse_time)]
+    until: Option<VirtualTime>,
+    /// Also prints the traffic of every round: checks, timestamp batches and feed polls.
+    #[arg(long)]
+    verbose: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
+    let bounds =
+        text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    bounds.filter(|seeds| !seeds.is_empty()).ok_or("expected A..B with integers A < B".into())
+}
+
+fn parse_time(text: &str) -> Result<VirtualTime, String> {
+    let seconds = text.trim_end_matches('s').parse().ok();
+    let duration = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    Ok(VirtualTime(0) + duration.ok_or("expected seconds, such as 12.5")?)
+}
+
+fn main() -> ExitCode {
+    let output = &mut io::stdout().lock();
+    let result = match Command::parse() {
+        Command::Run(args) => run_seeds(output, args),
+        Command::Replay(args) => replay_seed(output, args),
+    };
+    match result {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("cannot write to standard output: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn create_options(seconds: u32, trace_filter: Option<TraceFilter>) -> RunOptions {
+    RunOptions { duration: Duration::from_secs(seconds.into()), trace_filter }
+}
+
+/// Returns whether every seed passed.
+fn run_seeds(output: &mut impl Write, args: RunArgs) -> io::Result<bool> {
+    // A report holds the message of its panic, and a replay prints the location.
+    std::panic::set_hook(Box::new(|_| {}));
+    let started = Instant::now();
+    let job_count = args.jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
+    let next_seed = AtomicU64::new(args.seeds.start);
+    let options = create_options(args.seconds, None);
+    let (mut coverage, mut failures, mut seed_count) =
+        (CoverageSummary::default(), BTreeMap::new(), 0);
+    thread::scope(|scope| {
+        let (sender, receiver) = mpsc::sync_channel(job_count);
+        for _ in 0..job_count {
+            let (sender, next_seed, options) = (sender.clone(), &next_seed, &options);
+            let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+            let seeds = seeds.take_while(move |seed| *seed < args.seeds.end);
+            scope.spawn(move || {
+                seeds
+                    .map(|seed| (seed, run_seed(seed, options)))
+                    .try_for_each(|item| sender.send(item).ok())
+            });
+        }
+        drop(sender);
+        for (seed, report) in receiver {
+            seed_count += 1;
+            coverage.add_run(&report.coverage);
+            if let Some(violation) = report.violations.first() {
+                print_failure(output, seed, args.seconds, violation)?;
+                failures.insert(seed, violation.clone());
+            }
+            if failures.len() >= args.max_failures.max(1) {
+                break;
+            }
+        }
+        io::Result::Ok(())
+    })?;
+    let elapsed = started.elapsed();
+    writeln!(output, "\n{coverage}")?;
+    if let Some((&seed, violation)) = failures.first_key_value() {
+        let filter = TraceFilter {
+            region: violation.region,
+            until: violation.time,
+            line_limit: FAILURE_TRACE_LINE_COUNT,
+            ..TraceFilter::default()
+        };
+        writeln!(output, "The faults and the last events of seed {seed}:")?;
+        print_report(output, &run_seed(seed, &create_options(args.seconds, Some(filter))))?;
+    }
+    let failure_count = failures.len();
+    writeln!(
+        output,
+        "{seed_count} seeds on {job_count} threads in {elapsed:.1?}: {failure_count} failed"
+    )?;
+    Ok(failures.is_empty())
+}
+
+fn print_failure(
+    output: &mut impl Write,
+    seed: u64,
+    seconds: u32,
+    violation: &Violation,
+) -> io::Result<()> {
+    let mut text = violation.to_string();
+    text.truncate(text.floor_char_boundary(MAX_MESSAGE_BYTES));
+    writeln!(output, "seed {seed} failed {text}")?;
+    let region = violation.region.map(|id| format!(" --region {id}")).unwrap_or_default();
+    let (from, until) = (violation.time - Duration::from_secs(4), violation.time);
+    writeln!(
+        output,
+        "    torpor-sim replay --seed {seed} --seconds {seconds}{region} --from {from} --until {until}"
+    )
+}
+
+/// Returns whether the seed passed.
+fn replay_seed(output: &mut impl Write, args: ReplayArgs) -> io::Result<bool> {
+    let nodes: NodeSet = args.node.into_iter().map(NodeId).collect();
+    let filter = TraceFilter {
+        region: args.region.map(RegionId),
+        nodes: if nodes.is_empty() { NodeSet::ALL } else { nodes },
+        from: args.from.unwrap_or_default(),
+        until: args.until.unwrap_or(VirtualTime::MAX),
+        is_verbose: args.verbose,
+        ..TraceFilter::default()
+    };
+    let report = run_seed(args.seed, &create_options(args.seconds, Some(filter)));
+    print_report(output, &report)?;
+    writeln!(
+        output,
+        "seed {}: digest {:016x}, {} violations",
+        args.seed,
+        report.digest,
+        report.violations.len()
+    )?;
+    Ok(report.violations.is_empty())
+}
+
+fn print_report(output: &mut impl Write, report: &RunReport) -> io::Result<()> {
+    write!(output, "{:?}\n{}", report.config, report.trace)?;
+    report.violations.iter().try_for_each(|violation| writeln!(output, "violated {violation}"))
+}

@@ -1,0 +1,138 @@
+//! The links between nodes: their delays, their faults and the messages that they hold.
+
+use std::time::Duration;
+
+use torpor_proto::NodeId;
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_witness::Stamp;
+
+use crate::config::{Latencies, get_zone_index};
+use crate::fault::{Fault, Links};
+use crate::node_set::{NODE_ID_LIMIT, NodeSet};
+use crate::random::Random;
+use crate::time::VirtualTime;
+
+pub(crate) struct Packet {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub sent_at: VirtualTime,
+    pub payload: Payload,
+}
+
+pub(crate) enum Payload {
+    /// Messages from or to a client have no stamp.
+    Message { stamp: Option<Stamp>, message: NodeMessage },
+    /// No process listened, so the call with this ID had no effect.
+    Refused { call_id: u64 },
+    /// The connection is gone, with every call that began before this packet was sent.
+    Reset,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    /// For each lane. Later packets arrive no earlier, unless a fault reorders them.
+    last_arrivals: [VirtualTime; 2],
+    /// Packets sent before this time are lost.
+    connected_at: VirtualTime,
+}
+
+pub(crate) struct SimulatedNetwork {
+    latencies: Latencies,
+    links: Vec<Link>,
+    faults: Vec<Fault>,
+    /// For each sender, the receivers whose link has a fault.
+    faulty_receivers: [NodeSet; NODE_ID_LIMIT],
+    held_packets: Vec<Packet>,
+}
+
+pub(crate) enum Transit {
+    Arrives(VirtualTime, Packet),
+    Lost,
+    Held,
+}
+
+impl SimulatedNetwork {
+    pub fn new(latencies: Latencies) -> Self {
+        Self {
+            latencies,
+            links: vec![Link::default(); NODE_ID_LIMIT * NODE_ID_LIMIT],
+            faults: Vec::new(),
+            faulty_receivers: Default::default(),
+            held_packets: Vec::new(),
+        }
+    }
+
+    /// Replaces the faults, and returns the held packets, which the caller transmits again.
+    pub fn set_faults<'a>(&mut self, faults: impl Iterator<Item = &'a Fault>) -> Vec<Packet> {
+        self.faults = faults.filter(|fault| fault.get_links().is_some()).cloned().collect();
+        for sender in NodeSet::ALL.iter() {
+            let links = self.faults.iter().filter_map(Fault::get_links);
+            self.faulty_receivers[sender.0 as usize] =
+                links.fold(NodeSet::EMPTY, |set, links| set | links.get_receivers(sender));
+        }
+        std::mem::take(&mut self.held_packets)
+    }
+
+    pub fn break_connections(&mut self, now: VirtualTime, links: Links) {
+        for from in NodeSet::ALL.iter() {
+            for to in links.get_receivers(from).iter() {
+                self.links[get_link_index(from, to)].connected_at = now;
+            }
+        }
+    }
+
+    pub fn is_connection_intact(&self, packet: &Packet) -> bool {
+        packet.sent_at >= self.links[get_link_index(packet.from, packet.to)].connected_at
+    }
+
+    pub fn transmit(&mut self, now: VirtualTime, random: &mut Random, packet: Packet) -> Transit {
+        let (from, to) = (packet.from, packet.to);
+        let is_same_zone = get_zone_index(from) == get_zone_index(to);
+        let latency =
+            if is_same_zone { self.latencies.same_zone } else { self.latencies.cross_zone };
+        let arrival = now + latency + random.draw_duration(latency);
+        let (mut delay, mut is_reordered) = (Duration::ZERO, false);
+        let has_fault = self.faulty_receivers[from.0 as usize].contains(to);
+        for fault in if has_fault { &self.faults[..] } else { &[] } {
+            match *fault {
+                _ if !fault.get_links().is_some_and(|links| links.contains(from, to)) => {}
+                Fault::HoldMessages(_, filter) => {
+                    if packet.get_message().is_some_and(filter.matches) {
+                        self.held_packets.push(packet);
+                        return Transit::Held;
+                    }
+                }
+                Fault::DegradeLinks { loss_percent, max_delay, is_reordering, .. }
+                    if !random.draw_bool(loss_percent) =>
+                {
+                    delay += random.draw_duration(max_delay);
+                    is_reordered |= is_reordering;
+                }
+                _ => return Transit::Lost,
+            }
+        }
+        if is_reordered {
+            return Transit::Arrives(arrival + delay, packet);
+        }
+        let lane = match packet.get_message() {
+            Some(NodeMessage::Region(message)) => message.get_lane(),
+            _ => Lane::Interactive,
+        };
+        let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane as usize];
+        *last_arrival = (arrival + delay).max(*last_arrival);
+        Transit::Arrives(*last_arrival, packet)
+    }
+}
+
+impl Packet {
+    pub fn get_message(&self) -> Option<&NodeMessage> {
+        match &self.payload {
+            Payload::Message { message, .. } => Some(message),
+            Payload::Refused { .. } | Payload::Reset => None,
+        }
+    }
+}
+
+fn get_link_index(from: NodeId, to: NodeId) -> usize {
+    from.0 as usize * NODE_ID_LIMIT + to.0 as usize
+}

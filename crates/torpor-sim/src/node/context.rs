@@ -1,0 +1,108 @@
+//! What the parts of a process see of their machine: clocks, timers, sockets and the log.
+
+use std::fmt;
+use std::time::Duration;
+
+use torpor_log::Stream;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::{MonotonicTime, NodeId};
+use torpor_witness::Witness;
+
+use super::log_writer::LogWriter;
+use super::{Conditions, LocalEvent};
+use crate::environment::{Environment, Event};
+use crate::network::Payload;
+use crate::node_set::is_client;
+use crate::time::VirtualTime;
+use crate::trace::Topic;
+
+/// The state of a process that all of its parts share.
+pub(super) struct Machine {
+    pub node: NodeId,
+    pub generation: u32,
+    /// The zero of the process's monotonic clock.
+    pub started_at: VirtualTime,
+    pub conditions: Conditions,
+    pub is_disk_old: bool,
+    /// `None` in a client.
+    pub server: Option<ServerState>,
+}
+
+pub(super) struct ServerState {
+    pub log_writer: LogWriter,
+    pub witness: Witness,
+}
+
+pub(super) struct Context<'a> {
+    pub environment: &'a mut Environment,
+    pub machine: &'a mut Machine,
+}
+
+impl Context<'_> {
+    pub fn get_now(&self) -> MonotonicTime {
+        MonotonicTime(self.environment.now.0 - self.machine.started_at.0)
+    }
+
+    pub fn get_unix_ms(&self) -> u64 {
+        let offset_ms = self.machine.conditions.clock_offset_ms;
+        self.environment.now.to_unix_ms().saturating_add_signed(offset_ms)
+    }
+
+    pub fn get_server(&mut self) -> &mut ServerState {
+        self.machine.server.as_mut().expect("the process is a store or a member")
+    }
+
+    pub fn schedule_after(&mut self, delay: Duration, event: LocalEvent) {
+        let Machine { node, generation, .. } = *self.machine;
+        let event = Event::Local { node, generation, event };
+        self.environment.queue.push(self.environment.now + delay, event);
+    }
+
+    pub fn schedule_at(&mut self, time: MonotonicTime, event: LocalEvent) {
+        self.schedule_after(time - self.get_now(), event);
+    }
+
+    pub fn schedule_disk_operation(&mut self, event: LocalEvent) {
+        let max_latency =
+            self.environment.config.latencies.disk + self.machine.conditions.extra_disk_latency;
+        let latency = self.environment.random.draw_duration(max_latency);
+        self.schedule_after(latency, event);
+    }
+
+    pub fn send_message(&mut self, to: NodeId, message: NodeMessage) {
+        let from = self.machine.node;
+        if self.machine.is_disk_old && is_serving_message(&message) {
+            let mut history = self.environment.recorder.history.borrow_mut();
+            history.old_disk_messages.push((self.environment.now, from));
+        }
+        let server = self.machine.server.as_ref().filter(|_| !is_client(to));
+        let stamp = server.map(|server| server.witness.get_stamp());
+        let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
+        if let Some(server) = server.filter(|_| !greeted_peers.contains(to)) {
+            *greeted_peers = *greeted_peers | to;
+            let message = NodeMessage::Witness(server.witness.create_greeting(to));
+            self.environment.send_payload(from, to, Payload::Message { stamp, message });
+        }
+        self.environment.send_payload(from, to, Payload::Message { stamp, message });
+    }
+
+    /// The log reports `sequence` to the writer with this index once the record is durable.
+    pub fn append_log(&mut self, writer_index: usize, sequence: u64, record: Vec<u8>) {
+        self.get_server().log_writer.append(Stream::Data, record, Some((writer_index, sequence)));
+    }
+
+    pub fn record_trace(&mut self, create_topic: impl FnOnce() -> Topic, text: fmt::Arguments<'_>) {
+        if self.environment.trace.is_enabled() {
+            let (now, node) = (self.environment.now, self.machine.node);
+            self.environment.trace.record_at_node(now, node, create_topic(), text);
+        }
+    }
+}
+
+fn is_serving_message(message: &NodeMessage) -> bool {
+    match message {
+        NodeMessage::Witness(_) => false,
+        NodeMessage::Reply { reply, .. } => reply.is_ok(),
+        _ => true,
+    }
+}

@@ -1,0 +1,102 @@
+//! Drives a placement member.
+
+use rustc_hash::FxHashMap;
+use torpor_log::SegmentId;
+use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
+use torpor_proto::message::NodeMessage;
+use torpor_proto::request::Request;
+use torpor_proto::{Error, NodeId};
+
+use super::LocalEvent;
+use super::context::Context;
+use super::log_writer::SyncedBatch;
+use super::thread::{Thread, ThreadId};
+
+pub(super) struct MemberDriver {
+    pub member: Member,
+    thread: Thread<Input>,
+    /// The caller of each unanswered request, by call ID.
+    callers: FxHashMap<u64, NodeId>,
+    checkpoint_segment: Option<SegmentId>,
+}
+
+impl MemberDriver {
+    pub fn start(context: &mut Context<'_>, recovery: Recovery) -> Self {
+        let topology = &context.environment.topology;
+        let config = MemberConfig {
+            cluster: topology.cluster,
+            members: std::array::from_fn(|index| topology.nodes[index].clone()),
+            id: context.machine.node,
+            incarnation: context.get_server().witness.get_incarnation().counter,
+            seed: context.environment.random.draw_u64(),
+            tuning: context.environment.config.member_tuning.clone(),
+        };
+        let member = recovery.finish(config, context.get_now(), context.get_unix_ms());
+        Self {
+            member: member.expect("the member recovers"),
+            thread: Thread::start(context, ThreadId::Main),
+            callers: FxHashMap::default(),
+            checkpoint_segment: None,
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        from: NodeId,
+        message: NodeMessage,
+    ) {
+        let input = match message {
+            NodeMessage::ToPlacement(message) => Input::FromStore { from, message },
+            NodeMessage::Member(payload) => Input::FromMember { from, payload },
+            NodeMessage::Request { id, request } => {
+                let Request::Placement(request) = *request else {
+                    let error =
+                        Error::InvalidArgument(format!("a member cannot serve {request:?}"));
+                    let reply = Box::new(Err(error));
+                    return context.send_message(from, NodeMessage::Reply { id, reply });
+                };
+                self.callers.insert(id, from);
+                Input::Request { token: Token(id), request: *request }
+            }
+            message => panic!("node {from} sent {message:?} to a placement member"),
+        };
+        self.thread.push_input(context, input);
+    }
+
+    pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
+        if let Some(&(_, sequence)) = batch.sequences.last() {
+            self.thread.push_input(context, Input::LogSynced { sequence });
+        }
+        if batch.new_segment.is_some() {
+            self.checkpoint_segment = batch.new_segment;
+            self.thread.push_input(context, Input::Checkpoint);
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context<'_>, event: &LocalEvent) {
+        if !self.thread.handle_event(context, event) {
+            return;
+        }
+        let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
+        self.thread.take_inputs().for_each(|input| self.member.handle_input(now, unix_ms, input));
+        self.member.flush(now, unix_ms);
+        for action in self.member.drain_actions() {
+            match action {
+                Action::Send { to, message, .. } => context.send_message(to, message),
+                Action::Reply { token: Token(id), reply } => {
+                    let caller = self.callers.remove(&id).expect("a token gets one reply");
+                    context.send_message(caller, NodeMessage::Reply { id, reply: Box::new(reply) });
+                }
+                Action::AppendLog { sequence, record } => context.append_log(0, sequence, record),
+                Action::RequestCheckpoint => context.get_server().log_writer.request_segment(),
+                Action::CheckpointReady => {
+                    let segment = self.checkpoint_segment.take().expect("a checkpoint has started");
+                    context.get_server().log_writer.request_deletion(segment);
+                }
+                Action::TopologyChanged => {}
+            }
+        }
+        self.thread.set_timeout(context, self.member.poll_timeout());
+    }
+}

@@ -1,0 +1,331 @@
+//! The life of a process: recovery, the witnesses' verdict on its disk, and then its role.
+
+use std::sync::Arc;
+
+use futures::future::LocalBoxFuture;
+use torpor_log::{Log, Stream};
+use torpor_proto::message::NodeMessage;
+use torpor_proto::{Error, MonotonicTime, NodeId, Term};
+use torpor_routing::{CallError, GatewayNetwork, Router};
+use torpor_store::engine::MemoryEngine;
+use torpor_witness::{Action, Stamp, Status, WitnessConfig};
+
+use super::context::{Context, Machine, ServerState};
+use super::log_writer::LogWriter;
+use super::member::MemberDriver;
+use super::runtime::{Runtime, RuntimeDriver};
+use super::store::StoreDriver;
+use super::{Conditions, LocalEvent, Node};
+use crate::config::{ZONES, get_zone_index};
+use crate::coverage::Coverage;
+use crate::environment::Environment;
+use crate::network::{Packet, Payload};
+use crate::node_set::{NodeSet, is_client};
+use crate::session::Session;
+
+pub(crate) struct Process {
+    machine: Machine,
+    role: Role,
+    /// The earliest witness timer in the queue.
+    witness_timer: Option<MonotonicTime>,
+}
+
+enum Role {
+    /// Waits for the witnesses.
+    Starting(Recovery),
+    Store(Box<StoreDriver>),
+    Member(Box<MemberDriver>),
+    Client(RuntimeDriver, Router<Runtime>),
+    /// Has found its disk old, and exits once that verdict is durable.
+    Stale,
+}
+
+enum Recovery {
+    Store { recovery: Box<torpor_store::Recovery>, engine: Arc<MemoryEngine>, is_first_start: bool },
+    Member(Box<torpor_placement::Recovery>),
+}
+
+/// A client of the cluster: the routing library, or the router that serves a store's public API.
+pub(crate) enum AnySession {
+    Client(Session<Runtime>),
+    Store(Session<GatewayNetwork<Runtime>>),
+}
+
+impl Process {
+    pub fn start(environment: &mut Environment, node: &Node) -> Self {
+        let mut machine = Machine {
+            node: node.id,
+            generation: node.generation,
+            started_at: environment.now,
+            conditions: node.conditions,
+            is_disk_old: node.storage.is_old,
+            server: None,
+        };
+        let role = if is_client(node.id) {
+            let topology = environment.topology.clone();
+            let driver =
+                RuntimeDriver::new(&mut Context { environment, machine: &mut machine }, None);
+            let zone = ZONES[get_zone_index(node.id)].to_string();
+            let router = Router::new(driver.runtime.clone(), Some(zone), topology);
+            Role::Client(driver, router)
+        } else {
+            let (server, recovery) = recover_server(environment, node);
+            machine.server = Some(server);
+            Role::Starting(recovery)
+        };
+        let mut process = Self { machine, role, witness_timer: None };
+        process.drive_witness(environment);
+        process.finish_step(environment);
+        process
+    }
+
+    pub fn is_serving(&self) -> bool {
+        !matches!(self.role, Role::Starting(_) | Role::Stale)
+    }
+
+    pub fn has_exited(&self) -> bool {
+        matches!(self.role, Role::Stale)
+            && self.machine.server.as_ref().is_some_and(|server| server.log_writer.is_idle())
+    }
+
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        self.machine.conditions = conditions;
+    }
+
+    /// Returns the term in which this process believes that it leads the placement service.
+    pub fn get_placement_term(&self) -> Option<Term> {
+        match &self.role {
+            Role::Member(driver) if driver.member.is_leader() => Some(driver.member.get_term()),
+            _ => None,
+        }
+    }
+
+    pub fn add_coverage(&self, coverage: &mut Coverage) {
+        match &self.role {
+            Role::Store(driver) => driver.add_coverage(coverage),
+            Role::Member(driver) => {
+                coverage.add_counters("placement", driver.member.get_counters().iter());
+            }
+            Role::Starting(_) | Role::Client(..) | Role::Stale => {}
+        }
+    }
+
+    pub fn create_session(&self, environment: &Environment) -> Option<AnySession> {
+        let (node, recorder) = (self.machine.node, environment.recorder.clone());
+        match &self.role {
+            Role::Client(_, router) => {
+                Some(AnySession::Client(Session::new(node, router.clone(), recorder)))
+            }
+            Role::Store(driver) => Some(AnySession::Store(Session::new(
+                node,
+                driver.gateway.get_router().clone(),
+                recorder,
+            ))),
+            Role::Starting(_) | Role::Member(_) | Role::Stale => None,
+        }
+    }
+
+    pub fn spawn(&mut self, environment: &mut Environment, future: LocalBoxFuture<'static, ()>) {
+        self.get_runtime_driver().expect("the process is a client or a store").spawn(future);
+        // No call has ID 0, so this only runs the task, once the process is not paused.
+        let mut context = Context { environment, machine: &mut self.machine };
+        context.schedule_at(MonotonicTime(0), LocalEvent::RuntimeTimer(0));
+    }
+
+    fn get_runtime_driver(&mut self) -> Option<&mut RuntimeDriver> {
+        match &mut self.role {
+            Role::Store(driver) => Some(&mut driver.runtime_driver),
+            Role::Client(driver, _) => Some(driver),
+            Role::Starting(_) | Role::Member(_) | Role::Stale => None,
+        }
+    }
+
+    pub fn handle_event(&mut self, environment: &mut Environment, event: LocalEvent) {
+        let context = &mut Context { environment, machine: &mut self.machine };
+        match (event, &mut self.role) {
+            (LocalEvent::WitnessTimer, _) => {
+                let now = context.get_now();
+                if self.witness_timer.take_if(|time| *time <= now).is_some() {
+                    context.get_server().witness.flush(now);
+                    self.drive_witness(environment);
+                }
+            }
+            (LocalEvent::SyncLog, role) => {
+                let ServerState { log_writer, witness } = context.get_server();
+                let batch = log_writer.sync_batch(witness);
+                match role {
+                    Role::Store(driver) => driver.handle_synced_batch(context, batch),
+                    Role::Member(driver) => driver.handle_synced_batch(context, batch),
+                    _ => {}
+                }
+            }
+            (LocalEvent::RuntimeTimer(id), _) => {
+                if let Some(driver) = self.get_runtime_driver() {
+                    driver.wake_waiter(id, Err(CallError::NoReply));
+                }
+            }
+            (event, Role::Store(driver)) => driver.handle_event(context, event),
+            (event, Role::Member(driver)) => driver.handle_event(context, &event),
+            _ => {}
+        }
+        self.finish_step(environment);
+    }
+
+    pub fn handle_packet(&mut self, environment: &mut Environment, packet: Packet) {
+        match (packet.payload, self.get_runtime_driver()) {
+            (Payload::Message { stamp, message }, _) => {
+                if stamp.is_none_or(|stamp| self.admit(environment, packet.from, stamp, &message)) {
+                    self.handle_message(environment, packet.from, message);
+                }
+            }
+            (Payload::Refused { call_id }, Some(driver)) => {
+                driver.wake_waiter(call_id, Err(CallError::NotSent));
+            }
+            (Payload::Reset, Some(driver)) => driver.fail_calls(packet.from, packet.sent_at),
+            (_, None) => {}
+        }
+        self.finish_step(environment);
+    }
+
+    /// Passes a frame from another server through the witness. Returns whether the role gets it.
+    fn admit(
+        &mut self,
+        environment: &mut Environment,
+        from: NodeId,
+        stamp: Stamp,
+        message: &NodeMessage,
+    ) -> bool {
+        let mut context = Context { environment, machine: &mut self.machine };
+        let now = context.get_now();
+        let witness = &mut context.get_server().witness;
+        if let NodeMessage::Witness(payload) = message {
+            witness.handle_message(now, from, stamp, payload).expect("a witness message decodes");
+        } else if witness.admit(now, from, stamp) {
+            return true;
+        }
+        self.drive_witness(environment);
+        false
+    }
+
+    fn handle_message(
+        &mut self,
+        environment: &mut Environment,
+        from: NodeId,
+        message: NodeMessage,
+    ) {
+        let context = &mut Context { environment, machine: &mut self.machine };
+        match (message, &mut self.role) {
+            (NodeMessage::Reply { id, reply }, _) => {
+                if let Some(driver) = self.get_runtime_driver() {
+                    driver.wake_waiter(id, Ok(*reply));
+                }
+            }
+            (message, Role::Store(driver)) => driver.handle_message(context, from, message),
+            (message, Role::Member(driver)) => driver.handle_message(context, from, message),
+            (NodeMessage::Request { id, .. }, _) => {
+                let reply = Box::new(Err(Error::Unavailable("the node does not serve yet".into())));
+                context.send_message(from, NodeMessage::Reply { id, reply });
+            }
+            _ => {}
+        }
+    }
+
+    /// Carries out the witness's actions, and starts or stops the role as its status demands.
+    fn drive_witness(&mut self, environment: &mut Environment) {
+        let Some(server) = &mut self.machine.server else { return };
+        let actions: Vec<_> = server.witness.drain_actions().collect();
+        let timeout = server.witness.poll_timeout();
+        let is_serving = matches!(server.witness.get_status(), Status::Serving);
+        let is_stale = matches!(server.witness.get_status(), Status::Stale(_));
+        let context = &mut Context { environment, machine: &mut self.machine };
+        for action in actions {
+            match action {
+                Action::Send { to, payload } => {
+                    context.send_message(to, NodeMessage::Witness(payload))
+                }
+                Action::AppendLog { record } => {
+                    context.get_server().log_writer.append(Stream::Witness, record, None);
+                }
+            }
+        }
+        if !is_stale && self.witness_timer.is_none_or(|timer| timeout < timer) {
+            self.witness_timer = Some(timeout);
+            context.schedule_at(timeout, LocalEvent::WitnessTimer);
+        }
+        if is_stale && !matches!(self.role, Role::Stale) {
+            let node = context.machine.node;
+            assert!(
+                context.machine.is_disk_old,
+                "node {node} took its current disk for an old one"
+            );
+            context.environment.count_branch("old_disks_detected");
+            self.role = Role::Stale;
+        } else if is_serving && matches!(self.role, Role::Starting(_)) {
+            let Role::Starting(recovery) = std::mem::replace(&mut self.role, Role::Stale) else {
+                unreachable!("the role was just matched")
+            };
+            self.role = match recovery {
+                Recovery::Store { recovery, engine, is_first_start } => Role::Store(Box::new(
+                    StoreDriver::start(context, *recovery, engine, is_first_start),
+                )),
+                Recovery::Member(recovery) => {
+                    Role::Member(Box::new(MemberDriver::start(context, *recovery)))
+                }
+            };
+        }
+    }
+
+    /// Runs the tasks that an event has woken, and writes the records that it has appended.
+    fn finish_step(&mut self, environment: &mut Environment) {
+        let context = &mut Context { environment, machine: &mut self.machine };
+        match &mut self.role {
+            Role::Store(driver) => driver.run_gateway(context),
+            Role::Client(driver, _) => _ = driver.run_tasks(context),
+            Role::Starting(_) | Role::Member(_) | Role::Stale => {}
+        }
+        if let Some(ServerState { log_writer, witness }) = &mut context.machine.server
+            && log_writer.write_batch(witness)
+        {
+            context.schedule_disk_operation(LocalEvent::SyncLog);
+        }
+    }
+}
+
+fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, Recovery) {
+    let mut recovery = if NodeSet::MEMBERS.contains(node.id) {
+        Recovery::Member(Box::default())
+    } else {
+        let engine = node.storage.engine.clone();
+        let recovery = torpor_store::Recovery::new(engine.clone()).expect("the engine recovers");
+        Recovery::Store {
+            recovery: Box::new(recovery),
+            engine,
+            is_first_start: node.storage.is_first_start,
+        }
+    };
+    let mut witness_recovery = torpor_witness::Recovery::default();
+    let log = Log::open(node.storage.log_disk.clone(), |stream, record| {
+        match (stream, &mut recovery) {
+            (Stream::Witness, _) => witness_recovery.replay(record)?,
+            (Stream::Data, Recovery::Store { recovery, .. }) => recovery.replay(record)?,
+            (Stream::Data, Recovery::Member(recovery)) => recovery.replay(record)?,
+        }
+        Ok(())
+    });
+    let mut log = log.expect("the log recovers");
+    let config = WitnessConfig {
+        node: node.id,
+        placement_members: NodeSet::MEMBERS.to_vec(),
+        neighbors: match &recovery {
+            Recovery::Store { recovery, .. } => recovery.get_stores(),
+            Recovery::Member(_) => Vec::new(),
+        },
+        random_id: environment.random.draw_u64(),
+        leader_timeout: environment.config.store_tuning.leader_timeout,
+    };
+    let (mut witness, record) =
+        witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));
+    log.append(Stream::Witness, &record);
+    witness.handle_log_synced(log.sync().expect("the log syncs"));
+    (ServerState { log_writer: LogWriter::new(log), witness }, recovery)
+}

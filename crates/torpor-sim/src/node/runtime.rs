@@ -1,0 +1,249 @@
+//! The [`Network`] and [`Host`] of a simulated process. Its tasks queue commands, and the driver
+//! carries them out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, LocalBoxFuture};
+use parking_lot::Mutex;
+use torpor_proto::feed::FeedPoll;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::{Decision, DecisionRequest};
+use torpor_proto::request::{RegionRequest, Reply, Request};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
+use torpor_routing::{CallError, Host, Network};
+use torpor_store::StoreConfig;
+
+use super::LocalEvent;
+use super::context::Context;
+use crate::executor::Executor;
+use crate::random::Random;
+use crate::time::VirtualTime;
+
+type CallResult = Result<Reply, CallError>;
+
+/// The handle through which the tasks of one process reach the simulator.
+#[derive(Clone)]
+pub struct Runtime(Arc<Shared>);
+
+struct Shared {
+    /// `None` in a client.
+    store_config: Option<StoreConfig>,
+    state: Mutex<State>,
+}
+
+struct State {
+    now: MonotonicTime,
+    unix_ms: u64,
+    random: Random,
+    commands: Vec<Command>,
+}
+
+enum Command {
+    Call {
+        to: NodeId,
+        request: Box<Request>,
+        deadline: MonotonicTime,
+        sender: oneshot::Sender<CallResult>,
+    },
+    Sleep {
+        deadline: MonotonicTime,
+        sender: oneshot::Sender<()>,
+    },
+    Send {
+        to: NodeId,
+        message: NodeMessage,
+    },
+    Spawn(BoxFuture<'static, ()>),
+    Store(StoreCommand),
+}
+
+pub(super) enum StoreCommand {
+    CallWorker { worker_index: usize, request: RegionRequest, sender: oneshot::Sender<Reply> },
+    PollWorker { worker_index: usize, poll: Box<FeedPoll>, sender: oneshot::Sender<Reply> },
+    GetTimestamp(oneshot::Sender<Option<Timestamp>>),
+    Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
+    Finalize(AttemptId),
+}
+
+impl Runtime {
+    fn push_command(&self, command: Command) {
+        self.0.state.lock().commands.push(command);
+    }
+
+    async fn await_command<T>(&self, create: impl FnOnce(oneshot::Sender<T>) -> Command) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.push_command(create(sender));
+        receiver.await.expect("the driver answers every command while the process runs")
+    }
+
+    fn get_store_config(&self) -> &StoreConfig {
+        self.0.store_config.as_ref().expect("only a store is a host")
+    }
+
+    pub(super) fn send_reply(&self, to: NodeId, id: u64, reply: Reply) {
+        let message = NodeMessage::Reply { id, reply: Box::new(reply) };
+        self.push_command(Command::Send { to, message });
+    }
+}
+
+impl Network for Runtime {
+    async fn call(&self, node: NodeId, request: Request, deadline: MonotonicTime) -> CallResult {
+        let request = Box::new(request);
+        self.await_command(|sender| Command::Call { to: node, request, deadline, sender }).await
+    }
+
+    async fn sleep_until(&self, deadline: MonotonicTime) {
+        self.await_command(|sender| Command::Sleep { deadline, sender }).await;
+    }
+
+    fn now(&self) -> MonotonicTime {
+        self.0.state.lock().now
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        self.0.state.lock().unix_ms
+    }
+
+    fn get_random(&self) -> u64 {
+        self.0.state.lock().random.draw_u64()
+    }
+}
+
+impl Host for Runtime {
+    fn get_worker_count(&self) -> usize {
+        self.get_store_config().worker_count
+    }
+
+    fn get_worker_index(&self, region: RegionId) -> usize {
+        self.get_store_config().get_worker_index(region)
+    }
+
+    async fn call_worker(&self, worker_index: usize, request: RegionRequest) -> Reply {
+        let create = |sender| StoreCommand::CallWorker { worker_index, request, sender };
+        self.await_command(|sender| Command::Store(create(sender))).await
+    }
+
+    async fn poll_worker(&self, worker_index: usize, poll: Box<FeedPoll>) -> Reply {
+        let create = |sender| StoreCommand::PollWorker { worker_index, poll, sender };
+        self.await_command(|sender| Command::Store(create(sender))).await
+    }
+
+    async fn get_timestamp(&self) -> Option<Timestamp> {
+        self.await_command(|sender| Command::Store(StoreCommand::GetTimestamp(sender))).await
+    }
+
+    async fn decide(&self, request: DecisionRequest) -> Option<Decision> {
+        self.await_command(|sender| Command::Store(StoreCommand::Decide(request, sender))).await
+    }
+
+    fn finalize(&self, attempt: AttemptId) {
+        self.push_command(Command::Store(StoreCommand::Finalize(attempt)));
+    }
+
+    fn spawn(&self, future: BoxFuture<'static, ()>) {
+        self.push_command(Command::Spawn(future));
+    }
+}
+
+enum Waiter {
+    Sleep(oneshot::Sender<()>),
+    Call { to: NodeId, sent_at: VirtualTime, sender: oneshot::Sender<CallResult> },
+}
+
+/// The driver's side of a [`Runtime`]: the tasks, and the calls and sleeps that they wait for.
+pub(super) struct RuntimeDriver {
+    pub runtime: Runtime,
+    executor: Executor,
+    waiters: BTreeMap<u64, Waiter>,
+}
+
+impl RuntimeDriver {
+    pub fn new(context: &mut Context<'_>, store_config: Option<StoreConfig>) -> Self {
+        let state = Mutex::new(State {
+            now: context.get_now(),
+            unix_ms: context.get_unix_ms(),
+            random: context.environment.random.fork(),
+            commands: Vec::new(),
+        });
+        let runtime = Runtime(Arc::new(Shared { store_config, state }));
+        Self { runtime, executor: Executor::default(), waiters: BTreeMap::new() }
+    }
+
+    pub fn spawn(&mut self, future: LocalBoxFuture<'static, ()>) {
+        self.executor.spawn(future);
+    }
+
+    /// Ends a sleep or a call, unless it has ended already.
+    pub fn wake_waiter(&mut self, id: u64, call_result: CallResult) {
+        // A send fails if the task has dropped its future, which it may.
+        match self.waiters.remove(&id) {
+            Some(Waiter::Sleep(sender)) => _ = sender.send(()),
+            Some(Waiter::Call { sender, .. }) => _ = sender.send(call_result),
+            None => {}
+        }
+    }
+
+    pub fn fail_calls(&mut self, peer: NodeId, reset_at: VirtualTime) {
+        let is_affected = |waiter: &Waiter| matches!(*waiter, Waiter::Call { to, sent_at, .. } if to == peer && sent_at < reset_at);
+        for (_, waiter) in self.waiters.extract_if(.., |_, waiter| is_affected(waiter)) {
+            if let Waiter::Call { sender, .. } = waiter {
+                _ = sender.send(Err(CallError::NoReply));
+            }
+        }
+    }
+
+    /// Runs the tasks until they all wait, and returns their commands for the store.
+    pub fn run_tasks(&mut self, context: &mut Context<'_>) -> Vec<StoreCommand> {
+        let mut store_commands = Vec::new();
+        while self.executor.has_ready_tasks() {
+            let mut state = self.runtime.0.state.lock();
+            (state.now, state.unix_ms) = (context.get_now(), context.get_unix_ms());
+            drop(state);
+            self.executor.run_until_stalled();
+            let commands = std::mem::take(&mut self.runtime.0.state.lock().commands);
+            for command in commands {
+                match command {
+                    Command::Call { to, request, deadline, sender } => {
+                        let waiter = Waiter::Call { to, sent_at: context.environment.now, sender };
+                        let id = self.add_waiter(context, deadline, waiter);
+                        context.send_message(to, NodeMessage::Request { id, request });
+                    }
+                    Command::Sleep { deadline, sender } => {
+                        self.add_waiter(context, deadline, Waiter::Sleep(sender));
+                    }
+                    Command::Send { to, message } => context.send_message(to, message),
+                    Command::Spawn(future) => self.executor.spawn(future),
+                    Command::Store(command) => store_commands.push(command),
+                }
+            }
+        }
+        store_commands
+    }
+
+    fn add_waiter(
+        &mut self,
+        context: &mut Context<'_>,
+        deadline: MonotonicTime,
+        waiter: Waiter,
+    ) -> u64 {
+        context.environment.call_count += 1;
+        let id = context.environment.call_count;
+        self.waiters.insert(id, waiter);
+        // Time passes even in a task that keeps sleeping until the present.
+        let deadline = deadline.max(MonotonicTime(context.get_now().0 + 1));
+        context.schedule_at(deadline, LocalEvent::RuntimeTimer(id));
+        id
+    }
+}
+
+impl Drop for RuntimeDriver {
+    /// A queued future holds the runtime that holds it.
+    fn drop(&mut self) {
+        self.executor = Executor::default();
+        let commands = std::mem::take(&mut self.runtime.0.state.lock().commands);
+        drop(commands);
+    }
+}

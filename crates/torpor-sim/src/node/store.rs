@@ -1,0 +1,334 @@
+//! Drives a store: its control, its workers, its blocking tasks and its gateway.
+
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+use torpor_log::SegmentId;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::Decision;
+use torpor_proto::request::{RegionOperation, Reply, Request};
+use torpor_proto::{NodeId, RegionId, Timestamp};
+use torpor_routing::Gateway;
+use torpor_store::engine::{Engine, MemoryEngine};
+use torpor_store::{
+    Control, ControlAction, ControlInput, Recovery, StoreConfig, Task, TaskOutput, Token, Worker,
+    WorkerAction, WorkerInput,
+};
+
+use super::LocalEvent;
+use super::context::Context;
+use super::log_writer::SyncedBatch;
+use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
+use super::thread::{Thread, ThreadId};
+use crate::config::get_zone_index;
+use crate::coverage::Coverage;
+use crate::history::TrafficKind;
+use crate::node_set::{NodeSet, is_client};
+use crate::trace::Topic;
+
+pub(super) struct StoreDriver {
+    config: StoreConfig,
+    engine: Arc<MemoryEngine>,
+    control: Control,
+    control_thread: Thread<ControlInput>,
+    workers: Vec<Worker>,
+    worker_threads: Vec<Thread<WorkerInput>>,
+    pub gateway: Gateway<Runtime>,
+    pub runtime_driver: RuntimeDriver,
+    callers: Callers,
+    /// The segment that the current checkpoint began with, and the workers that are not ready.
+    checkpoint: Option<(SegmentId, usize)>,
+}
+
+enum Caller {
+    /// Has no region if it polls a feed.
+    Worker(Option<RegionId>, oneshot::Sender<Reply>),
+    Timestamp(oneshot::Sender<Option<Timestamp>>),
+    Decision(oneshot::Sender<Option<Decision>>),
+}
+
+/// The gateway's tasks that wait for the control or a worker. A task may stop waiting at any time.
+#[derive(Default)]
+struct Callers {
+    by_token: FxHashMap<Token, Caller>,
+    token_count: u64,
+}
+
+impl Callers {
+    fn insert(&mut self, caller: Caller) -> Token {
+        self.token_count += 1;
+        self.by_token.insert(Token(self.token_count), caller);
+        Token(self.token_count)
+    }
+
+    fn remove(&mut self, token: Token) -> Caller {
+        self.by_token.remove(&token).unwrap_or_else(|| panic!("{token:?} got a second reply"))
+    }
+
+    fn send_reply(&mut self, context: &mut Context<'_>, token: Token, reply: Reply) {
+        let Caller::Worker(region, sender) = self.remove(token) else {
+            panic!("a worker answered {token:?}, which the control was given")
+        };
+        let create_topic = || region.map_or(Topic::Round, |region| Topic::Regions(vec![region]));
+        context.record_trace(create_topic, format_args!("answers {token:?} {reply:?}"));
+        _ = sender.send(reply);
+    }
+}
+
+impl StoreDriver {
+    pub fn start(
+        context: &mut Context<'_>,
+        recovery: Recovery,
+        engine: Arc<MemoryEngine>,
+        is_first_start: bool,
+    ) -> Self {
+        let store = context.machine.node;
+        let mut placement_members = NodeSet::MEMBERS.to_vec();
+        placement_members.rotate_left(get_zone_index(store));
+        let config = StoreConfig {
+            store,
+            incarnation: context.get_server().witness.get_incarnation().counter,
+            placement_members,
+            worker_count: context.environment.config.get_worker_count(store),
+            seed: context.environment.random.draw_u64(),
+            tuning: context.environment.config.store_tuning.clone(),
+        };
+        let recovered = recovery.finish(config.clone(), context.get_now(), is_first_start);
+        let (control, workers) = recovered.expect("the store recovers");
+        let runtime_driver = RuntimeDriver::new(context, Some(config.clone()));
+        let topology = context.environment.topology.clone();
+        schedule_checkpoint(context);
+        Self {
+            engine,
+            control,
+            control_thread: Thread::start(context, ThreadId::Main),
+            worker_threads: (0..workers.len())
+                .map(|index| Thread::start(context, ThreadId::Worker(index)))
+                .collect(),
+            workers,
+            gateway: Gateway::new(runtime_driver.runtime.clone(), store, topology),
+            runtime_driver,
+            callers: Callers::default(),
+            checkpoint: None,
+            config,
+        }
+    }
+
+    pub fn add_coverage(&self, coverage: &mut Coverage) {
+        coverage.add_counters("store", self.control.get_counters().iter());
+        for worker in &self.workers {
+            coverage.add_counters("store", worker.get_counters().iter());
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context<'_>,
+        from: NodeId,
+        message: NodeMessage,
+    ) {
+        match message {
+            NodeMessage::Region(message) => {
+                let thread = &mut self.worker_threads[self.config.get_worker_index(message.region)];
+                thread.push_input(context, WorkerInput::Message { from, message });
+            }
+            NodeMessage::Check(message) => {
+                self.control_thread.push_input(context, ControlInput::Check { from, message });
+            }
+            NodeMessage::FromPlacement(message) => {
+                self.control_thread
+                    .push_input(context, ControlInput::FromPlacement { from, message });
+            }
+            NodeMessage::Request { id, request } => self.serve_request(from, id, *request),
+            message => panic!("node {from} sent {message:?} to a store"),
+        }
+    }
+
+    fn serve_request(&mut self, from: NodeId, id: u64, request: Request) {
+        let gateway = self.gateway.clone();
+        self.runtime_driver.spawn(Box::pin(async move {
+            let reply = if is_client(from) {
+                gateway.handle_client_request(request).await
+            } else {
+                gateway.handle_peer_request(request).await
+            };
+            gateway.get_host().send_reply(from, id, reply);
+        }));
+    }
+
+    pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
+        for (worker_index, thread) in self.worker_threads.iter_mut().enumerate() {
+            let last = batch.sequences.iter().rfind(|(index, _)| *index == worker_index);
+            if let Some(&(_, sequence)) = last {
+                thread.push_input(context, WorkerInput::LogSynced { sequence });
+            }
+            if batch.new_segment.is_some() {
+                thread.push_input(context, WorkerInput::Checkpoint);
+            }
+        }
+        if let Some(segment) = batch.new_segment {
+            self.checkpoint = Some((segment, self.workers.len()));
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context<'_>, event: LocalEvent) {
+        match event {
+            LocalEvent::RunThread(id) | LocalEvent::ThreadTimer(id) => match id {
+                ThreadId::Main if self.control_thread.handle_event(context, &event) => {
+                    self.run_control(context);
+                }
+                ThreadId::Worker(index)
+                    if self.worker_threads[index].handle_event(context, &event) =>
+                {
+                    self.run_worker(context, index);
+                }
+                _ => {}
+            },
+            LocalEvent::RunTask { worker_index, task } => {
+                self.run_task(context, worker_index, *task)
+            }
+            LocalEvent::StartCheckpoint => context.get_server().log_writer.request_segment(),
+            LocalEvent::FlushEngine => {
+                self.engine.flush();
+                let (segment, _) = self.checkpoint.take().expect("a checkpoint has started");
+                context.get_server().log_writer.request_deletion(segment);
+                context.environment.count_branch("store_checkpoints");
+                schedule_checkpoint(context);
+            }
+            _ => unreachable!("the process handles the other events"),
+        }
+    }
+
+    fn run_control(&mut self, context: &mut Context<'_>) {
+        let now = context.get_now();
+        self.control_thread.take_inputs().for_each(|input| self.control.handle_input(now, input));
+        self.control.flush(now);
+        for action in self.control.drain_actions() {
+            match action {
+                ControlAction::Send { to, message } => context.send_message(to, message),
+                ControlAction::ToWorker { worker_index, message } => {
+                    context.record_trace(
+                        || Topic::Round,
+                        format_args!("w{worker_index} <- {message:?}"),
+                    );
+                    let thread = &mut self.worker_threads[worker_index];
+                    thread.push_input(context, WorkerInput::FromControl(message));
+                }
+                ControlAction::Timestamp { token, timestamp } => match self.callers.remove(token) {
+                    Caller::Timestamp(sender) => _ = sender.send(timestamp),
+                    _ => panic!("{token:?} did not ask for a timestamp"),
+                },
+                ControlAction::Decision { token, decision } => match self.callers.remove(token) {
+                    Caller::Decision(sender) => _ = sender.send(decision),
+                    _ => panic!("{token:?} did not ask for a decision"),
+                },
+            }
+        }
+        self.control_thread.set_timeout(context, self.control.poll_timeout());
+    }
+
+    fn run_worker(&mut self, context: &mut Context<'_>, worker_index: usize) {
+        let now = context.get_now();
+        let (worker, thread) =
+            (&mut self.workers[worker_index], &mut self.worker_threads[worker_index]);
+        thread.take_inputs().for_each(|input| worker.handle_input(now, input));
+        worker.flush(now);
+        for action in worker.drain_actions() {
+            match action {
+                WorkerAction::Send { to, message } => {
+                    context.send_message(to, NodeMessage::Region(message));
+                }
+                WorkerAction::Reply { token, reply } => {
+                    self.callers.send_reply(context, token, reply)
+                }
+                WorkerAction::ToControl(message) => {
+                    context.record_trace(
+                        || Topic::Round,
+                        format_args!("w{worker_index} -> {message:?}"),
+                    );
+                    self.control_thread.push_input(context, ControlInput::FromWorker(message));
+                }
+                WorkerAction::AppendLog { sequence, record } => {
+                    context.append_log(worker_index, sequence, record);
+                }
+                WorkerAction::RunTask(task) => {
+                    let task = Box::new(task);
+                    context.schedule_disk_operation(LocalEvent::RunTask { worker_index, task });
+                }
+                WorkerAction::CheckpointReady => {
+                    let (_, unready_count) =
+                        self.checkpoint.as_mut().expect("a checkpoint has started");
+                    *unready_count -= 1;
+                    if *unready_count == 0 {
+                        context.schedule_disk_operation(LocalEvent::FlushEngine);
+                    }
+                }
+            }
+        }
+        thread.set_timeout(context, worker.poll_timeout());
+    }
+
+    fn run_task(&mut self, context: &mut Context<'_>, worker_index: usize, task: Task) {
+        match task.run(&*self.engine) {
+            TaskOutput::Reply { token, reply } => self.callers.send_reply(context, token, reply),
+            TaskOutput::Send { to, message } => {
+                context.send_message(to, NodeMessage::Region(message))
+            }
+            TaskOutput::ToWorker(result) => {
+                let thread = &mut self.worker_threads[worker_index];
+                thread.push_input(context, WorkerInput::TaskFinished(result));
+            }
+        }
+    }
+
+    pub fn run_gateway(&mut self, context: &mut Context<'_>) {
+        for command in self.runtime_driver.run_tasks(context) {
+            match command {
+                StoreCommand::CallWorker { worker_index, request, sender } => {
+                    let region = request.region;
+                    if let Some(kind) = classify_operation(&request.operation) {
+                        context.environment.record_traffic(region, self.config.store, kind);
+                    }
+                    let token = self.callers.insert(Caller::Worker(Some(region), sender));
+                    let text = format_args!("receives {token:?} {request:?}");
+                    context.record_trace(|| Topic::Regions(vec![region]), text);
+                    let thread = &mut self.worker_threads[worker_index];
+                    thread.push_input(context, WorkerInput::Request { token, request });
+                }
+                StoreCommand::PollWorker { worker_index, poll, sender } => {
+                    let token = self.callers.insert(Caller::Worker(None, sender));
+                    let thread = &mut self.worker_threads[worker_index];
+                    thread.push_input(context, WorkerInput::PollFeed { token, poll });
+                }
+                StoreCommand::GetTimestamp(sender) => {
+                    let token = self.callers.insert(Caller::Timestamp(sender));
+                    self.control_thread.push_input(context, ControlInput::GetTimestamp { token });
+                }
+                StoreCommand::Decide(request, sender) => {
+                    let token = self.callers.insert(Caller::Decision(sender));
+                    self.control_thread
+                        .push_input(context, ControlInput::Decide { token, request });
+                }
+                StoreCommand::Finalize(attempt) => {
+                    self.control_thread.push_input(context, ControlInput::Finalize(attempt));
+                }
+            }
+        }
+    }
+}
+
+fn schedule_checkpoint(context: &mut Context<'_>) {
+    let interval = context.environment.config.checkpoint_interval;
+    let delay = context.environment.random.draw_duration(2 * interval);
+    context.schedule_after(delay, LocalEvent::StartCheckpoint);
+}
+
+fn classify_operation(operation: &RegionOperation) -> Option<TrafficKind> {
+    match operation {
+        RegionOperation::GetReplicaStatus => None,
+        RegionOperation::Read(_) => Some(TrafficKind::ReadRequest),
+        RegionOperation::Lock(_) => Some(TrafficKind::LockRequest),
+        _ => Some(TrafficKind::WriteRequest),
+    }
+}

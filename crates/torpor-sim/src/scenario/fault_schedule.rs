@@ -1,0 +1,208 @@
+//! Decides when faults begin and end, and whom they hit.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+use torpor_proto::{NodeId, RegionId};
+
+use super::fault_kinds::{FaultKind, draw_faults};
+use crate::cluster::Cluster;
+use crate::fault::{Fault, FaultId, MessageFilter};
+use crate::filters;
+use crate::node::Storage;
+use crate::node_set::NodeSet;
+use crate::random::Random;
+use crate::time::VirtualTime;
+
+/// The steps of a protocol after which a fault does the most harm.
+const TRIGGERS: [MessageFilter; 11] = [
+    filters::GRANTED_VOTES,
+    filters::VOTE_REQUESTS,
+    filters::APPENDS,
+    filters::APPEND_ACCEPTANCES,
+    filters::READ_QUERIES,
+    filters::SNAPSHOT_CHUNKS,
+    filters::LOCK_REQUESTS,
+    filters::COMMIT_DECISION_REQUESTS,
+    filters::DECISION_REPLIES,
+    filters::RESOLVE_REQUESTS,
+    filters::OUTCOME_REPLIES,
+];
+const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Witnesses detect a copy once they have been in contact with the node for about 2 s after it.
+const OLD_DISK_CONTACT: Duration = Duration::from_millis(2500);
+/// Two clocks that are further off move the service past the retry window of every client.
+const MAX_MAJORITY_CLOCK_OFFSET_MS: i64 = 20_000;
+
+pub(super) struct FaultSchedule {
+    random: Random,
+    kinds: Vec<(FaultKind, u32)>,
+    triggers: Vec<(MessageFilter, u32)>,
+    trigger_percent: u32,
+    max_interval: Duration,
+    max_duration_ms: u64,
+    /// The most groups of faults that are active at once.
+    max_group_count: usize,
+    groups: Vec<FaultGroup>,
+    next_fault: VirtualTime,
+    /// The next fault comes after this message, or at `next_fault` if there is none by then.
+    trigger: Option<MessageFilter>,
+    /// The target that the trigger has chosen.
+    target: Option<NodeId>,
+    /// The only member whose clock can be far off.
+    drifting_member: NodeId,
+    old_disk: Option<OldDiskPlan>,
+}
+
+/// Faults that began together, each with the time of its repair.
+type FaultGroup = Vec<(FaultId, VirtualTime)>;
+
+/// At most one node per run loses its disk, since the node never returns.
+struct OldDiskPlan {
+    node: NodeId,
+    copy_time: VirtualTime,
+    copy: Option<Storage>,
+}
+
+impl FaultSchedule {
+    pub fn draw(mut random: Random, cluster: &Cluster) -> Self {
+        let now = cluster.get_time();
+        let servers = (cluster.get_stores() | NodeSet::MEMBERS).to_vec();
+        let old_disk = random.draw_bool(15).then(|| OldDiskPlan {
+            node: random.choose(&servers),
+            copy_time: now + random.draw_duration(Duration::from_secs(40)),
+            copy: None,
+        });
+        Self {
+            kinds: random.draw_swarm(FaultKind::VARIANTS),
+            triggers: random.draw_swarm(&TRIGGERS),
+            trigger_percent: random.choose(&[0, 30, 80]),
+            max_interval: Duration::from_millis(random.choose(&[500, 2000, 5000, 15_000])),
+            max_duration_ms: random.choose(&[1600, 6400, 12_800]),
+            max_group_count: random.choose(&[1, 2, 2, 3, 5]),
+            groups: Vec::new(),
+            next_fault: now + random.draw_duration(Duration::from_secs(6)),
+            trigger: None,
+            target: None,
+            drifting_member: random.choose(&NodeSet::MEMBERS.to_vec()),
+            old_disk,
+            random,
+        }
+    }
+
+    /// Injects and repairs the faults that are due, and returns the time of the next step.
+    pub fn run_due(&mut self, cluster: &mut Cluster) -> VirtualTime {
+        let now = cluster.get_time();
+        for group in &mut self.groups {
+            group.extract_if(.., |(_, end)| *end <= now).for_each(|(id, _)| cluster.repair(id));
+        }
+        self.groups.retain(|group| !group.is_empty());
+        if self.next_fault <= now {
+            self.run_old_disk_plan(cluster);
+            if self.groups.len() < self.max_group_count {
+                self.inject_group(cluster);
+            }
+            (self.trigger, self.target) = (None, None);
+            self.next_fault = now + self.random.draw_duration(self.max_interval);
+            if self.random.draw_bool(self.trigger_percent) {
+                self.trigger = Some(self.random.choose_weighted(&self.triggers));
+                self.next_fault = self.next_fault + TRIGGER_TIMEOUT;
+            }
+        }
+        self.groups.iter().flatten().map(|(_, end)| *end).fold(self.next_fault, Ord::min)
+    }
+
+    /// Lets time pass until `deadline`, or until the trigger fires.
+    pub fn advance_until(&mut self, cluster: &mut Cluster, deadline: VirtualTime) {
+        let duration = deadline - cluster.get_time();
+        let is_armed = self.next_fault - cluster.get_time() <= TRIGGER_TIMEOUT;
+        let Some(trigger) = self.trigger.filter(|_| is_armed) else {
+            return cluster.advance(duration);
+        };
+        if let Some(message) = cluster.wait_for_message(trigger, duration) {
+            cluster.environment.count_branch("triggered_faults");
+            let max_delay = Duration::from_millis(self.random.choose(&[0, 0, 3, 30, 150]));
+            self.next_fault = cluster.get_time() + self.random.draw_duration(max_delay);
+            (self.trigger, self.target) =
+                (None, Some(self.random.choose(&[message.from, message.to])));
+        }
+    }
+
+    /// Ends the faults. Some runs first cut all power, so that only what is durable remains.
+    pub fn finish(mut self, cluster: &mut Cluster) {
+        if self.random.draw_bool(25) {
+            for node in (cluster.get_stores() | NodeSet::MEMBERS).iter() {
+                cluster.inject(Fault::Crash { node, is_power_loss: true });
+            }
+        }
+        cluster.repair_all();
+    }
+
+    fn inject_group(&mut self, cluster: &mut Cluster) {
+        let kind = self.random.choose_weighted(&self.kinds);
+        let target = self.target.unwrap_or_else(|| self.draw_target(cluster));
+        let end = cluster.get_time() + self.random.draw_log_uniform_ms(100, self.max_duration_ms);
+        let mut group = Vec::new();
+        for mut fault in draw_faults(&mut self.random, cluster, kind, target) {
+            if let Fault::StepClock { node, offset_ms } = &mut fault
+                && *node != self.drifting_member
+                && NodeSet::MEMBERS.contains(*node)
+            {
+                *offset_ms =
+                    (*offset_ms).clamp(-MAX_MAJORITY_CLOCK_OFFSET_MS, MAX_MAJORITY_CLOCK_OFFSET_MS);
+            }
+            let stagger =
+                self.random.draw_duration(Duration::from_millis(300) * group.len() as u32);
+            group.push((cluster.inject(fault), end + stagger));
+        }
+        self.groups.push(group);
+    }
+
+    fn draw_target(&mut self, cluster: &Cluster) -> NodeId {
+        let any_member = self.random.choose(&NodeSet::MEMBERS.to_vec());
+        match self.random.draw_usize(0, 9) {
+            0..4 => cluster.get_leader(self.draw_busy_region(cluster)),
+            4..7 => self.random.choose(&cluster.get_stores().to_vec()),
+            7 => cluster.get_placement_leader().unwrap_or(any_member),
+            8 => any_member,
+            _ => self.random.choose(&cluster.get_clients()),
+        }
+    }
+
+    fn draw_busy_region(&mut self, cluster: &Cluster) -> RegionId {
+        let history = cluster.environment.recorder.history.borrow();
+        let recent = history.traffic.iter().nth_back(self.random.draw_usize(0, 100));
+        recent.map_or(RegionId(1), |record| record.region)
+    }
+
+    fn run_old_disk_plan(&mut self, cluster: &mut Cluster) {
+        let now = cluster.get_time();
+        let Some(plan) = self.old_disk.as_mut().filter(|plan| plan.copy_time <= now) else {
+            return;
+        };
+        if plan.copy.is_none() {
+            let is_empty = self.random.draw_bool(30);
+            plan.copy = Some(if is_empty {
+                cluster.create_empty_disk()
+            } else {
+                cluster.copy_disk(plan.node)
+            });
+            plan.copy_time = now;
+        }
+        if has_witnesses(cluster, plan.node, plan.copy_time) && self.random.draw_bool(50) {
+            cluster.replace_disk(plan.node, plan.copy.take().expect("the copy was just checked"));
+            self.old_disk = None;
+        }
+    }
+}
+
+/// Returns whether every server has been in contact with `node` for long enough since `copy_time`.
+fn has_witnesses(cluster: &Cluster, node: NodeId, copy_time: VirtualTime) -> bool {
+    let servers = cluster.get_stores() | NodeSet::MEMBERS;
+    let timeline = &cluster.environment.recorder.history.borrow().timeline;
+    let contact =
+        timeline.find_interval(copy_time, OLD_DISK_CONTACT, cluster.get_time(), |connectivity| {
+            servers.iter().all(|server| connectivity.are_connected(node, server))
+        });
+    contact.is_some()
+}

@@ -1,0 +1,84 @@
+//! A random scenario: a cluster, a workload and a fault schedule, all drawn from one seed.
+
+mod consumers;
+mod fault_kinds;
+mod fault_schedule;
+mod operations;
+mod workload;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use crate::checker::{Property, Violation};
+use crate::cluster::Cluster;
+use crate::config::ClusterConfig;
+use crate::coverage::Coverage;
+use crate::random::Random;
+use crate::trace::{Trace, TraceFilter};
+use consumers::Consumers;
+use fault_schedule::FaultSchedule;
+use workload::Workload;
+
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// The virtual time of load and faults. Recovery and the audit follow it.
+    pub duration: Duration,
+    pub trace_filter: Option<TraceFilter>,
+}
+
+impl Default for RunOptions {
+    fn default() -> Self {
+        Self { duration: Duration::from_secs(60), trace_filter: None }
+    }
+}
+
+#[derive(Debug)]
+pub struct RunReport {
+    pub config: ClusterConfig,
+    pub violations: Vec<Violation>,
+    /// Equal in every run of one seed.
+    pub digest: u64,
+    pub coverage: Coverage,
+    pub trace: Trace,
+}
+
+pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
+    let mut random = Random::new(seed);
+    let config = ClusterConfig {
+        trace_filter: options.trace_filter.clone(),
+        ..ClusterConfig::draw(&mut random)
+    };
+    let mut cluster = Cluster::create_stopped(config.clone());
+    // After a panic the cluster is only read, for the report.
+    let result =
+        catch_unwind(AssertUnwindSafe(|| run_scenario(&mut cluster, random, options.duration)));
+    let violations = result.unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("panic");
+        vec![Property::Assertion.report(cluster.get_time(), None, message.into())]
+    });
+    RunReport {
+        config,
+        violations,
+        digest: cluster.get_digest(),
+        coverage: cluster.get_coverage(),
+        trace: cluster.take_trace(),
+    }
+}
+
+fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -> Vec<Violation> {
+    cluster.bootstrap();
+    let end_time = cluster.get_time() + duration;
+    let mut workload = Workload::draw(random.fork(), cluster);
+    let mut consumers = Consumers::draw(random.fork(), cluster);
+    let mut faults = FaultSchedule::draw(random.fork(), cluster);
+    while cluster.get_time() < end_time {
+        let next_times =
+            [workload.run_due(cluster), consumers.run_due(cluster), faults.run_due(cluster)];
+        let next_time = next_times.into_iter().fold(end_time, Ord::min);
+        faults.advance_until(cluster, next_time);
+    }
+    faults.finish(cluster);
+    workload.finish(cluster);
+    cluster.find_violations()
+}

@@ -1,0 +1,147 @@
+//! A recorded feed consumer.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_routing::{Delivery, FeedEvent, FeedOptions, FeedStart, Network};
+
+use super::Session;
+use crate::history::{FeedRecord, Recorder, SubscriptionRecord};
+
+#[derive(Clone, Debug, Default)]
+pub struct ConsumerOptions {
+    /// Sorted and disjoint. None means all keys.
+    pub ranges: Vec<KeyRange>,
+    pub is_ordered: bool,
+    /// The time that the consumer spends on each batch of events.
+    pub processing_duration: Duration,
+    /// Where the consumer starts, and keeps its checkpoint.
+    pub progress: FeedProgress,
+}
+
+/// The minimum resolved timestamp that a consumer has received. It outlives the consumer, and a
+/// consumer that starts without one starts at a fresh timestamp.
+#[derive(Clone, Debug, Default)]
+pub struct FeedProgress(Rc<Cell<Option<Timestamp>>>);
+
+impl FeedProgress {
+    pub fn starting_after(start_ts: Timestamp) -> Self {
+        Self(Rc::new(Cell::new(Some(start_ts))))
+    }
+
+    pub fn get_resolved_ts(&self) -> Option<Timestamp> {
+        self.0.get()
+    }
+}
+
+impl<N: Network> Session<N> {
+    /// Consumes the feed until its resolved timestamp reaches `end_ts`, or the task is dropped.
+    pub async fn consume_feed(
+        &self,
+        options: ConsumerOptions,
+        end_ts: Timestamp,
+    ) -> Result<(), Error> {
+        let ConsumerOptions { mut ranges, is_ordered, processing_duration, progress } = options;
+        let feed_options = FeedOptions {
+            ranges: ranges.clone(),
+            start: progress.get_resolved_ts().map_or(FeedStart::Now, FeedStart::After),
+            delivery: if is_ordered { Delivery::Ordered } else { Delivery::PerRegion },
+        };
+        let mut feed = self.router.subscribe(feed_options, self.timeout).await?;
+        let start_ts = progress.get_resolved_ts().unwrap_or(feed.get_start_ts());
+        progress.0.set(Some(start_ts));
+        if ranges.is_empty() {
+            ranges.push(KeyRange::default());
+        }
+        let mut subscription = Subscription::new(
+            &self.recorder,
+            SubscriptionRecord {
+                node: self.node,
+                ranges,
+                is_ordered,
+                is_eager: processing_duration.is_zero(),
+                started: self.recorder.now.get(),
+                ended: None,
+                start_ts,
+                events: Vec::new(),
+                error: None,
+            },
+        );
+        while progress.get_resolved_ts() < Some(end_ts) {
+            let events =
+                feed.read_events().await.inspect_err(|error| subscription.record_error(error))?;
+            for event in events {
+                if let FeedEvent::Resolved(resolved_ts) = event {
+                    progress.0.set(Some(resolved_ts));
+                }
+                subscription.record_event(event);
+            }
+            if !processing_duration.is_zero() {
+                self.sleep(processing_duration).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes one subscription's record, and expands group values into the values of their regions.
+struct Subscription<'a> {
+    recorder: &'a Recorder,
+    record_index: usize,
+    group_values: FxHashMap<u64, Timestamp>,
+    /// For each region of the history.
+    region_groups: Vec<Option<u64>>,
+}
+
+impl<'a> Subscription<'a> {
+    fn new(recorder: &'a Recorder, record: SubscriptionRecord) -> Self {
+        let mut history = recorder.history.borrow_mut();
+        history.subscriptions.push(record);
+        Self {
+            recorder,
+            record_index: history.subscriptions.len() - 1,
+            group_values: FxHashMap::default(),
+            region_groups: vec![None; history.regions.len()],
+        }
+    }
+
+    fn record_event(&mut self, event: FeedEvent) {
+        let moment = self.recorder.take_moment();
+        let history = &mut *self.recorder.history.borrow_mut();
+        let record = match event {
+            FeedEvent::Txn(write) => FeedRecord::Write(write),
+            FeedEvent::Resolved(resolved_ts) => FeedRecord::Resolved(resolved_ts),
+            FeedEvent::Region { region, group, .. } => {
+                let region_index = history.get_region_index(region);
+                self.region_groups[region_index] = Some(group);
+                let value =
+                    self.group_values.get(&group).expect("a group is announced before its regions");
+                FeedRecord::RegionResolved(region_index, *value)
+            }
+            FeedEvent::GroupResolved { group, ts } => {
+                self.group_values.insert(group, ts);
+                let members =
+                    self.region_groups.iter().enumerate().filter(|(_, id)| **id == Some(group));
+                let records =
+                    members.map(|(index, _)| (moment, FeedRecord::RegionResolved(index, ts)));
+                return history.subscriptions[self.record_index].events.extend(records);
+            }
+        };
+        history.subscriptions[self.record_index].events.push((moment, record));
+    }
+
+    fn record_error(&self, error: &Error) {
+        self.recorder.history.borrow_mut().subscriptions[self.record_index].error =
+            Some(error.clone());
+    }
+}
+
+impl Drop for Subscription<'_> {
+    fn drop(&mut self) {
+        let mut history = self.recorder.history.borrow_mut();
+        history.subscriptions[self.record_index].ended = Some(self.recorder.now.get());
+    }
+}
