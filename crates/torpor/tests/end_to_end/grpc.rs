@@ -1,0 +1,200 @@
+//! The public gRPC API, through generated stubs alone.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use futures::{TryStreamExt, stream};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
+use torpor_api::v1::torpor_client::TorporClient;
+use torpor_api::v1::{self, condition, feed_event, mutation, operation, operation_result};
+
+use crate::harness::{REGION_COUNT, TestCluster, limit_time, wait_until};
+
+pub async fn open_channel(cluster: &TestCluster, store_index: usize) -> Channel {
+    let uri = format!("http://{}", cluster.local.get_endpoints()[store_index]);
+    Endpoint::from_shared(uri).unwrap().connect().await.unwrap()
+}
+
+async fn connect_stub(cluster: &TestCluster, store_index: usize) -> TorporClient<Channel> {
+    TorporClient::new(open_channel(cluster, store_index).await)
+}
+
+fn build_put(key: &'static str, value: &'static str) -> v1::Mutation {
+    let put = mutation::Put { key: key.into(), value: value.into() };
+    v1::Mutation { kind: Some(mutation::Kind::Put(put)) }
+}
+
+fn build_commit(mutations: impl Into<Vec<v1::Mutation>>) -> v1::CommitRequest {
+    v1::CommitRequest { mutations: mutations.into(), ..Default::default() }
+}
+
+#[track_caller]
+fn assert_error<T: std::fmt::Debug>(result: Result<T, Status>, grpc_code: Code, stable_code: &str) {
+    let status = result.unwrap_err();
+    assert_eq!(status.code(), grpc_code, "{status:?}");
+    assert_eq!(status.metadata().get("torpor-error-code").unwrap(), stable_code);
+    assert!(status.message().starts_with(stable_code), "{status:?}");
+}
+
+#[tokio::test]
+async fn store_offers_reflection_health_status_and_region() {
+    let cluster = TestCluster::start().await;
+    let channel = open_channel(&cluster, 0).await;
+    let message_request = Some(MessageRequest::FileContainingSymbol("torpor.v1.Torpor".into()));
+    let requests = stream::iter([ServerReflectionRequest { message_request, host: String::new() }]);
+    let mut reflection = ServerReflectionClient::new(channel.clone());
+    let mut responses = reflection.server_reflection_info(requests).await.unwrap().into_inner();
+    let response = responses.message().await.unwrap().unwrap().message_response;
+    assert!(matches!(response, Some(MessageResponse::FileDescriptorResponse(_))), "{response:?}");
+
+    let health = HealthClient::new(channel.clone()).check(HealthCheckRequest::default()).await;
+    assert_eq!(health.unwrap().into_inner().status(), ServingStatus::Serving);
+
+    let mut stub = TorporClient::new(channel);
+    let status = stub.get_status(v1::GetStatusRequest {}).await.unwrap().into_inner();
+    assert_eq!((status.stores.len(), status.placement_members.len()), (3, 3));
+    assert_eq!(status.regions.unwrap().total, REGION_COUNT as u64);
+    let region =
+        stub.get_region(v1::GetRegionRequest { key: "c1".into() }).await.unwrap().into_inner();
+    assert_eq!(region.range, Some(v1::KeyRange { start: "c".into(), end: "d".into() }));
+    assert_eq!(region.replicas.len(), 3);
+}
+
+#[tokio::test]
+async fn commit_checks_conditions_and_read_set_and_is_safe_to_resend() {
+    let cluster = TestCluster::start().await;
+    let (mut stub, mut other_stub) =
+        (connect_stub(&cluster, 0).await, connect_stub(&cluster, 1).await);
+    let first_try_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let expected = Some(condition::Expected::Absent(true));
+    let mut request = v1::CommitRequest {
+        conditions: vec![v1::Condition { key: "a1".into(), expected }],
+        identity: Some(v1::TxnIdentity { id: vec![7; 16].into(), first_try_ms }),
+        ..build_commit([build_put("d1", ""), build_put("a1", "v")])
+    };
+    let response = stub.commit(request.clone()).await.unwrap().into_inner();
+    assert!(response.committed);
+    assert_eq!(other_stub.commit(request.clone()).await.unwrap().into_inner(), response);
+    request.identity = None;
+    let failed = stub.commit(request).await.unwrap().into_inner().failed_condition.unwrap();
+    assert_eq!(
+        (failed.actual_value, failed.actual_commit_ts),
+        (Some("v".into()), response.commit_ts)
+    );
+
+    let keys = vec!["d1".into(), "b1".into()];
+    let request = v1::MultiGetRequest { keys: keys.clone(), options: None };
+    let snapshot = other_stub.multi_get(request).await.unwrap().into_inner();
+    let values: Vec<_> = snapshot.rows.into_iter().map(|row| row.value).collect();
+    assert_eq!(values, [Some("".into()), None]);
+
+    let read_set = Some(v1::ReadSet { read_ts: snapshot.read_ts, keys, ranges: vec![] });
+    let request = v1::CommitRequest { read_set, ..build_commit([build_put("c1", "derived")]) };
+    assert!(stub.commit(request.clone()).await.unwrap().into_inner().committed);
+    stub.delete(v1::DeleteRequest { key: "d1".into(), identity: None }).await.unwrap();
+    assert_error(stub.commit(request).await, Code::Aborted, "conflict");
+}
+
+#[tokio::test]
+async fn page_token_keeps_the_snapshot_at_another_store() {
+    let cluster = TestCluster::start().await;
+    let (mut stub, mut other_stub) =
+        (connect_stub(&cluster, 0).await, connect_stub(&cluster, 2).await);
+    stub.commit(build_commit(["a1", "a2", "b1", "d1"].map(|key| build_put(key, "old"))))
+        .await
+        .unwrap();
+    let request = v1::ScanRequest { reverse: true, limit: 1, ..Default::default() };
+    let mut page = stub.scan(request).await.unwrap().into_inner();
+    stub.commit(build_commit([build_put("a1", "new"), build_put("a3", "new")])).await.unwrap();
+
+    let (read_ts, mut rows) = (page.read_ts, page.rows);
+    while !page.next_page_token.is_empty() {
+        let request =
+            v1::ScanRequest { page_token: page.next_page_token, limit: 2, ..Default::default() };
+        page = other_stub.scan(request).await.unwrap().into_inner();
+        assert!(page.read_ts == read_ts && page.rows.len() <= 2, "{page:?}");
+        rows.append(&mut page.rows);
+    }
+    assert_eq!(
+        rows.iter().map(|row| &row.key[..]).collect::<Vec<_>>(),
+        [b"d1", b"b1", b"a2", b"a1"]
+    );
+    assert!(rows.iter().all(|row| row.value() == b"old"));
+}
+
+#[tokio::test]
+async fn batch_answers_each_operation_and_feed_delivers_the_writes() {
+    let cluster = TestCluster::start().await;
+    let mut stub = connect_stub(&cluster, 1).await;
+    let mut feed = stub.feed(v1::FeedRequest::default()).await.unwrap().into_inner();
+
+    let mut operations = vec![v1::Operation { id: 0, request: None }];
+    operations.extend((1..=1000).map(|id| {
+        let put =
+            v1::PutRequest { key: format!("b{id}").into(), value: "v".into(), identity: None };
+        v1::Operation { id, request: Some(operation::Request::Put(put)) }
+    }));
+    let responses = stub.batch(stream::iter([v1::BatchRequest { operations }])).await.unwrap();
+    let responses: Vec<_> = limit_time(responses.into_inner().try_collect()).await.unwrap();
+    let mut written_keys = BTreeMap::new();
+    for result in responses.into_iter().flat_map(|response| response.results) {
+        match result.response.unwrap() {
+            operation_result::Response::Put(put) => {
+                written_keys.insert(put.commit_ts, format!("b{}", result.id));
+            }
+            operation_result::Response::Error(error) if result.id == 0 => {
+                assert_eq!(error.code, "invalid_argument");
+            }
+            response => panic!("operation {} gave {response:?}", result.id),
+        }
+    }
+    assert_eq!(written_keys.len(), 1000);
+
+    while !written_keys.is_empty() {
+        for event in limit_time(feed.message()).await.unwrap().unwrap().events {
+            if let Some(feed_event::Event::Txn(txn)) = event.event {
+                let (commit_ts, key) = written_keys.pop_first().unwrap();
+                assert_eq!((txn.commit_ts, &txn.changes[0].key[..]), (commit_ts, key.as_bytes()));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn refused_requests_have_stable_codes_and_change_nothing() {
+    let cluster = TestCluster::start().await;
+    let mut stub = connect_stub(&cluster, 0).await;
+    let unknown_kind = build_commit([build_put("a1", "v"), v1::Mutation { kind: None }]);
+    assert_error(stub.commit(unknown_kind).await, Code::InvalidArgument, "invalid_argument");
+    let oversized =
+        v1::PutRequest { key: "a1".into(), value: vec![0; 9 << 20].into(), identity: None };
+    assert_error(stub.put(oversized).await, Code::InvalidArgument, "too_large");
+    assert_error(
+        stub.get(v1::GetRequest::default()).await,
+        Code::InvalidArgument,
+        "invalid_argument",
+    );
+    let bad_token = v1::ScanRequest { page_token: "garbage".into(), ..Default::default() };
+    assert_error(stub.scan(bad_token).await, Code::InvalidArgument, "invalid_argument");
+    let bad_delivery = v1::FeedRequest { delivery: 99, ..Default::default() };
+    assert_error(stub.feed(bad_delivery).await, Code::InvalidArgument, "invalid_argument");
+    assert!(stub.scan(v1::ScanRequest::default()).await.unwrap().into_inner().rows.is_empty());
+
+    cluster.local.kill_node("store-2").await.unwrap();
+    cluster.local.kill_node("store-3").await.unwrap();
+    // On a loaded machine the deadline can pass before the store's answer arrives.
+    wait_until("the store names the cause before the deadline", async || {
+        let mut request = tonic::Request::new(v1::GetRequest { key: "a1".into(), options: None });
+        request.set_timeout(Duration::from_secs(3));
+        stub.get(request).await.unwrap_err().message().starts_with("unavailable")
+    })
+    .await;
+}

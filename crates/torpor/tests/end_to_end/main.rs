@@ -1,0 +1,9 @@
+//! Tests of the binary, the Rust client and the gRPC API against real local clusters.
+
+mod bad_input;
+mod cluster_commands;
+mod feed_command;
+mod grpc;
+mod harness;
+mod key_value_commands;
+mod rust_client;
