@@ -1,0 +1,103 @@
+//! The feed consumer. It has a thread of its own, so the load does not delay it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, bail};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use torpor_proto::{Error, Timestamp};
+
+use crate::check::{Checker, FeedChecker};
+use crate::local_thread::LocalThread;
+use crate::measurements::Recorder;
+use crate::store::{FeedItem, Store};
+
+pub const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// How long `wait_for_resolved` tolerates a resolved timestamp that does not advance.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Consumer<S> {
+    _thread: LocalThread<S>,
+    checker: Arc<Checker>,
+    termination: oneshot::Receiver<Result<(), Error>>,
+}
+
+impl<S: Store> Consumer<S> {
+    pub async fn start(
+        (config, zone): (S::Config, String),
+        checker: Arc<Checker>,
+        recorder: Arc<Mutex<Recorder>>,
+        start_ts: Timestamp,
+    ) -> Result<Self> {
+        let connect = async move || Ok(S::connect(&config, &zone).await?);
+        let thread = LocalThread::start("bench-feed".into(), connect).await?;
+        let feed_checker = FeedChecker::new(checker.clone(), start_ts);
+        let termination = thread
+            .spawn(async move |client| {
+                consume_feed(&*client, start_ts, feed_checker, &recorder).await
+            })
+            .await;
+        Ok(Self { _thread: thread, checker, termination })
+    }
+
+    /// Returns once the feed has delivered everything at or below `expected_ts`.
+    pub async fn wait_for_resolved(&mut self, expected_ts: Timestamp) -> Result<()> {
+        let (mut last_ts, mut last_advance_time) = (Timestamp::ZERO, Instant::now());
+        while let resolved_ts = self.checker.get_resolved_ts()
+            && resolved_ts < expected_ts
+        {
+            match self.termination.try_recv() {
+                Err(oneshot::error::TryRecvError::Empty) => {}
+                Ok(Err(error)) => bail!("the feed failed: {error}"),
+                Ok(Ok(())) | Err(_) => bail!("the feed ended"),
+            }
+            if resolved_ts > last_ts {
+                (last_ts, last_advance_time) = (resolved_ts, Instant::now());
+            } else if last_advance_time.elapsed() > STALL_TIMEOUT {
+                bail!(
+                    "the resolved timestamp stayed at {resolved_ts} for {STALL_TIMEOUT:?}; expected {expected_ts}"
+                );
+            }
+            tokio::time::sleep(LAG_SAMPLE_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+/// Returns wall time minus `resolved_ts`.
+pub fn compute_lag(resolved_ts: Timestamp) -> Duration {
+    let resolved_time = UNIX_EPOCH + Duration::from_millis(resolved_ts.physical_ms());
+    SystemTime::now().duration_since(resolved_time).unwrap_or_default()
+}
+
+/// Samples the lag for `duration`, and returns the highest sample.
+pub async fn measure_max_lag(checker: &Checker, duration: Duration) -> Duration {
+    let (start_time, mut max_lag) = (Instant::now(), Duration::ZERO);
+    while start_time.elapsed() < duration {
+        max_lag = max_lag.max(compute_lag(checker.get_resolved_ts()));
+        tokio::time::sleep(LAG_SAMPLE_INTERVAL).await;
+    }
+    max_lag
+}
+
+async fn consume_feed(
+    client: &impl Store,
+    start_ts: Timestamp,
+    mut feed_checker: FeedChecker,
+    recorder: &Mutex<Recorder>,
+) -> Result<(), Error> {
+    let mut feed = pin!(client.subscribe(start_ts).await?);
+    while let Some(item) = feed.try_next().await? {
+        match item {
+            FeedItem::Transaction(write) => {
+                feed_checker.check_transaction(write.commit_ts, &write.mutations);
+                recorder.lock().counts.feed_events += write.mutations.len() as u64;
+            }
+            FeedItem::Resolved(resolved_ts) => feed_checker.check_resolved(resolved_ts),
+        }
+    }
+    Ok(())
+}

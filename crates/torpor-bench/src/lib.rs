@@ -1,0 +1,37 @@
+//! Workloads, the load generator and the answer checks. `docs/benchmark.md` describes their use.
+//!
+//! A [`Session`] drives a [`Store`] from several threads, each a shard with its own clients, and
+//! checks every answer while the load runs. [`scenario`] adds a temporary cluster and faults.
+
+mod capacity;
+mod check;
+mod consumer;
+mod digits;
+mod generator;
+mod key_space;
+mod load;
+mod local_thread;
+mod measurements;
+mod metrics;
+mod options;
+mod preload;
+mod process_group;
+mod report;
+pub mod scenario;
+mod session;
+mod shard;
+pub mod store;
+mod timer;
+mod torpor_store;
+mod value;
+pub mod workload;
+
+pub use capacity::{CapacityReport, find_capacity};
+pub use check::{Findings, ViolationKind};
+pub use load::{Load, MAX_IN_FLIGHT_COUNT};
+pub use options::{RunOptions, choose_thread_count};
+pub use report::{Figures, Report};
+pub use session::{Progress, ProgressCallback, Session};
+pub use store::Store;
+pub use torpor_store::{TorporStore, describe_cluster, ensure_loopback};
+pub use workload::Workload;

@@ -1,0 +1,182 @@
+//! Decides when a shard starts its operations.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
+
+use crate::shard::Shard;
+use crate::store::Store;
+use crate::timer::PreciseTimer;
+use crate::workload::Burst;
+
+/// Bounds a shard's memory when the store stalls. Further arrivals count as errors.
+pub const MAX_IN_FLIGHT_COUNT: u32 = 1 << 16;
+/// The shortest time between two timer wake-ups, which cost several microseconds each. The delay
+/// counts as latency.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(100);
+/// A shard that is behind its schedule still handles replies after this many arrivals.
+const MAX_ARRIVALS_PER_WAKE: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Load {
+    /// Poisson arrivals at `rate` operations per second, whatever the store's latency.
+    Open { rate: f64 },
+    /// `concurrency` callers that each start an operation when their previous one has finished.
+    Closed { concurrency: usize },
+}
+
+impl Load {
+    /// Returns the share of part `index` out of `count`.
+    pub fn divide(self, index: usize, count: usize) -> Self {
+        match self {
+            Self::Open { rate } => Self::Open { rate: rate / count as f64 },
+            Self::Closed { concurrency } => {
+                Self::Closed { concurrency: (concurrency + index) / count }
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub load: Load,
+    pub burst: Option<Burst>,
+    pub start_time: Instant,
+    pub duration: Duration,
+}
+
+/// Returns when every operation has finished, with the time from the start until the last was sent.
+pub async fn run_schedule<S: Store>(shard: Rc<Shard<S>>, schedule: Schedule) -> Result<Duration> {
+    let slots = Rc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT as usize));
+    let sending_duration = match schedule.load {
+        Load::Open { rate } => {
+            start_arrivals(&shard, &slots, schedule, rate).await?;
+            schedule.start_time.elapsed()
+        }
+        Load::Closed { concurrency } => {
+            for caller_index in 0..concurrency {
+                spawn_with_slot(&shard, &slots, move |shard| {
+                    run_caller(shard, schedule, caller_index)
+                });
+            }
+            schedule.duration
+        }
+    };
+    drop(slots.acquire_many(MAX_IN_FLIGHT_COUNT).await?);
+    Ok(sending_duration)
+}
+
+async fn start_arrivals<S: Store>(
+    shard: &Rc<Shard<S>>,
+    slots: &Rc<Semaphore>,
+    schedule: Schedule,
+    rate: f64,
+) -> Result<()> {
+    let Schedule { start_time, duration, burst, .. } = schedule;
+    let mut timer = PreciseTimer::new()?;
+    let mut arrival =
+        draw_arrival(Duration::ZERO, rate, burst, &mut shard.operation_rng.borrow_mut());
+    let mut wake_offset = Duration::ZERO;
+    let mut client_index = 0;
+    while arrival < duration {
+        timer.sleep_until(start_time + arrival.max(wake_offset + MIN_WAKE_INTERVAL)).await?;
+        wake_offset = start_time.elapsed();
+        let rng = &mut *shard.operation_rng.borrow_mut();
+        for _ in 0..MAX_ARRIVALS_PER_WAKE {
+            if arrival >= wake_offset.min(duration) {
+                break;
+            }
+            let operation = shard.context.generator.draw_operation(arrival, rng);
+            let scheduled_time = start_time + arrival;
+            spawn_with_slot(shard, slots, move |shard| async move {
+                shard.execute(client_index, operation, scheduled_time).await;
+            });
+            client_index += 1;
+            arrival = draw_arrival(arrival, rate, burst, rng);
+        }
+    }
+    Ok(timer.sleep_until(start_time + duration).await?)
+}
+
+async fn run_caller<S: Store>(shard: Rc<Shard<S>>, schedule: Schedule, caller_index: usize) {
+    while let elapsed = schedule.start_time.elapsed()
+        && elapsed < schedule.duration
+    {
+        let operation =
+            shard.context.generator.draw_operation(elapsed, &mut shard.operation_rng.borrow_mut());
+        shard.execute(caller_index, operation, schedule.start_time + elapsed).await;
+        // An operation that fails without waiting must not starve the thread.
+        tokio::task::coop::consume_budget().await;
+    }
+}
+
+/// Spawns a task that holds one of `slots`, or records an error if none is free.
+fn spawn_with_slot<S: Store, F: Future<Output = ()> + 'static>(
+    shard: &Rc<Shard<S>>,
+    slots: &Rc<Semaphore>,
+    create_task: impl FnOnce(Rc<Shard<S>>) -> F + 'static,
+) {
+    let Ok(slot) = slots.try_acquire() else {
+        let message = format_args!("a load thread has {MAX_IN_FLIGHT_COUNT} operations in flight");
+        return shard.recorder.lock().record_error("not_sent".into(), &message);
+    };
+    slot.forget();
+    let (shard, slots) = (shard.clone(), slots.clone());
+    spawn_local(async move {
+        create_task(shard).await;
+        slots.add_permits(1);
+    });
+}
+
+/// Returns the arrival after `previous`. Bursts use thinning: candidates arrive at the burst rate,
+/// and one outside a burst is kept with probability `1 / factor`.
+fn draw_arrival(
+    previous: Duration,
+    rate: f64,
+    burst: Option<Burst>,
+    rng: &mut SmallRng,
+) -> Duration {
+    let peak_rate = rate * burst.map_or(1.0, |burst| burst.factor);
+    let mut arrival = previous;
+    loop {
+        arrival += Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / peak_rate);
+        let Some(Burst { period, duration, factor }) = burst else { return arrival };
+        let is_in_burst = arrival.as_nanos() % period.as_nanos() >= (period - duration).as_nanos();
+        if is_in_burst || rng.random_bool(1.0 / factor) {
+            return arrival;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn arrivals_follow_the_rate_and_the_burst() {
+        let burst =
+            Burst { period: Duration::from_secs(2), duration: Duration::from_secs(1), factor: 4.0 };
+        let mut rng = SmallRng::seed_from_u64(1);
+        for (burst, expected_counts) in
+            [(None, [10_000; 4]), (Some(burst), [10_000, 40_000, 10_000, 40_000])]
+        {
+            let mut counts = [0u32; 4];
+            let mut arrival = Duration::ZERO;
+            while let Some(count) = counts.get_mut(arrival.as_secs() as usize) {
+                *count += 1;
+                arrival = draw_arrival(arrival, 10_000.0, burst, &mut rng);
+            }
+            for (count, expected) in counts.into_iter().zip(expected_counts) {
+                assert!(count.abs_diff(expected) < 5 * expected.isqrt(), "{counts:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Raw measurements. They merge across threads, seconds and processes without further loss.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+/// The length of one entry of the timeline.
+pub const INTERVAL: Duration = Duration::from_secs(1);
+
+/// Durations, rounded up by less than 1%, as (microseconds, count) in ascending order. It is sparse,
+/// because every second of a run keeps three.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Distribution(Vec<(u32, u64)>);
+
+impl Distribution {
+    pub fn count_samples(&self) -> u64 {
+        self.0.iter().map(|(_, count)| count).sum()
+    }
+
+    /// Returns 0 if there is no sample.
+    pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
+        let rank = (quantile * self.count_samples() as f64).ceil() as u64;
+        let mut cumulative_count = 0;
+        let bucket = self.0.iter().find(|(_, count)| {
+            cumulative_count += count;
+            cumulative_count >= rank
+        });
+        bucket.map_or(0.0, |(micros, _)| f64::from(*micros) / 1000.0)
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.0.extend(&other.0);
+        self.0.sort();
+        self.0.dedup_by(|(micros, count), (kept_micros, kept_count)| {
+            *kept_count += if micros == kept_micros { *count } else { 0 };
+            micros == kept_micros
+        });
+        self.0.shrink_to_fit();
+    }
+}
+
+/// Records durations in constant time.
+pub struct DistributionRecorder(Histogram<u32>);
+
+impl Default for DistributionRecorder {
+    fn default() -> Self {
+        Self(Histogram::new_with_max(u32::MAX.into(), 2).expect("the bounds are valid"))
+    }
+}
+
+impl DistributionRecorder {
+    pub fn record(&mut self, duration: Duration) {
+        self.0.saturating_record(duration.as_micros().try_into().unwrap_or(u64::MAX));
+    }
+
+    fn take_distribution(&mut self) -> Distribution {
+        let buckets = self.0.iter_recorded().map(|bucket| {
+            let micros = bucket.value_iterated_to().try_into().unwrap_or(u32::MAX);
+            (micros, bucket.count_at_value().into())
+        });
+        let distribution = Distribution(buckets.collect());
+        self.0.reset();
+        distribution
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub local_reads: u64,
+    pub remote_reads: u64,
+    /// Attempts that were repeated because of a conflict.
+    pub conflicts: u64,
+    pub feed_events: u64,
+    /// Operations that were not served, by error code.
+    pub errors: BTreeMap<String, u64>,
+    pub error_example: Option<String>,
+}
+
+impl Counts {
+    pub fn count_errors(&self) -> u64 {
+        self.errors.values().sum()
+    }
+}
+
+/// What finished in one period. Latencies cover the served operations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Interval {
+    pub transactions: Distribution,
+    pub reads: Distribution,
+    pub resolved_lag: Distribution,
+    pub counts: Counts,
+}
+
+impl Interval {
+    pub fn merge(&mut self, other: &Self) {
+        self.transactions.merge(&other.transactions);
+        self.reads.merge(&other.reads);
+        self.resolved_lag.merge(&other.resolved_lag);
+        let (counts, other) = (&mut self.counts, &other.counts);
+        counts.local_reads += other.local_reads;
+        counts.remote_reads += other.remote_reads;
+        counts.conflicts += other.conflicts;
+        counts.feed_events += other.feed_events;
+        for (code, count) in &other.errors {
+            *counts.errors.entry(code.clone()).or_default() += count;
+        }
+        counts.error_example = counts.error_example.take().or_else(|| other.error_example.clone());
+    }
+}
+
+/// One thread's part of the current interval.
+#[derive(Default)]
+pub struct Recorder {
+    pub transactions: DistributionRecorder,
+    pub reads: DistributionRecorder,
+    pub resolved_lag: DistributionRecorder,
+    pub counts: Counts,
+}
+
+impl Recorder {
+    pub fn record_error(&mut self, code: String, error: &dyn std::fmt::Display) {
+        *self.counts.errors.entry(code).or_default() += 1;
+        self.counts.error_example.get_or_insert_with(|| error.to_string());
+    }
+
+    pub fn take_interval(&mut self) -> Interval {
+        Interval {
+            transactions: self.transactions.take_distribution(),
+            reads: self.reads.take_distribution(),
+            resolved_lag: self.resolved_lag.take_distribution(),
+            counts: std::mem::take(&mut self.counts),
+        }
+    }
+}
+
+/// One period of load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measurements {
+    /// From the start until the last operation was sent.
+    pub duration: Duration,
+    /// By `INTERVAL`. The last entry includes the operations that finished after `duration`.
+    pub timeline: Vec<Interval>,
+    /// Of all server processes. `None` if one did not answer or restarted.
+    pub server_cpu: Option<Duration>,
+    pub client_cpu: Duration,
+}
+
+impl Measurements {
+    pub fn sum_intervals(&self) -> Interval {
+        let mut total = Interval::default();
+        self.timeline.iter().for_each(|interval| total.merge(interval));
+        total
+    }
+
+    /// Adds the measurements of a process that ran at the same time against the same cluster.
+    pub fn merge(&mut self, other: &Self) {
+        self.duration = self.duration.max(other.duration);
+        self.client_cpu += other.client_cpu;
+        self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Interval::default);
+        for (interval, other_interval) in self.timeline.iter_mut().zip(&other.timeline) {
+            interval.merge(other_interval);
+            // Every process's consumer receives the same events.
+            interval.counts.feed_events -= other_interval.counts.feed_events;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_quantiles_cover_the_samples_of_both_parts() {
+        let mut recorder = DistributionRecorder::default();
+        let [mut merged, other] = [1..=600, 201..=1000].map(|milliseconds| {
+            milliseconds.for_each(|value| recorder.record(Duration::from_millis(value)));
+            recorder.take_distribution()
+        });
+        merged.merge(&other);
+        assert_eq!(merged.count_samples(), 1400);
+        for (quantile, expected) in [(0.5, 450.0), (0.99, 986.0), (1.0, 1000.0)] {
+            let actual = merged.get_quantile_ms(quantile);
+            assert!((expected..expected * 1.01).contains(&actual), "{quantile}: {actual}");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Writes the initial rows, and reads the written rows back after the load.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use torpor_proto::txn::{Mutation, ReadSet};
+use torpor_proto::{Error, Timestamp};
+
+use crate::check::INITIAL_BALANCE;
+use crate::key_space::{RowIndex, Target};
+use crate::shard::{RunContext, Shard};
+use crate::store::Store;
+use crate::value::Header;
+
+const MAX_BATCH_ROWS: usize = 250;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The rows that one shard has in flight.
+const PRELOAD_WINDOW_ROWS: usize = 1000;
+const READ_BACK_CONCURRENCY: usize = 128;
+const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
+
+/// Part `index` of `count` equal parts of some work.
+#[derive(Clone, Copy)]
+pub struct Partition {
+    pub index: usize,
+    pub count: usize,
+}
+
+impl Partition {
+    fn select(self, length: u32) -> impl Iterator<Item = u32> {
+        (0..length).skip(self.index).step_by(self.count)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PreloadKind {
+    HotRows,
+    ColdRows,
+}
+
+impl PreloadKind {
+    /// Returns the number of ranges, and of rows in each.
+    pub fn get_dimensions(self, context: &RunContext) -> (u32, u64) {
+        let keys = &context.key_space;
+        match self {
+            Self::HotRows => (keys.preloaded_range_count, keys.rows_per_hot_range.into()),
+            Self::ColdRows => (keys.range_count, keys.cold_rows_per_range),
+        }
+    }
+}
+
+impl<S: Store> Shard<S> {
+    /// Writes this partition's ranges, and adds the rows that it wrote to `row_counter`.
+    pub async fn preload(
+        &self,
+        kind: PreloadKind,
+        partition: Partition,
+        row_counter: Arc<AtomicU64>,
+    ) -> Result<()> {
+        let (range_count, rows_per_range) = kind.get_dimensions(&self.context);
+        let batch_rows = (MAX_BATCH_BYTES / self.context.encoder.get_max_bytes())
+            .min(MAX_BATCH_ROWS)
+            .min(rows_per_range as usize)
+            .max(1);
+        let batches = partition.select(range_count).flat_map(|rank| {
+            let starts = (0..rows_per_range).step_by(batch_rows);
+            starts.map(move |start| (rank, start..rows_per_range.min(start + batch_rows as u64)))
+        });
+        let concurrency = (PRELOAD_WINDOW_ROWS / batch_rows).min(256);
+        let write_batch = async |(rank, offsets): (u32, Range<u64>)| {
+            self.write_batch(kind, rank, offsets.clone()).await?;
+            row_counter.fetch_add(offsets.end - offsets.start, Ordering::Relaxed);
+            Ok::<_, Error>(())
+        };
+        let result =
+            stream::iter(batches).map(Ok).try_for_each_concurrent(concurrency, &write_batch);
+        result.await.context("the preload failed")
+    }
+
+    async fn write_batch(
+        &self,
+        kind: PreloadKind,
+        rank: u32,
+        offsets: Range<u64>,
+    ) -> Result<(), Error> {
+        let RunContext { key_space, encoder, checker, .. } = &*self.context;
+        let is_account = kind == PreloadKind::HotRows && rank < key_space.account_range_count;
+        let header =
+            Header { balance: if is_account { INITIAL_BALANCE } else { 0 }, ..Header::default() };
+        let mut hot_rows = Vec::new();
+        let mutations: Vec<Mutation> = offsets
+            .map(|offset| {
+                let target = (kind == PreloadKind::HotRows)
+                    .then(|| Target::Row(RowIndex(key_space.get_rows(rank).start + offset as u32)));
+                let key = target.map_or_else(
+                    || key_space.build_cold_key(rank, offset),
+                    |row| key_space.build_key(row),
+                );
+                let (value, checksum) =
+                    encoder.encode(&key, &header, &mut self.value_rng.borrow_mut());
+                hot_rows.extend(target.map(|target| (target, checksum)));
+                Mutation::Put { key, value }
+            })
+            .collect();
+        // Any other error ends the run: a batch with an unknown outcome could commit during the load.
+        let commit = async || self.clients[0].commit(mutations.clone(), ReadSet::default()).await;
+        let commit_ts = self.retry_while_overloaded(commit).await?;
+        for (target, checksum) in hot_rows {
+            checker.record_committed(target, commit_ts, checksum);
+        }
+        Ok(())
+    }
+
+    /// Reads and checks this partition's rows that were written above `start_ts`, and their last
+    /// events. Returns the number of rows.
+    pub async fn read_back(&self, partition: Partition, start_ts: Timestamp) -> Result<u64> {
+        let RunContext { key_space, checker, .. } = &*self.context;
+        let rows = partition.select(key_space.count_rows()).map(RowIndex);
+        let written_rows = rows.filter(|row| checker.begin_read(*row).get_commit_ts() > start_ts);
+        let read_row = async |index: usize, row: RowIndex| {
+            let client = &self.clients[index % self.clients.len()];
+            self.retry_while_overloaded(async || self.get_row(client, row).await).await?;
+            if checker.begin_read(row).has_events() {
+                self.retry_while_overloaded(async || self.scan_events(client, row).await).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        let reads = stream::iter(written_rows.enumerate()).map(|(index, row)| read_row(index, row));
+        let row_count = reads
+            .buffer_unordered(READ_BACK_CONCURRENCY)
+            .try_fold(0, async |count, ()| Ok(count + 1));
+        row_count.await.context("cannot read the written rows back")
+    }
+
+    async fn retry_while_overloaded<T>(
+        &self,
+        call: impl AsyncFn() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let start_time = Instant::now();
+        loop {
+            match call().await {
+                Err(Error::Overloaded(_)) if start_time.elapsed() < self.context.timeout => {
+                    tokio::time::sleep(OVERLOAD_BACKOFF).await;
+                }
+                result => return result,
+            }
+        }
+    }
+}

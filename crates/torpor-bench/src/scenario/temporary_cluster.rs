@@ -1,0 +1,102 @@
+//! A local cluster whose processes and files end with it.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+use torpor_client::{Client, ClientConfig};
+use torpor_local::{ClusterOptions, LocalCluster};
+
+use crate::metrics::ClusterMetrics;
+use crate::options::RunOptions;
+use crate::session::{Progress, ProgressCallback, Session};
+use crate::torpor_store::{TorporStore, describe_cluster};
+
+/// Regions hibernate within 2 s, and stores report once a second.
+const HIBERNATION_DELAY: Duration = Duration::from_secs(3);
+const HIBERNATION_TIMEOUT: Duration = Duration::from_secs(60);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct ClusterShape {
+    /// The `torpor` binary.
+    pub binary: PathBuf,
+    /// Where the temporary data directory is created.
+    pub parent_directory: PathBuf,
+    pub store_count: usize,
+    pub region_count: u64,
+    pub memory: Option<String>,
+    pub worker_count: Option<usize>,
+    pub config_file: Option<PathBuf>,
+}
+
+pub struct TemporaryCluster {
+    /// Declared before the directory, so that the processes end before their files are deleted.
+    pub nodes: LocalCluster,
+    /// From the first process's start until every region served.
+    pub creation_time: Duration,
+    _directory: TempDir,
+}
+
+impl TemporaryCluster {
+    pub async fn start(shape: &ClusterShape, on_progress: &ProgressCallback) -> Result<Self> {
+        let ClusterShape { parent_directory, store_count, region_count, .. } = shape;
+        on_progress(Progress::Stage(&format!(
+            "Starting 3 placement members and {store_count} stores with {region_count} regions"
+        )));
+        let directory =
+            TempDir::with_prefix_in("torpor-", parent_directory).with_context(|| {
+                format!("cannot create a directory in {}", parent_directory.display())
+            })?;
+        let options = ClusterOptions {
+            store_count: *store_count,
+            region_count: *region_count,
+            memory: shape.memory.clone(),
+            worker_count: shape.worker_count,
+            config_file: shape.config_file.clone(),
+            base_port: None,
+            is_detached: false,
+            ..ClusterOptions::new(&shape.binary, directory.path())
+        };
+        let start_time = Instant::now();
+        let nodes = LocalCluster::up(&options).await?;
+        Ok(Self { nodes, creation_time: start_time.elapsed(), _directory: directory })
+    }
+
+    pub fn get_client_config(&self) -> ClientConfig {
+        ClientConfig::new(self.nodes.get_endpoints().to_vec())
+    }
+
+    pub async fn start_session(
+        &self,
+        options: RunOptions,
+        on_progress: ProgressCallback,
+    ) -> Result<Session<TorporStore>> {
+        let config = ClientConfig { timeout: options.timeout, ..self.get_client_config() };
+        Session::start(describe_cluster(config, false).await?, options, on_progress).await
+    }
+
+    pub async fn scrape_metrics(&self) -> ClusterMetrics {
+        let addresses: Vec<String> =
+            self.nodes.get_nodes().iter().map(|node| node.http_address.clone()).collect();
+        ClusterMetrics::scrape(&addresses).await
+    }
+
+    pub async fn connect(&self) -> Result<Client> {
+        Ok(Client::connect(self.get_client_config()).await?)
+    }
+
+    /// Waits until no region is active, or for `HIBERNATION_TIMEOUT`. Returns the active count.
+    pub async fn wait_for_hibernation(&self) -> Result<u64> {
+        let (client, start_time) = (self.connect().await?, Instant::now());
+        tokio::time::sleep(HIBERNATION_DELAY).await;
+        loop {
+            let active_count = client.get_status().await?.regions.active;
+            if active_count == 0 || start_time.elapsed() > HIBERNATION_TIMEOUT {
+                return Ok(active_count);
+            }
+            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        }
+    }
+}

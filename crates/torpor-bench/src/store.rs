@@ -1,0 +1,80 @@
+//! The interface to the store under test.
+
+use std::sync::Arc;
+
+use futures::Stream;
+use torpor_proto::read::Row;
+use torpor_proto::txn::{CommittedWrite, Mutation, ReadSet};
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
+
+/// A cluster, and how to reach it.
+#[derive(Clone)]
+pub struct Cluster<C> {
+    pub client_config: C,
+    /// Clients are spread over these zones. Not empty.
+    pub zones: Vec<String>,
+    pub region_count: u64,
+    /// The `host:port` of each server process's `/metrics`.
+    pub metrics_addresses: Vec<String>,
+}
+
+pub struct ReadResult<T> {
+    pub data: T,
+    pub locality: Locality,
+}
+
+/// Whether a replica in the client's zone served a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Locality {
+    Local,
+    Remote,
+    /// The answer names no replica.
+    Unknown,
+}
+
+pub struct Scan {
+    pub range: KeyRange,
+    pub is_reverse: bool,
+    pub row_limit: u32,
+    /// `None` reads a fresh snapshot.
+    pub read_ts: Option<Timestamp>,
+}
+
+pub enum FeedItem {
+    Transaction(Arc<CommittedWrite>),
+    /// The minimum over the whole key space.
+    Resolved(Timestamp),
+}
+
+/// One client. It stays on the thread that connected it, and each call includes its own retries.
+///
+/// A workload of plain puts and gets never calls `get_snapshot` or `scan`.
+#[expect(async_fn_in_trait, reason = "the futures stay on one thread, so they need not be Send")]
+pub trait Store: Sized + 'static {
+    type Config: Clone + Send + 'static;
+
+    async fn connect(config: &Self::Config, zone: &str) -> Result<Self, Error>;
+
+    /// A fresh read at the nearest replica.
+    async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error>;
+
+    /// Reads `keys` in one fresh snapshot, and returns the rows in that order and its timestamp.
+    async fn get_snapshot(&self, keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error>;
+
+    /// Returns fewer rows than the limit only if the range has no more.
+    async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error>;
+
+    /// After `OutcomeUnknown` or `Unavailable` the transaction can still take effect. After any
+    /// other error it never does.
+    async fn commit(&self, mutations: Vec<Mutation>, read_set: ReadSet)
+    -> Result<Timestamp, Error>;
+
+    /// Returns a timestamp at or above every commit so far, and below every later one.
+    async fn get_timestamp(&self) -> Result<Timestamp, Error>;
+
+    /// Returns all transactions above `start_ts`, whole and in commit order.
+    async fn subscribe(
+        &self,
+        start_ts: Timestamp,
+    ) -> Result<impl Stream<Item = Result<FeedItem, Error>>, Error>;
+}
