@@ -7,6 +7,7 @@ mod format;
 mod node_args;
 mod output;
 mod parse;
+mod progress;
 mod signals;
 
 use std::process::ExitCode;
@@ -23,6 +24,8 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run the Remora mix on a temporary cluster, kill a store, and check the five promises
+    Demo(commands::demo::Args),
     /// Write one key
     Put(commands::put::Args),
     /// Read keys
@@ -39,6 +42,8 @@ enum Command {
     Status(commands::status::Args),
     /// Describe the region that holds a key
     Region(commands::region::Args),
+    /// Offer a workload to a cluster, measure it, and check every answer
+    Bench(commands::bench::Args),
     /// Run a cluster on this machine, and inject faults
     Cluster(commands::cluster::Args),
     /// Run a member of the placement service
@@ -51,6 +56,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(args) => block_on(commands::demo::run(args)),
         Command::Put(args) => block_on(commands::put::run(args)),
         Command::Get(args) => block_on(commands::get::run(args)),
         Command::Delete(args) => block_on(commands::delete::run(args)),
@@ -59,6 +65,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Feed(args) => block_on(commands::feed::run(args)),
         Command::Status(args) => block_on(commands::status::run(args)),
         Command::Region(args) => block_on(commands::region::run(args)),
+        Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Cluster(args) => block_on(commands::cluster::run(args)),
         Command::Placement(args) => commands::placement::run(args),
         Command::Store(args) => commands::store::run(args),

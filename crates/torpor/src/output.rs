@@ -31,6 +31,11 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     print_line(serde_json::to_string(value)?)
 }
 
+/// Prints `report` as JSON or as text.
+pub fn print_report(report: &(impl Serialize + Display), is_json: bool) -> anyhow::Result<()> {
+    if is_json { print_json(report) } else { print_line(report) }
+}
+
 /// Prints a line to standard error. If that is closed, only the exit status can report anything.
 pub fn print_notice(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");

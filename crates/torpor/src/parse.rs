@@ -17,6 +17,13 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     duration.map_err(|cause| format!("{cause}; expected a duration such as 500ms or 10s"))
 }
 
+/// Parses the length of a measurement.
+pub fn parse_period(text: &str) -> Result<Duration, String> {
+    let bounds = Duration::from_millis(1)..=Duration::from_secs(30 * 24 * 3600);
+    let period = Some(parse_duration(text)?).filter(|period| bounds.contains(period));
+    period.ok_or_else(|| "expected a duration from 1ms to 30days".into())
+}
+
 /// Parses a decimal timestamp, or an RFC 3339 time as the first timestamp of its millisecond.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp, String> {
     if let Ok(number) = text.parse() {

@@ -1,7 +1,9 @@
 //! One module for each subcommand.
 
+pub mod bench;
 pub mod cluster;
 pub mod delete;
+pub mod demo;
 pub mod feed;
 pub mod get;
 pub mod init;
@@ -9,6 +11,7 @@ pub mod placement;
 pub mod put;
 pub mod region;
 pub mod scan;
+mod scenario;
 pub mod status;
 pub mod store;
 pub mod txn;

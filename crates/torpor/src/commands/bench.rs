@@ -1,0 +1,154 @@
+//! `torpor bench`: offers a workload to a cluster, and checks every answer.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use torpor_bench::{
+    Load, MAX_IN_FLIGHT_COUNT, RunOptions, Session, TorporStore, Workload, choose_thread_count,
+    describe_cluster, find_capacity,
+};
+
+use super::scenario::{self, Scenario};
+use crate::client_args::ClientArgs;
+use crate::output::print_report;
+use crate::parse::parse_period;
+use crate::progress::run_with_progress;
+
+const DEFAULT_DURATION: Duration = Duration::from_secs(30);
+const DEFAULT_CAPACITY_STEP_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    subcommand: Option<Subcommand>,
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    /// The length of the load, without the preload [default: 30s; 10s for each capacity step]
+    #[arg(long, value_parser = parse_period)]
+    duration: Option<Duration>,
+    /// Keep this many operations in flight, instead of offering a rate
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["rate", "find_capacity"])]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_IN_FLIGHT_COUNT)))]
+    closed_loop: Option<u32>,
+    /// Search from --rate for the highest rate that meets the service level
+    #[arg(long, conflicts_with = "processes")]
+    find_capacity: bool,
+    /// Do not write the --preload rows, because an earlier run has written the same
+    #[arg(long, requires = "preload")]
+    reuse_preload: bool,
+    /// Allow a cluster that is not on loopback
+    #[arg(long)]
+    allow_remote: bool,
+    /// A name that the processes of one run share, and no earlier run has used
+    #[arg(long, value_name = "NAME")]
+    run_id: Option<String>,
+    /// The number of processes that share the run and its rate
+    #[arg(long, value_name = "COUNT", requires_all = ["run_id", "process_index"])]
+    processes: Option<u16>,
+    /// This process's index, from 0; process 0 prints the merged results
+    #[arg(long, value_name = "INDEX", requires = "processes")]
+    process_index: Option<u16>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Subcommand {
+    /// Run an experiment on a temporary local cluster, and print its results as JSON
+    #[command(subcommand)]
+    Scenario(Scenario),
+}
+
+#[derive(clap::Args)]
+pub struct WorkloadArgs {
+    /// A workload file, or the built-in `remora` or `simple`
+    #[arg(long, value_name = "FILE", default_value = "remora")]
+    workload: PathBuf,
+    /// Transactions plus reads per second [default: the workload's, 5500]
+    #[arg(long, value_name = "OPS")]
+    rate: Option<f64>,
+    /// The number of key ranges [default: the region count, at least 1000]
+    #[arg(long, value_name = "COUNT")]
+    ranges: Option<u32>,
+    /// Also spread this much data, such as 10GB, over all ranges
+    #[arg(long, value_name = "SIZE")]
+    preload: Option<ByteSize>,
+    /// Override the workload's seed
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The number of load threads [default: by the rate and the cores]
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<usize>,
+    /// The least number of clients, each with its own connections [default: 1 per thread and zone]
+    #[arg(long, value_name = "COUNT")]
+    clients: Option<usize>,
+}
+
+impl WorkloadArgs {
+    pub fn build_options(&self) -> Result<RunOptions> {
+        let mut workload = Workload::load(&self.workload)?;
+        workload.rate = self.rate.unwrap_or(workload.rate);
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.ranges.count = self.ranges.or(workload.ranges.count);
+        let defaults = RunOptions::new(workload);
+        Ok(RunOptions {
+            preload_bytes: self.preload.map_or(0, |size| size.as_u64()),
+            thread_count: self.threads.unwrap_or(defaults.thread_count),
+            client_count: self.clients.unwrap_or(defaults.client_count),
+            ..defaults
+        })
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    if let Some(Subcommand::Scenario(scenario)) = args.subcommand {
+        return scenario::run(scenario).await;
+    }
+    let config = args.client.build_config();
+    let mut options = RunOptions {
+        is_preload_reused: args.reuse_preload,
+        timeout: config.timeout,
+        run_id: args.run_id,
+        process_index: args.process_index.unwrap_or(0),
+        process_count: args.processes.unwrap_or(1),
+        ..args.workload.build_options()?
+    };
+    let rate = options.workload.rate;
+    let load = args
+        .closed_loop
+        .map_or(Load::Open { rate }, |count| Load::Closed { concurrency: count as usize });
+    if args.workload.threads.is_none() {
+        let own_load = load.divide(0, options.process_count.max(1).into());
+        options.thread_count = choose_thread_count((!args.find_capacity).then_some(own_load));
+    }
+    options.validate()?;
+    let cluster = describe_cluster(config, args.allow_remote).await?;
+
+    if args.find_capacity {
+        let capacity = run_with_progress(false, async |on_progress| {
+            let mut session = Session::<TorporStore>::start(cluster, options, on_progress).await?;
+            find_capacity(
+                &mut session,
+                rate,
+                args.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION),
+            )
+            .await
+        })
+        .await?;
+        let print_result = print_report(&capacity, args.client.json);
+        return capacity.report.ensure_correct().and(print_result);
+    }
+    let report = run_with_progress(false, async |on_progress| {
+        let mut session = Session::<TorporStore>::start(cluster, options, on_progress).await?;
+        let measurements =
+            session.run_load(load, args.duration.unwrap_or(DEFAULT_DURATION)).await?;
+        session.finish(measurements).await
+    })
+    .await?;
+    // A violation decides the exit status even if standard output is closed.
+    let print_result = print_report(&report, args.client.json);
+    report.ensure_correct().and(print_result)
+}

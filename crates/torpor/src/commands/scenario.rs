@@ -1,0 +1,172 @@
+//! `torpor bench scenario`: experiments on a temporary local cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use torpor_bench::scenario::ClusterShape;
+use torpor_bench::scenario::failover::{Fault, FaultPlan, run_failover};
+use torpor_bench::scenario::idle::run_idle;
+
+use super::bench::WorkloadArgs;
+use crate::output::print_json;
+use crate::parse::parse_period;
+use crate::progress::run_with_progress;
+
+#[derive(clap::Subcommand)]
+pub enum Scenario {
+    /// Kill or pause nodes under load; report the worst lag, errors, elections and wake-ups
+    Failover(Box<FailoverArgs>),
+    /// Measure the CPU time, memory and traffic of an idle cluster with a feed attached
+    Idle(IdleArgs),
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ShapeArgs {
+    /// The number of stores
+    #[arg(long, value_name = "COUNT", default_value_t = 3)]
+    stores: usize,
+    /// The number of regions
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
+    regions: u64,
+    /// Each store's --memory
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<String>,
+    /// Each store's --workers
+    #[arg(long, value_name = "COUNT")]
+    workers: Option<usize>,
+    /// Each node's --config
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Where to create the cluster's temporary directory [default: $TMPDIR or /tmp]
+    #[arg(long, value_name = "DIRECTORY")]
+    temp_dir: Option<PathBuf>,
+}
+
+impl ShapeArgs {
+    pub fn build_shape(self) -> Result<ClusterShape> {
+        Ok(ClusterShape {
+            binary: std::env::current_exe().context("cannot find the torpor binary")?,
+            parent_directory: self.temp_dir.unwrap_or_else(std::env::temp_dir),
+            store_count: self.stores,
+            region_count: self.regions,
+            memory: self.memory,
+            worker_count: self.workers,
+            config_file: self.config,
+        })
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum FaultName {
+    /// SIGKILL
+    Kill,
+    /// SIGSTOP, and SIGCONT after --fault-duration
+    Pause,
+    /// A control run
+    None,
+}
+
+#[derive(clap::Args)]
+pub struct FailoverArgs {
+    /// What happens to the nodes
+    #[arg(long, value_enum, default_value = "kill")]
+    fault: FaultName,
+    /// The nodes that fail, such as store-1, placement-2 or placement-leader [default: store-1]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    node: Vec<String>,
+    /// Fail every node of these zones, such as zone-a
+    #[arg(long, value_delimiter = ',')]
+    zone: Vec<String>,
+    /// Fail the listed nodes and zones one after another, instead of together
+    #[arg(long)]
+    in_turn: bool,
+    /// Start killed nodes again after --fault-duration
+    #[arg(long)]
+    restart: bool,
+    /// The load before the first fault
+    #[arg(long, value_parser = parse_period, value_name = "DURATION", default_value = "5s")]
+    warm_up: Duration,
+    /// The length of each fault
+    #[arg(long, value_parser = parse_period, value_name = "DURATION", default_value = "4s")]
+    fault_duration: Duration,
+    /// The load after each fault
+    #[arg(long, value_parser = parse_period, value_name = "DURATION", default_value = "6s")]
+    recovery: Duration,
+    /// Has no effect: the output is always JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    #[command(flatten)]
+    shape: ShapeArgs,
+}
+
+impl FailoverArgs {
+    fn build_plan(&self) -> Result<FaultPlan> {
+        let fault = match (self.fault, self.restart) {
+            (FaultName::Kill, true) => Fault::KillAndRestart,
+            (FaultName::Kill, false) => Fault::Kill,
+            (FaultName::Pause, false) => Fault::Pause,
+            (FaultName::None, false) => Fault::None,
+            (_, true) => bail!("--restart requires --fault kill"),
+        };
+        let mut targets = [&self.node[..], &self.zone[..]].concat();
+        if targets.is_empty() {
+            targets.push("store-1".into());
+        }
+        let steps = targets
+            .chunks(if self.in_turn { 1 } else { targets.len() })
+            .map(<[_]>::to_vec)
+            .collect();
+        Ok(FaultPlan {
+            fault,
+            steps,
+            warm_up: self.warm_up,
+            fault_duration: self.fault_duration,
+            recovery: self.recovery,
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct IdleArgs {
+    /// The length of the measurement
+    #[arg(long, value_parser = parse_period, default_value = "30s")]
+    duration: Duration,
+    /// Has no effect: the output is always JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    shape: ShapeArgs,
+}
+
+pub async fn run(scenario: Scenario) -> Result<()> {
+    match scenario {
+        Scenario::Failover(args) => {
+            let (plan, options) = (args.build_plan()?, args.workload.build_options()?);
+            let shape = args.shape.build_shape()?;
+            let failover = run_with_progress(false, async |on_progress| {
+                run_failover(&shape, options, &plan, on_progress).await
+            })
+            .await?;
+            let print_result = print_json(&failover);
+            failover.report.ensure_correct().and(print_result)
+        }
+        Scenario::Idle(args) => {
+            let shape = args.shape.build_shape()?;
+            let idle = run_with_progress(false, async |on_progress| {
+                run_idle(&shape, args.duration, on_progress).await
+            })
+            .await?;
+            let print_result = print_json(&idle);
+            ensure!(
+                idle.violations == 0,
+                "the checks of the feed found {} violations",
+                idle.violations
+            );
+            print_result
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Shows the progress of a benchmark on standard error, and cancels it on Ctrl-C.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use torpor_bench::{Progress, ProgressCallback};
+
+use crate::output::print_notice;
+use crate::signals::wait_for_termination;
+
+/// Shows one status line on a terminal. With `keeps_lines`, it also prints each stage and each
+/// second's figures, on a terminal or not.
+///
+/// A termination signal drops `task`, which ends its processes and deletes their files.
+pub async fn run_with_progress<T>(
+    keeps_lines: bool,
+    task: impl AsyncFnOnce(ProgressCallback) -> Result<T>,
+) -> Result<T> {
+    let termination = wait_for_termination();
+    let spinner = ProgressBar::new_spinner()
+        .with_style(ProgressStyle::with_template("{spinner} {wide_msg}")?);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    let callback_spinner = spinner.clone();
+    let on_progress = Rc::new(move |progress: Progress<'_>| {
+        let line = format_progress(&progress);
+        if keeps_lines && !matches!(progress, Progress::Preload { .. }) {
+            callback_spinner.set_message("");
+            callback_spinner.suspend(|| print_notice(line));
+        } else {
+            callback_spinner.set_message(line);
+        }
+    });
+    let result = tokio::select! {
+        result = Box::pin(task(on_progress)) => Some(result),
+        () = termination => None,
+    };
+    spinner.finish_and_clear();
+    result.unwrap_or_else(|| bail!("interrupted by a signal"))
+}
+
+fn format_progress(progress: &Progress<'_>) -> String {
+    match progress {
+        Progress::Stage(stage) => stage.to_string(),
+        Progress::Preload { written_rows, total_rows } => {
+            format!("Preloading: {written_rows} of {total_rows} rows")
+        }
+        Progress::Load { elapsed, duration, figures, violation_count } => {
+            let (elapsed_s, duration_s) = (elapsed.as_secs(), duration.as_secs());
+            format!("{elapsed_s:3}/{duration_s} s {figures}, {violation_count} violations")
+        }
+    }
+}
