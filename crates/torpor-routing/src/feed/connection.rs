@@ -14,19 +14,17 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A poll's timeout doubles when polls time out repeatedly, since a frame can be large.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
-/// This many answered polls restore the shortest timeout.
-const RECOVERY_POLL_COUNT: u64 = 50;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
-/// A forwarded subscription tries the direct path again after this many polls.
-const MAX_FORWARDED_POLLS: u64 = 600;
+/// A forwarded subscription probes the direct path once in this many polls.
+const POLLS_PER_PROBE: u64 = 10;
 
 pub(super) struct Connection {
     path: Path,
     subscription: SubscriptionId,
     /// Of the poll in progress, or else of the next one.
     sequence: u64,
-    /// The deadline of the poll in progress.
-    deadline: Option<MonotonicTime>,
+    /// Of the poll in progress.
+    send_time: Option<MonotonicTime>,
     /// No handshake starts before this time.
     reconnect_time: MonotonicTime,
     timeout_count: u32,
@@ -42,7 +40,7 @@ impl Connection {
             path: Path { node: store, proxy: None },
             subscription: SubscriptionId(0),
             sequence: 0,
-            deadline: None,
+            send_time: None,
             reconnect_time: MonotonicTime::default(),
             timeout_count: 0,
             ceiling: Timestamp::MAX,
@@ -51,7 +49,7 @@ impl Connection {
     }
 
     pub fn is_ready(&self, now: MonotonicTime) -> bool {
-        self.deadline.is_none() && (self.sequence > 0 || now >= self.reconnect_time)
+        self.send_time.is_none() && (self.sequence > 0 || now >= self.reconnect_time)
     }
 
     /// Returns whether the store has answered a poll that added regions, and one after it.
@@ -90,28 +88,33 @@ impl Connection {
             POLL_TIMEOUT * (1 << self.timeout_count.saturating_sub(1).min(MAX_TIMEOUT_DOUBLINGS))
         };
         self.ceiling = ceiling;
-        self.deadline = Some(now + timeout);
+        self.send_time = Some(now);
         (self.path, poll, now + timeout)
     }
 
     /// Returns the ceiling of the poll that `frame` answers.
-    pub fn handle_frame(&mut self, frame: &FeedFrame) -> Timestamp {
-        self.deadline = None;
-        self.has_more = frame.has_more;
-        self.sequence += 1;
-        if self.sequence == RECOVERY_POLL_COUNT {
+    pub fn handle_frame(&mut self, frame: &FeedFrame, now: MonotonicTime) -> Timestamp {
+        if self.finish_poll(now) < POLL_TIMEOUT / 2 && self.sequence > 0 {
             self.timeout_count = 0;
         }
-        if self.sequence == MAX_FORWARDED_POLLS {
-            self.path.proxy = None;
-        }
+        self.has_more = frame.has_more;
+        self.sequence += 1;
         self.ceiling
+    }
+
+    /// Returns whether a probe of the direct path should accompany the poll in progress.
+    pub fn is_probe_due(&self) -> bool {
+        self.path.proxy.is_some() && self.sequence % POLLS_PER_PROBE == 1
+    }
+
+    /// The subscription lives in the store, so it continues on any path.
+    pub fn use_direct_path(&mut self) {
+        self.path.proxy = None;
     }
 
     /// Abandons the subscription, since a frame may have been lost.
     pub fn handle_failure(&mut self, router: &Router<impl Network>, is_store_down: bool) {
-        let now = router.get_network().now();
-        let is_timeout = self.deadline.take().is_some_and(|deadline| now >= deadline);
+        let is_timeout = self.finish_poll(router.get_network().now()) >= POLL_TIMEOUT;
         if self.sequence > 0 {
             self.timeout_count += u32::from(is_timeout);
         } else if is_store_down {
@@ -123,5 +126,10 @@ impl Connection {
         }
         self.sequence = 0;
         self.has_more = false;
+    }
+
+    /// Returns how long the poll took.
+    fn finish_poll(&mut self, now: MonotonicTime) -> Duration {
+        now - self.send_time.take().expect("a poll is in progress")
     }
 }

@@ -91,6 +91,8 @@ enum Completion {
     Tick(MonotonicTime),
     Routes(Key, Result<RoutePage, Error>),
     Poll(NodeId, Result<Reply, CallError>),
+    /// Holds whether the store answered on the direct path.
+    Probe(NodeId, bool),
     AddressRefresh,
 }
 
@@ -208,7 +210,10 @@ impl<N: Network> Feed<N> {
                 self.is_loading_paused |= !result.is_ok_and(|page| self.frontier.insert_page(page));
             }
             Completion::Poll(store, result) => return self.handle_poll_result(store, result),
-            Completion::AddressRefresh => {}
+            Completion::Probe(store, true) => {
+                self.connections.entry(store).and_modify(Connection::use_direct_path);
+            }
+            Completion::Probe(_, false) | Completion::AddressRefresh => {}
         }
         Ok(())
     }
@@ -221,7 +226,7 @@ impl<N: Network> Feed<N> {
         let connection = self.connections.get_mut(&store).expect("it is kept while it polls");
         let is_refused = match result {
             Ok(Ok(Response::Feed(frame))) => {
-                let ceiling = connection.handle_frame(&frame);
+                let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
                 return self.frontier.apply_frame(store, *frame, ceiling);
             }
             Ok(Err(error)) if !error.is_retryable() => return Err(error),
@@ -317,6 +322,12 @@ impl<N: Network> Feed<N> {
                 let request = Request::PollFeed(Box::new(poll));
                 Completion::Poll(store, router.call_path(path, request, deadline).await)
             }));
+            if connection.is_probe_due() {
+                let router = self.router.clone();
+                self.calls.push(Box::pin(async move {
+                    Completion::Probe(store, router.probe_store(store, deadline).await)
+                }));
+            }
             true
         });
     }

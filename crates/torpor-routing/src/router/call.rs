@@ -16,8 +16,6 @@ use crate::{CallError, Network};
 /// limits a router to 50,000 passes a second, however many of its requests fail.
 const BACKOFF_PER_REQUEST: Duration = Duration::from_micros(20);
 const MAX_SHARED_BACKOFF: Duration = Duration::from_secs(1);
-/// How often a try's timeout doubles for one path.
-const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// A slow coordinator gets this many tries in a row, since a second one would contend with it.
 const MAX_COORDINATOR_TRIES: u32 = 3;
 
@@ -182,8 +180,7 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
     ) -> TryResult {
         let base_timeout = self.shared.nodes.read().get_health(path.node).get_try_timeout();
-        let doubling_count = retry.count_timeouts(path).min(MAX_TIMEOUT_DOUBLINGS);
-        let try_deadline = send_time + base_timeout * (1 << doubling_count);
+        let try_deadline = send_time + retry.scale_timeout(path, base_timeout);
         let result = self.call_path(path, request, try_deadline.min(retry.deadline)).await;
         let now = self.get_network().now();
         let call_error = match result {

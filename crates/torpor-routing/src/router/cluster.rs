@@ -117,6 +117,14 @@ impl<N: Network> Router<N> {
         }
     }
 
+    /// Returns whether `store` answers on the direct path. Any reply counts, so the request names a
+    /// region that does not exist.
+    pub(crate) async fn probe_store(&self, store: NodeId, deadline: MonotonicTime) -> bool {
+        let operation = RegionOperation::GetReplicaStatus;
+        let request = Request::Region(RegionRequest { region: RegionId(0), operation });
+        self.get_network().call(store, request, deadline).await.is_ok()
+    }
+
     fn set_topology(&self, topology: Topology) -> Arc<Topology> {
         self.get_network().learn_topology(&topology);
         let topology = Arc::new(topology);

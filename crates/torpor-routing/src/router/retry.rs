@@ -10,6 +10,8 @@ use crate::Network;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(128);
+/// How often a try's timeout doubles for one path.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 
 /// A node, and whether it is reached through a proxy.
 type PathKind = (NodeId, bool);
@@ -82,6 +84,13 @@ impl Retry {
     pub(super) fn count_timeouts(&self, path: Path) -> u32 {
         let kind = (path.node, path.proxy.is_some());
         self.timed_out_paths.iter().filter(|timed_out| **timed_out == kind).count() as u32
+    }
+
+    /// Doubles `timeout` for each earlier timeout on `path`. A timeout elsewhere doubles it once on
+    /// a direct path, since then all nodes may be slow rather than one of them silent.
+    pub(super) fn scale_timeout(&self, path: Path, timeout: Duration) -> Duration {
+        let min_count = u32::from(path.proxy.is_none() && !self.timed_out_paths.is_empty());
+        timeout * (1 << self.count_timeouts(path).clamp(min_count, MAX_TIMEOUT_DOUBLINGS))
     }
 
     /// Chooses the next path of this pass. `candidates` are in order of preference.

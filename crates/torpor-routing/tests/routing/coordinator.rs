@@ -1,0 +1,133 @@
+//! Commits across regions. The model asserts that no resolution contradicts the decision.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join;
+use torpor_proto::request::{RegionOperation, RegionRequest, Request};
+use torpor_proto::txn::{AttemptId, Condition, Expected, Outcome};
+use torpor_proto::{Error, NodeId, RegionId, Timestamp};
+use torpor_routing::CommitRequest;
+
+use crate::mock::{Cluster, DecisionFault, TIMEOUT, make_commit, make_key, run_test};
+
+const KEY_INDEXES: [usize; 3] = [5, 15, 35];
+
+/// Waits for the background work, and asserts that each key has one version and no lock.
+async fn assert_committed_once(cluster: &Cluster) -> Timestamp {
+    cluster.sleep(TIMEOUT).await;
+    let model = &cluster.lock().model;
+    let commit_ts = model.writes[0].commit_ts;
+    assert_eq!(Vec::from_iter(model.writes.iter().map(|write| write.commit_ts)), [commit_ts; 3]);
+    assert_eq!(model.locks, []);
+    commit_ts
+}
+
+#[test]
+fn transaction_commits_once_whatever_happens_to_its_decision() {
+    use DecisionFault::{Abort, Expire, LoseReply, LoseRequest};
+    let cases: [(&[DecisionFault], usize); 5] = [
+        (&[], 1),
+        (&[Abort, Abort], 1),
+        (&[LoseRequest, LoseReply, LoseReply], 1),
+        (&[LoseRequest, Expire], 1),
+        (&[LoseReply, Expire], 0),
+    ];
+    for (faults, finalized_count) in cases {
+        run_test(0, 4, async move |cluster| {
+            cluster.lock().model.decision_faults.extend(faults);
+            let router = cluster.create_router("a");
+            let outcome = router.commit(make_commit(&KEY_INDEXES, "v"), TIMEOUT).await;
+            assert_eq!(outcome, Ok(Outcome::Committed(assert_committed_once(&cluster).await)));
+            assert_eq!(cluster.lock().model.finalized.len(), finalized_count);
+        });
+    }
+}
+
+#[test]
+fn locks_are_kept_while_the_decision_is_unknown() {
+    run_test(0, 4, async |cluster| {
+        cluster.lock().model.decision_faults.extend([DecisionFault::LoseReply; 10_000]);
+        let txn = cluster.create_router("a").prepare_txn(make_commit(&KEY_INDEXES, "v")).unwrap();
+        let gateway = cluster.get_gateway(NodeId(1));
+        let reply = gateway.handle_client_request(Request::Coordinate(txn.into())).await;
+        assert!(matches!(reply, Err(Error::Unavailable(_))), "{reply:?}");
+        cluster.sleep(TIMEOUT).await;
+        assert_eq!(cluster.lock().model.locks.len(), 3);
+    });
+}
+
+#[test]
+fn retry_at_another_coordinator_returns_the_first_outcome() {
+    run_test(0, 4, async |cluster| {
+        let router = cluster.create_router("a");
+        let conditions = vec![Condition { key: make_key(35), expected: Expected::Absent }];
+        let request = CommitRequest { conditions, ..make_commit(&KEY_INDEXES, "v") };
+        let txn = router.prepare_txn(request).unwrap();
+        let outcome = router.commit_txn(&txn, TIMEOUT).await.unwrap();
+        assert_committed_once(&cluster).await;
+        cluster.lock().faults.cut_from_client.insert(NodeId(1));
+        assert_eq!(router.commit_txn(&txn, TIMEOUT).await, Ok(outcome.clone()));
+        assert_eq!(outcome, Outcome::Committed(assert_committed_once(&cluster).await));
+    });
+}
+
+#[test]
+fn lowest_failed_condition_is_recorded_with_its_index_in_the_whole_transaction() {
+    run_test(0, 4, async |cluster| {
+        let router = cluster.create_router("a");
+        let conditions = [(31, false), (5, false), (32, true), (6, true)].map(|(index, fails)| {
+            let expected = if fails { Expected::Value("x".into()) } else { Expected::Absent };
+            Condition { key: make_key(index), expected }
+        });
+        let request = CommitRequest { conditions: conditions.into(), ..make_commit(&[15], "v") };
+        let expected = Outcome::ConditionFailed { condition_index: 2, actual: None };
+        assert_eq!(router.commit(request, TIMEOUT).await, Ok(expected.clone()));
+        cluster.sleep(TIMEOUT).await;
+        let model = &cluster.lock().model;
+        assert_eq!(Vec::from_iter(model.retry_records.values()), [&expected]);
+        assert!(model.locks.is_empty() && model.writes.is_empty());
+    });
+}
+
+#[test]
+fn coordination_outlasts_its_caller_and_a_leader_change() {
+    run_test(0, 4, async |cluster| {
+        let txn = cluster.create_router("a").prepare_txn(make_commit(&KEY_INDEXES, "v")).unwrap();
+        cluster.lock().faults.frozen.insert(NodeId(4));
+        let gateway = cluster.get_gateway(NodeId(1));
+        let reply = gateway.handle_client_request(Request::Coordinate(txn.into())).now_or_never();
+        assert_eq!(reply, None);
+        cluster.sleep(Duration::from_secs(1)).await;
+        cluster.lock().model.replace_leader(NodeId(4));
+        assert_committed_once(&cluster).await;
+    });
+}
+
+#[test]
+fn concurrent_retry_joins_the_coordination_in_progress() {
+    run_test(0, 4, async |cluster| {
+        let txn = cluster.create_router("a").prepare_txn(make_commit(&KEY_INDEXES, "v")).unwrap();
+        let gateway = cluster.get_gateway(NodeId(1));
+        let coordinate = || gateway.handle_client_request(Request::Coordinate(txn.clone().into()));
+        let (first_reply, second_reply) = join(coordinate(), coordinate()).await;
+        assert_eq!(first_reply, second_reply);
+        assert_committed_once(&cluster).await;
+        assert_eq!(cluster.lock().model.decisions.len(), 1);
+    });
+}
+
+#[test]
+fn client_cannot_send_an_internal_operation_or_a_nested_forward() {
+    run_test(0, 1, async |cluster| {
+        let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
+        let operation = RegionOperation::Resolve { attempt, commit_ts: None };
+        let resolve = Request::Region(RegionRequest { region: RegionId(1), operation });
+        let forward =
+            |request: Request| Request::Forward { store: NodeId(1), request: request.into() };
+        for request in [resolve.clone(), forward(resolve.clone()), forward(forward(resolve))] {
+            let reply = cluster.get_gateway(NodeId(2)).handle_client_request(request).await;
+            assert!(matches!(reply, Err(Error::InvalidArgument(_))), "{reply:?}");
+        }
+    });
+}

@@ -1,0 +1,331 @@
+//! The feed consumer: exactness under random faults, and lag under single ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use torpor_proto::request::Request;
+use torpor_proto::txn::{Mutation, Txn};
+use torpor_proto::{ClusterId, Error, Key, KeyRange, NodeId, Timestamp, Value};
+use torpor_routing::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
+
+use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_key, run_test};
+
+const REGION_COUNT: usize = 24;
+const KEY_COUNT: usize = 10 * REGION_COUNT;
+const SECOND: Duration = Duration::from_secs(1);
+const DELIVERIES: [Delivery; 2] = [Delivery::Ordered, Delivery::PerRegion];
+
+/// Reads a feed, and checks each event against the model's writes.
+struct Consumer {
+    cluster: Cluster,
+    feed: Feed<MockNode>,
+    delivery: Delivery,
+    ranges: Vec<KeyRange>,
+    /// The commit timestamp of each key's latest delivered change.
+    delivered: BTreeMap<Key, Timestamp>,
+    last_commit_ts: Timestamp,
+    table: RegionTable,
+    /// The highest resolved timestamp published for each key.
+    published: BTreeMap<Key, Timestamp>,
+    /// Each key's commit timestamps, from the first `indexed_count` writes of the model.
+    history: BTreeMap<Key, BTreeSet<Timestamp>>,
+    indexed_count: usize,
+}
+
+impl Consumer {
+    async fn subscribe(cluster: &Cluster, options: FeedOptions) -> Self {
+        let feed = cluster.create_router("a").subscribe(options.clone(), TIMEOUT).await.unwrap();
+        let ranges =
+            if options.ranges.is_empty() { vec![KeyRange::default()] } else { options.ranges };
+        let keys =
+            (0..KEY_COUNT).map(make_key).filter(|key| ranges.iter().any(|r| r.contains(key)));
+        let delivered: BTreeMap<_, _> = keys.map(|key| (key, feed.get_start_ts())).collect();
+        Self {
+            cluster: cluster.clone(),
+            last_commit_ts: feed.get_start_ts(),
+            feed,
+            delivery: options.delivery,
+            ranges,
+            published: delivered.clone(),
+            delivered,
+            table: RegionTable::default(),
+            history: BTreeMap::new(),
+            indexed_count: 0,
+        }
+    }
+
+    /// Reads for at least `duration`, and returns the highest lag of the minimum.
+    async fn read_events(&mut self, duration: Duration) -> Duration {
+        let (deadline, mut max_lag_ms) = (self.cluster.now() + duration, 0);
+        while self.cluster.now() < deadline {
+            let resolved_ms = self.feed.get_resolved_ts().physical_ms();
+            let events = self.feed.read_events().await.unwrap();
+            max_lag_ms = max_lag_ms.max(self.cluster.lock().model.get_unix_ms() - resolved_ms);
+            self.index_writes();
+            events.iter().for_each(|event| self.check_event(event));
+        }
+        Duration::from_millis(max_lag_ms)
+    }
+
+    fn index_writes(&mut self) {
+        for write in &self.cluster.lock().model.writes[self.indexed_count..] {
+            for mutation in &write.mutations {
+                self.history.entry(mutation.key().clone()).or_default().insert(write.commit_ts);
+            }
+            self.indexed_count += 1;
+        }
+    }
+
+    fn find_next_change(&self, key: &Key) -> Option<Timestamp> {
+        self.history.get(key)?.range(self.delivered[key].next()..).next().copied()
+    }
+
+    fn check_event(&mut self, event: &FeedEvent) {
+        self.table.apply(event);
+        match event {
+            FeedEvent::Txn(write) => {
+                for key in write.mutations.iter().map(Mutation::key) {
+                    assert_eq!(self.find_next_change(key), Some(write.commit_ts), "{key:?}");
+                    self.delivered.insert(key.clone(), write.commit_ts);
+                }
+                if self.delivery == Delivery::Ordered {
+                    let (from, to) = (self.last_commit_ts, write.commit_ts);
+                    let model = &self.cluster.lock().model;
+                    let expected = model.list_writes(&KeyRange::default(), &self.ranges, from, to);
+                    assert_eq!(expected, std::slice::from_ref(write));
+                    self.last_commit_ts = to;
+                }
+            }
+            FeedEvent::Resolved(ts) => {
+                self.delivered.keys().for_each(|k| self.check_complete(k, *ts))
+            }
+            FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => self.check_regions(),
+        }
+    }
+
+    fn check_regions(&mut self) {
+        assert_eq!(self.delivery, Delivery::PerRegion);
+        let mut advanced = Vec::new();
+        for (region, range, ts) in self.table.iter() {
+            let keys = self.published.range_mut(range.start.clone()..);
+            for (key, published_ts) in keys.take_while(|(key, _)| range.contains(key)) {
+                assert!(ts >= *published_ts, "{key:?} of {region:?}: {published_ts:?} to {ts:?}");
+                if std::mem::replace(published_ts, ts) < ts {
+                    advanced.push((key.clone(), ts));
+                }
+            }
+        }
+        advanced.into_iter().for_each(|(key, ts)| self.check_complete(&key, ts));
+    }
+
+    fn check_complete(&self, key: &Key, resolved_ts: Timestamp) {
+        let next_ts = self.find_next_change(key).unwrap_or(Timestamp::MAX);
+        assert!(next_ts > resolved_ts, "{key:?} at {next_ts:?} is missing at {resolved_ts:?}");
+    }
+}
+
+/// Commits a transaction on random keys. Low keys are hot, so most regions are usually idle.
+fn commit_random_txn(model: &mut Model, value: &Value) {
+    let key_count = if model.rng.random_bool(0.9) { 40 } else { KEY_COUNT };
+    let keys: BTreeSet<_> =
+        (0..3).map(|_| make_key(model.rng.random_range(0..key_count))).collect();
+    let mutations = keys.into_iter().map(|key| Mutation::Put { key, value: value.clone() });
+    let commit_ts = model.issue_timestamp();
+    model.apply_txn(Txn { mutations: mutations.collect(), ..Txn::default() }, commit_ts);
+}
+
+fn start_writer(cluster: &Cluster) {
+    let writer_cluster = cluster.clone();
+    cluster.spawn(async move {
+        loop {
+            writer_cluster.sleep(Duration::from_millis(20)).await;
+            commit_random_txn(&mut writer_cluster.lock().model, &"v".into());
+        }
+    });
+}
+
+async fn inject_faults(cluster: Cluster, duration: Duration) {
+    let deadline = cluster.now() + duration;
+    while cluster.now() < deadline {
+        cluster.sleep(Duration::from_millis(70)).await;
+        let state = &mut *cluster.lock();
+        let (model, faults) = (&mut state.model, &mut state.faults);
+        let store = NodeId(model.rng.random_range(1..=6));
+        match model.rng.random_range(0..24) {
+            0 => faults.frozen = [store].into(),
+            1 => faults.killed = [store].into(),
+            2 => faults.cut_from_client.extend([store]),
+            3 => faults.reply_loss_probability = 0.1,
+            4 => *faults = Default::default(),
+            5 => model.feed.subscriptions.retain(|key, _| key.0 != store),
+            6 | 7 => model.replace_leader(store),
+            8..16 => model.publish_routes(),
+            _ => model.change_random_region(KEY_COUNT),
+        }
+    }
+    cluster.lock().faults = Default::default();
+    cluster.lock().model.publish_routes();
+}
+
+#[test]
+fn feed_is_exact_and_recovers_under_random_faults_splits_merges_and_moves() {
+    for seed in 0..60 {
+        println!("seed {seed}");
+        run_test(seed, REGION_COUNT, async move |cluster| {
+            cluster.lock().model.feed.disorder_probability = [0.0, 0.05, 0.5][seed as usize % 3];
+            cluster.lock().model.max_response_rows = [1, 5, 100, 100, 100][seed as usize % 5];
+            let bounds = [(3, 6), (8, 37), (20, 25), (55, 170)]
+                .map(|(start, end)| KeyRange::new(make_key(start), make_key(end)));
+            let ranges = if seed % 4 < 2 { Vec::new() } else { bounds.into() };
+            let mut options = FeedOptions {
+                ranges,
+                delivery: DELIVERIES[seed as usize % 2],
+                ..Default::default()
+            };
+            start_writer(&cluster);
+            for _ in 0..2 {
+                let mut consumer = Consumer::subscribe(&cluster, options.clone()).await;
+                cluster.spawn(inject_faults(cluster.clone(), 8 * SECOND));
+                consumer.read_events(4 * SECOND).await;
+                cluster.sleep(SECOND * (seed % 7 / 5) as u32).await;
+                consumer.read_events(7 * SECOND).await;
+                let lag = consumer.read_events(SECOND).await;
+                assert!(lag < SECOND / 2, "seed {seed}: the lag is still {lag:?}");
+                let resolved_ts = consumer.feed.get_resolved_ts();
+                options.start = FeedStart::Checkpoint(consumer.feed.get_checkpoint(resolved_ts));
+                cluster.sleep(3 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// Returns the stores that were polled during the next second.
+async fn list_polled_stores(consumer: &mut Consumer) -> Vec<u32> {
+    consumer.cluster.lock().client_calls.clear();
+    consumer.read_events(SECOND).await;
+    let stores = BTreeSet::from_iter(consumer.cluster.lock().client_calls.iter().map(|c| c.0.0));
+    stores.into_iter().collect()
+}
+
+#[test]
+fn lag_stays_low_when_a_store_freezes_and_the_feed_returns_to_its_zone() {
+    for (delivery, store) in DELIVERIES.into_iter().flat_map(|d| [(d, NodeId(1)), (d, NodeId(2))]) {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            start_writer(&cluster);
+            let options = FeedOptions { delivery, ..Default::default() };
+            let mut consumer = Consumer::subscribe(&cluster, options).await;
+            consumer.read_events(SECOND).await;
+            assert_eq!(list_polled_stores(&mut consumer).await, [1, 4]);
+
+            let fault_cluster = cluster.clone();
+            cluster.spawn(async move {
+                fault_cluster.lock().faults.frozen.insert(store);
+                fault_cluster.sleep(Duration::from_millis(950)).await;
+                fault_cluster.lock().model.replace_leader(store);
+            });
+            let lag = consumer.read_events(4 * SECOND).await;
+            assert!(lag < Duration::from_millis(1250), "{delivery:?}, {store:?}: {lag:?}");
+
+            cluster.lock().faults.frozen.clear();
+            let lag = consumer.read_events(3 * SECOND).await;
+            assert!(lag < Duration::from_millis(400), "{delivery:?}, {store:?}: {lag:?}");
+            assert_eq!(list_polled_stores(&mut consumer).await, [1, 4]);
+        });
+    }
+}
+
+#[test]
+fn feed_continues_through_a_proxy_when_every_replica_is_cut_from_the_consumer() {
+    run_test(0, 1, async |cluster| {
+        start_writer(&cluster);
+        let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+        consumer.read_events(SECOND).await;
+        cluster.lock().faults.cut_from_client.extend([1, 2, 3].map(NodeId));
+        let lag = consumer.read_events(10 * SECOND).await;
+        assert!(lag < 3 * SECOND, "{lag:?}");
+    });
+}
+
+#[test]
+fn stalled_region_holds_back_no_other_in_per_region_delivery() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        start_writer(&cluster);
+        cluster.lock().faults.frozen.insert(NodeId(2));
+        let options = FeedOptions { delivery: Delivery::PerRegion, ..Default::default() };
+        let mut consumer = Consumer::subscribe(&cluster, options).await;
+        consumer.read_events(10 * SECOND).await;
+        let now_ms = cluster.lock().model.get_unix_ms();
+        let regions = consumer.table.iter();
+        let stalled = regions.filter(|(.., ts)| now_ms - ts.physical_ms() > 300).map(|r| r.0.0);
+        assert_eq!(Vec::from_iter(stalled), [2, 8, 14, 20]);
+        assert_eq!(consumer.feed.get_resolved_ts(), consumer.feed.get_start_ts());
+    });
+}
+
+#[test]
+fn ceiling_bounds_what_is_buffered_behind_a_stalled_region() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+        consumer.read_events(2 * SECOND).await;
+        let writer_cluster = cluster.clone();
+        cluster.spawn(async move {
+            writer_cluster.lock().faults.frozen.insert(NodeId(6));
+            // 300 MiB a second. The values share one allocation.
+            let (value, start_ms) = (vec![0; 1 << 20].into(), writer_cluster.lock().model.get_unix_ms());
+            for _ in 0..1000 {
+                writer_cluster.sleep(Duration::from_millis(10)).await;
+                commit_random_txn(&mut writer_cluster.lock().model, &value);
+            }
+            let sent_ms = writer_cluster.lock().model.feed.highest_sent_ts.physical_ms() - start_ms;
+            assert!((300..700).contains(&sent_ms), "{sent_ms} ms of writes have been sent");
+            let is_hedge = |store, call: &Request| {
+                matches!(call, Request::PollFeed(poll) if poll.added.iter().any(|a| a.region.0 == 3))
+                    && store != NodeId(4)
+            };
+            assert_eq!(writer_cluster.take_call_count(is_hedge), 0);
+            writer_cluster.lock().faults.frozen.clear();
+        });
+        consumer.read_events(15 * SECOND).await;
+        assert!(consumer.read_events(SECOND).await < SECOND / 2);
+    });
+}
+
+#[test]
+fn ordered_feed_catches_up_on_half_an_hour_within_a_second() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        let start = FeedStart::After(cluster.lock().model.issue_timestamp());
+        for _ in 0..1800 {
+            cluster.sleep(SECOND).await;
+            commit_random_txn(&mut cluster.lock().model, &"v".into());
+        }
+        let mut consumer =
+            Consumer::subscribe(&cluster, FeedOptions { start, ..Default::default() }).await;
+        consumer.read_events(SECOND).await;
+        assert_eq!(consumer.last_commit_ts, cluster.lock().model.writes[1799].commit_ts);
+    });
+}
+
+#[test]
+fn invalid_start_or_range_is_refused_and_a_collected_start_ends_the_feed() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let timestamp = cluster.lock().model.issue_timestamp();
+        let foreign = Checkpoint { cluster: ClusterId(2), restore_generation: 0, timestamp };
+        let with_start = |start| FeedOptions { start, ..Default::default() };
+        for options in [
+            with_start(FeedStart::After(timestamp.saturating_add(SECOND))),
+            with_start(FeedStart::Checkpoint(foreign)),
+            FeedOptions { ranges: vec![KeyRange::new("b", "a")], ..Default::default() },
+        ] {
+            let error = router.subscribe(options, TIMEOUT).await.err();
+            assert!(matches!(error, Some(Error::InvalidArgument(_))), "{error:?}");
+        }
+        cluster.lock().model.feed.collection_ts = timestamp;
+        let options = with_start(FeedStart::After(timestamp.previous()));
+        let mut feed = router.subscribe(options, TIMEOUT).await.unwrap();
+        for _ in 0..2 {
+            assert!(matches!(feed.read_events().await, Err(Error::TooOld(_))));
+        }
+    });
+}

@@ -1,0 +1,7 @@
+//! Runs the router, the gateway and the feed consumer against a mock cluster, in virtual time.
+
+mod coordinator;
+mod feed;
+mod mock;
+mod reads;
+mod retries;

@@ -1,0 +1,148 @@
+//! Failover, health tracking and the errors at the deadline. All times are virtual.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use torpor_proto::request::Request;
+use torpor_proto::txn::Outcome;
+use torpor_proto::{Error, NodeId};
+use torpor_routing::ReadOptions;
+
+use crate::mock::{TIMEOUT, make_commit, make_key, run_test};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn frozen_store_delays_few_reads_and_is_used_again_after_it_resumes() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let get_after = async |delay_ms| {
+            cluster.sleep(Duration::from_millis(delay_ms)).await;
+            cluster.measure(router.get(make_key(0), ReadOptions::default(), TIMEOUT)).await
+        };
+        cluster.lock().faults.frozen.insert(NodeId(1));
+        assert_eq!(get_after(0).await.0.unwrap().store, NodeId(2));
+        let results = join_all((0..4000).map(get_after)).await;
+        assert!(results.iter().all(|(result, duration)| result.is_ok() && *duration < SECOND / 3));
+        let probe_count = results.iter().filter(|(_, duration)| *duration > SECOND / 10).count();
+        assert_eq!(probe_count, 4);
+
+        cluster.lock().faults.frozen.clear();
+        assert_eq!(get_after(1000).await.0.unwrap().store, NodeId(1));
+        assert_eq!(get_after(0).await.0.unwrap().store, NodeId(1));
+    });
+}
+
+#[test]
+fn commits_follow_an_election_promptly_and_remember_the_leader() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.frozen.insert(NodeId(1));
+        let election_cluster = cluster.clone();
+        cluster.spawn(async move {
+            election_cluster.sleep(SECOND).await;
+            election_cluster.lock().model.replace_leader(NodeId(1));
+        });
+        let commits = (0..100).map(async |index| {
+            cluster.sleep(SECOND / 100 * index).await;
+            router.commit(make_commit(&[0], "v"), TIMEOUT).await.unwrap();
+            cluster.now().0 / 1000
+        });
+        let mut end_times_ms = join_all(commits).await;
+        end_times_ms.sort();
+        assert!(end_times_ms[94] < 1150 && end_times_ms[99] < 1600, "{end_times_ms:?}");
+        assert_eq!(cluster.lock().model.writes.len(), 100);
+
+        cluster.take_call_count(|_, _| true);
+        router.commit(make_commit(&[0], "v"), TIMEOUT).await.unwrap();
+        assert_eq!(cluster.take_call_count(|_, _| true), 1);
+    });
+}
+
+#[test]
+fn leader_cut_from_the_client_is_reached_through_a_proxy() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.cut_from_client.extend([1, 7, 8, 9].map(NodeId));
+        router.commit(make_commit(&[0], "first"), TIMEOUT).await.unwrap();
+        router.commit(make_commit(&[0], "probe"), TIMEOUT).await.unwrap();
+        cluster.take_call_count(|_, _| true);
+        router.commit(make_commit(&[0], "forwarded"), TIMEOUT).await.unwrap();
+        let calls = &cluster.lock().client_calls;
+        assert!(matches!(calls[..], [(_, Request::Forward { store: NodeId(1), .. })]), "{calls:?}");
+    });
+}
+
+#[test]
+fn slow_cluster_gets_few_repeated_requests() {
+    run_test(0, 6, async |cluster| {
+        let router = cluster.create_router("a");
+        router.get(make_key(0), ReadOptions::default(), TIMEOUT).await.unwrap();
+        cluster.lock().faults.extra_latency = Duration::from_millis(400);
+        let gets = (0..10_000).map(async |index| {
+            cluster.sleep(Duration::from_millis(index as u64)).await;
+            router.get(make_key(index % 60), ReadOptions::default(), TIMEOUT).await.unwrap();
+        });
+        join_all(gets).await;
+        let call_count = cluster.take_call_count(|_, _| true);
+        assert!(call_count < 12_000, "{call_count} calls for 10,000 reads");
+    });
+}
+
+#[test]
+fn commit_with_lost_replies_executes_once() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.reply_loss_probability = 0.3;
+        for index in 0..100 {
+            let outcome = router.commit(make_commit(&[0], "v"), 6 * TIMEOUT).await.unwrap();
+            let writes = &cluster.lock().model.writes;
+            assert_eq!(writes.len(), index + 1);
+            assert_eq!(outcome, Outcome::Committed(writes[index].commit_ts));
+        }
+    });
+}
+
+#[test]
+fn outcome_is_unknown_only_if_a_try_can_have_had_an_effect() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.killed.extend((1..=6).map(NodeId));
+        let (result, duration) =
+            cluster.measure(router.commit(make_commit(&[0], "v"), SECOND)).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        assert_eq!(duration, SECOND);
+
+        cluster.lock().faults.killed.clear();
+        cluster.lock().faults.reply_loss_probability = 1.0;
+        let txn = router.prepare_txn(make_commit(&[0], "v")).unwrap();
+        let result = router.commit_txn(&txn, SECOND).await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+
+        cluster.lock().faults.reply_loss_probability = 0.0;
+        let commit_ts = cluster.lock().model.writes[0].commit_ts;
+        assert_eq!(router.commit_txn(&txn, TIMEOUT).await, Ok(Outcome::Committed(commit_ts)));
+    });
+}
+
+#[test]
+fn region_info_reports_a_replica_that_is_down() {
+    run_test(0, 2, async |cluster| {
+        cluster.lock().faults.frozen.insert(NodeId(4));
+        let info = cluster.create_router("a").get_region_info(make_key(10), TIMEOUT).await.unwrap();
+        let answers = info.replicas.iter().map(|(store, status)| (store.0, status.is_ok()));
+        assert_eq!(Vec::from_iter(answers), [(2, true), (3, true), (4, false)]);
+        assert_eq!(info.leader, Some(NodeId(2)));
+        assert!(info.confirmed_ts.is_some());
+    });
+}
+
+#[test]
+fn timestamp_is_served_while_the_own_zone_is_frozen() {
+    run_test(0, 1, async |cluster| {
+        cluster.lock().faults.frozen.extend([1, 4, 7].map(NodeId));
+        let router = cluster.create_router("a");
+        let (result, duration) = cluster.measure(router.get_timestamp(TIMEOUT)).await;
+        assert!(result.is_ok() && duration < SECOND, "{result:?} after {duration:?}");
+    });
+}
