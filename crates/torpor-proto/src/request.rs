@@ -1,6 +1,8 @@
 //! The requests that a routing client, or another node's gateway, sends to a node.
 
-use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::feed::{FeedFrame, FeedPoll};
 use crate::placement::{PlacementRequest, PlacementResponse};
@@ -22,7 +24,24 @@ pub enum Request {
     /// A store forwards this to a placement member.
     Placement(Box<PlacementRequest>),
     /// Sends `request`, which is not itself a `Forward`, on to a store that the client cannot reach.
-    Forward { store: NodeId, request: Box<Request> },
+    Forward {
+        store: NodeId,
+        #[serde(deserialize_with = "deserialize_forwarded")]
+        request: Box<Request>,
+    },
+}
+
+/// Refuses a nested `Forward` before it descends, or deep nesting would overflow the stack.
+fn deserialize_forwarded<'de, D: Deserializer<'de>>(source: D) -> Result<Box<Request>, D::Error> {
+    thread_local! {
+        static IS_IN_FORWARD: Cell<bool> = const { Cell::new(false) };
+    }
+    if IS_IN_FORWARD.replace(true) {
+        return Err(serde::de::Error::custom("a forwarded request is itself a Forward"));
+    }
+    let request = Box::deserialize(source);
+    IS_IN_FORWARD.set(false);
+    request
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,3 +89,18 @@ pub enum Response {
 }
 
 pub type Reply = Result<Response, Error>;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn deeply_nested_forward_is_refused_and_a_single_one_is_decoded() {
+        let forward = Request::Forward { store: NodeId(4), request: Request::GetTimestamp.into() };
+        let bytes = encode(&forward);
+        let (prefix, innermost) = bytes.split_at(bytes.len() - 1);
+        assert!(decode::<Request>(&[&prefix.repeat(1 << 20), innermost].concat()).is_err());
+        assert_eq!(decode::<Request>(&bytes).unwrap(), forward);
+    }
+}
