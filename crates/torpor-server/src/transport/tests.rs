@@ -210,8 +210,11 @@ async fn one_way_traffic_is_acknowledged_and_never_redialed() {
 async fn silent_connection_is_replaced_without_accumulating_sockets() {
     let (first, mut second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
     proxy.cut_connections();
-    first.send_payload(2, "lost");
-    wait_until(|| first.get_metric(Metric::PeerDials) > 16).await;
+    wait_until(|| {
+        first.send_payload(2, "lost");
+        first.get_metric(Metric::PeerDials) > 16
+    })
+    .await;
     assert!((1..=10).contains(&proxy.open_dial_count.load(Ordering::SeqCst)));
 
     proxy.is_cut.store(false, Ordering::SeqCst);
