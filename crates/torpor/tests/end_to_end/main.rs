@@ -1,6 +1,7 @@
 //! Tests of the binary, the Rust client and the gRPC API against real local clusters.
 
 mod bad_input;
+mod benchmark_commands;
 mod cluster_commands;
 mod feed_command;
 mod grpc;
