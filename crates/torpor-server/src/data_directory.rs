@@ -83,6 +83,10 @@ impl DataDirectory {
         Ok(Some((directory, identity)))
     }
 
+    pub fn has_identity(path: &Path) -> bool {
+        path.join(IDENTITY_FILE).exists()
+    }
+
     /// Creates and locks the directory of a node that has not joined a cluster.
     pub fn create(path: &Path, role: NodeRole, zone: &str) -> Result<(Self, Identity)> {
         fs::create_dir_all(path)

@@ -111,7 +111,7 @@ impl Endpoints {
             endpoint.describe_node().and_then(check_description).boxed_local()
         });
         if self.list.is_empty() {
-            let message = "a store that has not started before needs --endpoints";
+            let message = "a store needs --endpoints until it has fetched its regions";
             return Err(Error::InvalidArgument(message.into()));
         }
         Ok(select_ok(calls).await?.0)

@@ -23,6 +23,7 @@ use super::worker::{WorkerHandle, WorkerThread};
 use crate::bootstrap::client::Endpoints;
 use crate::bootstrap::join;
 use crate::clock;
+use crate::data_directory::DataDirectory;
 use crate::node::{Node, NodeConfig, RecoveredLog};
 use crate::options::StoreOptions;
 use crate::process::{self, Process, StartupPhase};
@@ -38,6 +39,10 @@ pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
         "--workers is {worker_count}; it must be 1 to {MAX_WORKER_COUNT}"
     );
     let endpoints = Endpoints::parse(&options.endpoints)?;
+    ensure!(
+        !endpoints.list.is_empty() || DataDirectory::has_identity(&options.node.data_directory),
+        "a new store needs --endpoints: the --listen addresses of placement members or stores"
+    );
     let start = async |process: &Arc<Process>, peer_listener| {
         start_store(process, peer_listener, options, endpoints).await
     };

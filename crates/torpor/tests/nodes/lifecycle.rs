@@ -1,0 +1,180 @@
+//! Creating a cluster, joining it, and starting from the wrong disk.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use torpor_api::direct::direct_client::DirectClient;
+use torpor_api::direct::{self, Envelope, Handshake};
+use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{Error, RegionId, Timestamp};
+
+use crate::harness::{
+    MEMBERS, SPARE, STORES, TestCluster, TestNode, assert_contains, run_command, wait_until,
+};
+
+#[tokio::test]
+async fn init_completes_an_interrupted_run_and_refuses_an_existing_cluster() {
+    let mut cluster = TestCluster::new();
+    assert_contains(&cluster.run_init(&["--timeout=200ms"]).await.unwrap_err(), "cannot reach");
+
+    cluster.nodes[..STORES[2]].iter_mut().for_each(TestNode::start);
+    cluster.nodes[STORES[0]].wait_for_readiness("joining").await;
+    wait_until("a run that finds two stores", async || {
+        cluster.run_init(&["--timeout=1s"]).await.unwrap_err().contains("2 of 3 stores")
+    })
+    .await;
+    cluster.nodes[STORES[0]].wait_for_readiness("create the regions").await;
+    for slot in [MEMBERS[0], STORES[0]] {
+        cluster.nodes[slot].kill().await;
+        cluster.nodes[slot].start();
+    }
+
+    cluster.nodes[STORES[2]].start();
+    let key_path = cluster.directory.path().join("keys.txt");
+    fs::write(&key_path, "m\r\nc\r\n").unwrap();
+    let key_flag = format!("--split-keys={}", key_path.display());
+    let output = cluster.run_init(&[&key_flag, "--timeout=60s", "--json"]).await.unwrap();
+    let summary: serde_json::Value = serde_json::from_str(&output).unwrap();
+    assert_eq!((&summary["stores"], &summary["regions"]), (&3.into(), &3.into()));
+
+    let client = cluster.connect_client().await;
+    client.put("d", "1").await.unwrap();
+    assert_eq!(client.get_region("d").await.unwrap().descriptor.range.start, "c");
+    assert_contains(&cluster.run_init(&[]).await.unwrap_err(), "already exists");
+}
+
+#[tokio::test]
+async fn member_with_an_empty_disk_stays_out_of_its_old_group() {
+    let mut cluster = TestCluster::create().await;
+    let member = &mut cluster.nodes[MEMBERS[0]];
+    member.kill().await;
+    fs::remove_dir_all(&member.data_directory).unwrap();
+    member.start();
+    member.wait_for_readiness("belongs to no cluster").await;
+
+    assert_contains(&cluster.run_init(&[]).await.unwrap_err(), "already exists");
+    cluster.connect_client().await.put("key", "value").await.unwrap();
+    assert_contains(&cluster.nodes[MEMBERS[0]].fetch_page("/readyz").await, "no cluster");
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let status = std::process::Command::new("cp").arg("-a").args([source, destination]).status();
+    assert!(status.unwrap().success());
+}
+
+#[tokio::test]
+async fn node_with_an_old_disk_stops_and_its_current_disk_serves() {
+    let mut cluster = TestCluster::create().await;
+    let client = cluster.connect_client().await;
+    for slot in [STORES[0], MEMBERS[0]] {
+        let node = &mut cluster.nodes[slot];
+        let current_path = node.data_directory.clone();
+        let old_path = current_path.with_file_name(format!("copy-{slot}"));
+        node.kill().await;
+        copy_directory(&current_path, &old_path);
+        node.start();
+        node.wait_until_serving().await;
+        client.put("key", "value").await.unwrap();
+        // Several of the heartbeats that tell the witnesses the node's position.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        node.kill().await;
+
+        node.data_directory = old_path;
+        node.start();
+        assert_eq!(node.wait_for_exit().await.code(), Some(1));
+        assert_contains(&node.read_log(), "old copy");
+        assert!(!node.read_log().contains("serving"));
+
+        node.data_directory = current_path;
+        node.start();
+        node.wait_until_serving().await;
+    }
+}
+
+#[tokio::test]
+async fn store_joins_through_a_store_and_restarts_at_new_addresses_without_endpoints() {
+    let mut cluster = TestCluster::create().await;
+    let endpoint_flag = format!("--endpoints={}", cluster.nodes[STORES[0]].get_address());
+    let spare = &mut cluster.nodes[SPARE];
+    spare.extra_arguments = vec![endpoint_flag];
+    spare.start();
+    spare.wait_until_serving().await;
+    spare.send_signal(Signal::TERM);
+    assert!(spare.wait_for_exit().await.success());
+
+    let spare_port = spare.base_port;
+    let store = &mut cluster.nodes[STORES[0]];
+    store.send_signal(Signal::INT);
+    assert!(store.wait_for_exit().await.success());
+    (store.base_port, store.extra_arguments) = (spare_port, Vec::new());
+    store.start();
+    store.wait_until_serving().await;
+
+    let (address, client) = (store.get_address(), cluster.connect_client().await);
+    wait_until("the new address", async || {
+        let nodes = client.get_status().await.unwrap().nodes;
+        let matching = nodes.iter().filter(|node| node.info.addresses.client == address);
+        nodes.len() == 7 && matching.count() == 2
+    })
+    .await;
+    cluster.nodes[STORES[1]].kill().await;
+    client.put("key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn invalid_settings_are_refused_before_the_data_directory_is_created() {
+    let directory = tempfile::tempdir().unwrap();
+    let (data_path, config_path) = (directory.path().join("data"), directory.path().join("config"));
+    fs::write(&config_path, "[tuning]\nround_intreval = '1s'").unwrap();
+    let data_flag = format!("--data-dir={}", data_path.display());
+    let config_flag = format!("--config={}", config_path.display());
+    let listen_flags = ["--peer-listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"];
+    for (role, flag, expected) in [
+        ("placement", "--listen=0.0.0.0:0", "--insecure"),
+        ("placement", "--listen=127.0.0.1", "HOST:PORT"),
+        ("placement", "--memory=512", "with its unit"),
+        ("placement", "--advertise=host:1", "peer=HOST:PORT"),
+        ("placement", &config_flag, "round_intreval"),
+        ("store", "--workers=0", "1 to 64"),
+        ("store", "--endpoints=localhost", "HOST:PORT"),
+        ("store", "--listen=127.0.0.1:0", "needs --endpoints"),
+    ] {
+        let arguments = [&[role, "--zone=a", &data_flag, flag][..], &listen_flags].concat();
+        assert_contains(&run_command(&arguments).await.unwrap_err(), expected);
+        assert!(!data_path.exists(), "{flag}");
+    }
+}
+
+#[tokio::test]
+async fn direct_stream_refuses_internal_operations_and_ends_at_a_malformed_batch() {
+    let cluster = TestCluster::create().await;
+    let url = format!("http://{}", cluster.nodes[STORES[0]].get_address());
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    let mut request = tonic::Request::new(receiver);
+    Handshake::default().write(request.metadata_mut());
+    let mut client = DirectClient::connect(url).await.unwrap();
+    let mut replies = client.exchange(request).await.unwrap().into_inner();
+    let mut exchange = async |payload: Vec<u8>| {
+        sender.unbounded_send(Envelope { payload: payload.into() }).unwrap();
+        let payload = replies.message().await?.unwrap().payload;
+        Ok::<_, tonic::Status>(direct::decode_batch::<Reply>(&payload).next().map(Result::unwrap))
+    };
+    let encode_request = |id, operation| {
+        let mut payload = Vec::new();
+        let request = Request::Region(RegionRequest { region: RegionId(1), operation });
+        direct::append_entry(&mut payload, id, &request);
+        payload
+    };
+
+    assert_eq!(exchange(Vec::new()).await.unwrap(), None);
+    let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
+    let resolve = encode_request(7, RegionOperation::Resolve { attempt, commit_ts: None });
+    assert!(matches!(exchange(resolve).await, Ok(Some((7, Err(Error::InvalidArgument(_)))))));
+    let status = encode_request(8, RegionOperation::GetReplicaStatus);
+    assert!(matches!(exchange(status).await, Ok(Some((8, Ok(Response::Replica(_)))))));
+    assert_eq!(exchange(vec![9, 0x7f]).await.unwrap_err().code(), tonic::Code::InvalidArgument);
+    cluster.connect_client().await.put("key", "value").await.unwrap();
+}
