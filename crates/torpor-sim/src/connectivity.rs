@@ -20,6 +20,8 @@ pub(crate) struct Connectivity {
     pub running: NodeSet,
     /// Nodes that are down, paused or cut from every other node in both directions.
     pub absent: NodeSet,
+    /// Nodes that are connected to every member that is not absent, as those are to each other.
+    pub unimpaired: NodeSet,
     pub correct_clocks: NodeSet,
     /// For each sender, the nodes that receive all of its messages promptly and in order.
     receivers: [NodeSet; NODE_ID_LIMIT],
@@ -30,10 +32,14 @@ impl Connectivity {
         let mut connectivity = Self {
             running: serving,
             absent: NodeSet::ALL - serving,
+            unimpaired: NodeSet::EMPTY,
             correct_clocks: NodeSet::ALL,
             receivers: [NodeSet::ALL; NODE_ID_LIMIT],
         };
         faults.for_each(|fault| connectivity.apply_fault(fault));
+        let present_members = NodeSet::MEMBERS - connectivity.absent;
+        connectivity.unimpaired =
+            serving.iter().filter(|node| connectivity.is_clique(present_members | *node)).collect();
         connectivity
     }
 
@@ -93,6 +99,7 @@ impl Connectivity {
     fn intersect(mut self, other: &Self) -> Self {
         self.running = self.running & other.running;
         self.absent = self.absent & other.absent;
+        self.unimpaired = self.unimpaired & other.unimpaired;
         self.correct_clocks = self.correct_clocks & other.correct_clocks;
         for (receivers, other_receivers) in self.receivers.iter_mut().zip(other.receivers) {
             *receivers = *receivers & other_receivers;

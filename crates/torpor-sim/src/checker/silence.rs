@@ -36,80 +36,70 @@ pub(super) fn check_silence(history: &History, config: &ClusterConfig) -> CheckR
     check_shared_traffic(history, config)
 }
 
+/// What has happened in one region so far. Every earlier message had a cause.
 struct RegionActivity {
     voters: NodeSet,
-    leader: (Term, NodeId),
-    /// The leader before the last change, and the time of that change.
-    previous_leader: (NodeId, VirtualTime),
+    term: Term,
+    leader: NodeId,
+    /// Each earlier leader, with the time at which the next one appeared.
+    replaced_leaders: Vec<(NodeId, VirtualTime)>,
     last_read: Option<VirtualTime>,
     /// The last write request, or the start of the run.
     last_write: VirtualTime,
     last_lock: Option<VirtualTime>,
+    /// The last Raft message from each voter.
+    last_messages: BTreeMap<NodeId, VirtualTime>,
     last_message: VirtualTime,
-    /// The first message of the current burst, and the last message of the burst before.
-    burst_start: VirtualTime,
-    previous_burst_end: VirtualTime,
 }
 
 impl RegionActivity {
     fn new(region: &RegionDescriptor) -> Self {
-        let first_leader = region.voters[0].store;
         Self {
             voters: get_voter_stores(region),
-            leader: (Term(0), first_leader),
-            previous_leader: (first_leader, VirtualTime(0)),
+            term: Term(0),
+            leader: region.voters[0].store,
+            replaced_leaders: Vec::new(),
             last_read: None,
             last_write: VirtualTime(0),
             last_lock: None,
+            last_messages: BTreeMap::new(),
             last_message: VirtualTime(0),
-            burst_start: VirtualTime(0),
-            previous_burst_end: VirtualTime(0),
         }
     }
 
     fn check_record(&mut self, timeline: &Timeline, record: &TrafficRecord) -> CheckResult {
         let time = record.time;
-        let has_cause = match record.kind {
-            TrafficKind::ReadRequest => {
-                self.last_read = Some(time);
-                true
+        match record.kind {
+            TrafficKind::ReadRequest => self.last_read = Some(time),
+            TrafficKind::WriteRequest => self.last_write = time,
+            TrafficKind::LockRequest => (self.last_write, self.last_lock) = (time, Some(time)),
+            TrafficKind::ReadMessage if self.may_have_read(timeline, time) => {}
+            TrafficKind::LeaderMessage(_) | TrafficKind::OtherMessage
+                if self.has_cause(timeline, record) =>
+            {
+                self.record_message(record);
             }
-            TrafficKind::WriteRequest => {
-                self.last_write = time;
-                true
+            kind => {
+                let message = format!(
+                    "store {} sent a {kind:?} without a cause; the leader is store {}, and the \
+                     last write request arrived at {}",
+                    record.store, self.leader, self.last_write
+                );
+                return Err(Property::Silence.report(time, record.region, message));
             }
-            TrafficKind::LockRequest => {
-                (self.last_write, self.last_lock) = (time, Some(time));
-                true
-            }
-            TrafficKind::ReadMessage => self.last_read.is_some_and(|read_time| {
-                let is_connected =
-                    |connectivity: &Connectivity| connectivity.is_clique(self.voters);
-                timeline.find_interval(read_time, SETTLE_DURATION, time, is_connected).is_none()
-            }),
-            TrafficKind::LeaderMessage(_) | TrafficKind::OtherMessage => {
-                if time - self.last_message > SETTLE_DURATION {
-                    (self.burst_start, self.previous_burst_end) = (time, self.last_message);
-                }
-                self.last_message = time;
-                self.has_cause(timeline, record)
-            }
-        };
+        }
+        Ok(())
+    }
+
+    fn record_message(&mut self, record: &TrafficRecord) {
+        self.last_message = record.time;
+        self.last_messages.insert(record.store, record.time);
         if let TrafficKind::LeaderMessage(term) = record.kind
-            && term > self.leader.0
+            && term > self.term
         {
-            self.previous_leader = (self.leader.1, time);
-            self.leader = (term, record.store);
+            self.replaced_leaders.push((self.leader, record.time));
+            (self.term, self.leader) = (term, record.store);
         }
-        if has_cause {
-            return Ok(());
-        }
-        let message = format!(
-            "store {} sent a {:?} without a cause; the leader is store {}, and the last write \
-             request arrived at {}",
-            record.store, record.kind, self.leader.1, self.last_write
-        );
-        Err(Property::Silence.report(time, record.region, message))
     }
 
     fn has_cause(&self, timeline: &Timeline, record: &TrafficRecord) -> bool {
@@ -120,50 +110,50 @@ impl RegionActivity {
         if self.is_woken_by_isolation(timeline, record) {
             return false;
         }
-        // An election does not justify itself: the leader that it replaced must have had trouble.
-        let (previous_leader, change_time) = self.previous_leader;
-        let leader = if change_time >= window_start { previous_leader } else { self.leader.1 };
-        !self.has_working_leader(&timeline.get_throughout(window_start, now), leader)
-            || (self.voters - leader)
-                .iter()
-                .any(|store| self.may_be_behind(timeline, leader, store, now))
+        let recent = timeline.get_throughout(window_start, now);
+        let replaced =
+            self.replaced_leaders.iter().rev().take_while(|(_, end)| *end >= window_start);
+        let mut leaders = replaced.map(|(store, _)| *store).chain([self.leader]);
+        // A follower that is absent does not keep the others awake.
+        let mut followers = (self.voters - self.leader - (recent.absent - record.store)).iter();
+        leaders.any(|leader| !self.is_leader_untroubled(&recent, leader))
+            || followers.any(|follower| self.may_be_behind(timeline, follower, now))
     }
 
-    fn may_hold_lock(&self, timeline: &Timeline, now: VirtualTime) -> bool {
-        let has_leader = |connectivity: &_| self.has_working_leader(connectivity, self.leader.1);
-        self.last_lock.is_some_and(|lock_time| {
-            timeline.find_interval(lock_time, LOCK_LIFETIME, now, has_leader).is_none()
+    fn may_have_read(&self, timeline: &Timeline, now: VirtualTime) -> bool {
+        let is_connected = |connectivity: &Connectivity| connectivity.is_clique(self.voters);
+        self.last_read.is_some_and(|read_time| {
+            timeline.find_interval(read_time, SETTLE_DURATION, now, is_connected).is_none()
         })
     }
 
-    /// Returns whether `leader` reaches one follower and the timestamp service.
-    fn has_working_leader(&self, connectivity: &Connectivity, leader: NodeId) -> bool {
+    fn may_hold_lock(&self, timeline: &Timeline, now: VirtualTime) -> bool {
+        let can_resolve = |connectivity: &Connectivity| {
+            self.is_leader_untroubled(connectivity, self.leader)
+                && connectivity.reaches_timestamp_service(self.leader)
+        };
+        self.last_lock.is_some_and(|lock_time| {
+            timeline.find_interval(lock_time, LOCK_LIFETIME, now, can_resolve).is_none()
+        })
+    }
+
+    /// Returns whether `leader` reaches a follower, and is as well placed for timestamps as any
+    /// store. So neither a failover nor an outage of the timestamp service justifies an election.
+    fn is_leader_untroubled(&self, connectivity: &Connectivity, leader: NodeId) -> bool {
         connectivity.find_majorities(self.voters).any(|majority| majority.contains(leader))
-            && connectivity.reaches_timestamp_service(leader)
+            && connectivity.unimpaired.contains(leader)
     }
 
-    /// Returns whether `follower` is present, and has had no time to catch up since it last could
-    /// have missed a message.
-    fn may_be_behind(
-        &self,
-        timeline: &Timeline,
-        leader: NodeId,
-        follower: NodeId,
-        now: VirtualTime,
-    ) -> bool {
-        let recent = timeline.get_throughout(now - SETTLE_DURATION, now);
-        if recent.absent.contains(follower) || recent.are_connected(leader, follower) {
-            return false;
-        }
-        let is_new_burst = now - self.burst_start < SETTLE_DURATION;
-        let last_activity = if is_new_burst { self.previous_burst_end } else { now };
-        let last_activity = last_activity.max(self.last_write);
+    /// Returns whether `follower` has had no time to catch up since the region was last active.
+    fn may_be_behind(&self, timeline: &Timeline, follower: NodeId, now: VirtualTime) -> bool {
         let is_connected =
-            |connectivity: &Connectivity| connectivity.are_connected(leader, follower);
-        timeline.find_interval(last_activity, SETTLE_DURATION, now, is_connected).is_none()
+            |connectivity: &Connectivity| connectivity.are_connected(self.leader, follower);
+        let last_activity = self.last_message.max(self.last_write);
+        !is_connected(&timeline.get_throughout(now - SETTLE_DURATION, now))
+            && timeline.find_interval(last_activity, SETTLE_DURATION, now, is_connected).is_none()
     }
 
-    /// Returns whether the sender is isolated, and the region was hibernated when that began.
+    /// Returns whether the sender is isolated, and its replica was hibernated when that began.
     fn is_woken_by_isolation(&self, timeline: &Timeline, record: &TrafficRecord) -> bool {
         let is_isolated_since =
             |start| timeline.get_throughout(start, record.time).absent.contains(record.store);
@@ -172,12 +162,10 @@ impl RegionActivity {
             return false;
         };
         let quiet_since = start - SETTLE_DURATION;
+        let before = timeline.get_throughout(quiet_since, start - Duration::from_micros(1));
         self.last_write < quiet_since
-            && self.burst_start >= start
-            && self.previous_burst_end < quiet_since
-            && timeline
-                .get_throughout(quiet_since, start - Duration::from_micros(1))
-                .is_clique(self.voters)
+            && self.last_messages.get(&record.store).is_none_or(|time| *time < quiet_since)
+            && before.is_clique(self.voters | NodeSet::MEMBERS)
     }
 }
 

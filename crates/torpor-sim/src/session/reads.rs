@@ -1,5 +1,7 @@
 //! Recorded gets and scans.
 
+use std::time::Duration;
+
 use torpor_proto::keys::get_successor;
 use torpor_proto::read::Row;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
@@ -7,6 +9,10 @@ use torpor_routing::{Freshness, GetResult, MultiGetResult, Network, ReadOptions,
 
 use super::Session;
 use crate::history::{Moment, ObservedRow, ReadExpectation, ReadRecord};
+use crate::node_set::NodeSet;
+
+/// The time within which the timestamp service notices that a clock is correct again.
+const CLOCK_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
 /// A read that has begun.
 pub(super) struct Invocation {
@@ -76,9 +82,7 @@ impl<N: Network> Session<N> {
             Freshness::Fresh | Freshness::FreshSnapshot => ReadExpectation::Fresh,
             Freshness::At(read_ts) => ReadExpectation::At(read_ts),
             Freshness::MaxStaleness(staleness) => {
-                // A fresh snapshot always qualifies, also if this client's clock is ahead.
-                let true_ms = self.recorder.now.get().to_unix_ms();
-                let unix_ms = self.router.get_network().get_unix_ms().min(true_ms);
+                let unix_ms = self.router.get_network().get_unix_ms();
                 ReadExpectation::NotBefore(
                     Timestamp::from_physical_ms(unix_ms).saturating_sub(staleness),
                 )
@@ -95,14 +99,28 @@ impl<N: Network> Session<N> {
         rows: Vec<ObservedRow>,
         read_ts: Option<Timestamp>,
     ) {
-        self.recorder.history.borrow_mut().reads.push(ReadRecord {
+        let mut history = self.recorder.history.borrow_mut();
+        let has_wrong_clock = || {
+            let start = invocation.moment.time - CLOCK_RECOVERY_DURATION;
+            let correct_clocks =
+                history.timeline.get_throughout(start, self.recorder.now.get()).correct_clocks;
+            !correct_clocks.contains_all(NodeSet::MEMBERS | self.node)
+        };
+        // With a wrong clock the bound can lie in the future. Then only a fresh snapshot qualifies.
+        let expectation = match invocation.expectation {
+            ReadExpectation::NotBefore(min_ts) if read_ts < Some(min_ts) && has_wrong_clock() => {
+                ReadExpectation::Fresh
+            }
+            expectation => expectation,
+        };
+        history.reads.push(ReadRecord {
             invoked: invocation.moment,
             completed: self.recorder.take_moment(),
             spans,
             is_reverse,
             rows,
             read_ts,
-            expectation: invocation.expectation,
+            expectation,
         });
     }
 }
