@@ -9,6 +9,8 @@ mod resolved_freshness;
 mod resolved_safety;
 mod serializability;
 mod silence;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 use std::sync::Arc;

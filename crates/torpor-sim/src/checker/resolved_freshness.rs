@@ -61,6 +61,7 @@ struct Stall<'a> {
     /// `None` for the minimum, which any unreachable region of the subscription may hold back.
     region: Option<&'a RegionDescriptor>,
     resolved_ts: Timestamp,
+    received_time: VirtualTime,
     end_time: VirtualTime,
 }
 
@@ -71,7 +72,7 @@ fn collect_stalls<'a>(
 ) -> Vec<Stall<'a>> {
     // One value for each region, and then the minimum.
     let minimum_index = history.regions.len();
-    let mut values = vec![subscription.start_ts; minimum_index + 1];
+    let mut values = vec![(subscription.start_ts, subscription.started); minimum_index + 1];
     let updates = subscription.events.iter().filter_map(|(moment, event)| match *event {
         FeedRecord::Write(_) => None,
         FeedRecord::Resolved(ts) => Some((minimum_index, ts, moment.time)),
@@ -84,18 +85,28 @@ fn collect_stalls<'a>(
     let end_time = subscription.ended.unwrap_or(end_time);
     let endings =
         (0..=minimum_index).filter(is_published).map(|index| (index, Timestamp::MAX, end_time));
-    let stalls = updates.chain(endings).map(|(index, next_ts, end_time)| Stall {
-        subscription,
-        region: history.regions.get(index),
-        resolved_ts: std::mem::replace(&mut values[index], next_ts),
-        end_time,
+    let stalls = updates.chain(endings).map(|(index, next_ts, end_time)| {
+        let (resolved_ts, received_time) = values[index];
+        if next_ts > resolved_ts {
+            values[index] = (next_ts, end_time);
+        }
+        Stall {
+            subscription,
+            region: history.regions.get(index),
+            resolved_ts,
+            received_time,
+            end_time,
+        }
     });
     stalls.filter(|stall| stall.end_time - stall.get_start_time() > COUNTED_LAGS[0].1).collect()
 }
 
 impl Stall<'_> {
+    /// A consumer that asked for a backlog lags by its own choice. Until it has read the backlog,
+    /// the bound applies to the time between two values.
     fn get_start_time(&self) -> VirtualTime {
-        VirtualTime::from_timestamp(self.resolved_ts).max(self.subscription.started)
+        let value_time = VirtualTime::from_timestamp(self.resolved_ts);
+        if value_time < self.subscription.started { self.received_time } else { value_time }
     }
 
     /// Returns the start of the first interval of `max_lag` in which the value had no reason to stall.

@@ -11,7 +11,7 @@ use super::Session;
 use crate::history::{Moment, ObservedRow, ReadExpectation, ReadRecord};
 use crate::node_set::NodeSet;
 
-/// The time within which the timestamp service notices that a clock is correct again.
+/// The time after a fault of a member within which timestamps follow the clock again.
 const CLOCK_RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
 /// A read that has begun.
@@ -100,15 +100,15 @@ impl<N: Network> Session<N> {
         read_ts: Option<Timestamp>,
     ) {
         let mut history = self.recorder.history.borrow_mut();
-        let has_wrong_clock = || {
+        let may_lag_clock = || {
             let start = invocation.moment.time - CLOCK_RECOVERY_DURATION;
-            let correct_clocks =
-                history.timeline.get_throughout(start, self.recorder.now.get()).correct_clocks;
-            !correct_clocks.contains_all(NodeSet::MEMBERS | self.node)
+            let connectivity = history.timeline.get_throughout(start, self.recorder.now.get());
+            !connectivity.is_clique(NodeSet::MEMBERS)
+                || !connectivity.correct_clocks.contains_all(NodeSet::MEMBERS | self.node)
         };
-        // With a wrong clock the bound can lie in the future. Then only a fresh snapshot qualifies.
+        // The bound can be above every issued timestamp. Then only a fresh snapshot qualifies.
         let expectation = match invocation.expectation {
-            ReadExpectation::NotBefore(min_ts) if read_ts < Some(min_ts) && has_wrong_clock() => {
+            ReadExpectation::NotBefore(min_ts) if read_ts < Some(min_ts) && may_lag_clock() => {
                 ReadExpectation::Fresh
             }
             expectation => expectation,
