@@ -17,6 +17,8 @@ pub enum Counter {
     Elections,
     /// Leaders that stepped down.
     StepDowns,
+    /// Leaders that stepped down because they could not commit with healthy followers.
+    StalledLeaders,
     /// Pre-votes ignored because of a live claim.
     PreVotesIgnored,
     /// Per-region Raft and snapshot messages sent.

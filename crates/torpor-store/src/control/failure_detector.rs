@@ -12,11 +12,16 @@ use torpor_proto::{MonotonicTime, NodeId};
 use crate::election::{Liveness, NeighborLiveness};
 use crate::{StoreConfig, Tuning};
 
+/// A neighbor whose sessions keep ending before they have carried all its claims does not answer.
+const MAX_UNSYNCHRONIZED_SESSIONS: u32 = 2;
+
 struct Neighbor {
     /// It answers until this running time, unless it acknowledges a later round.
     answers_until: Duration,
     health: Health,
     suspects: Vec<NodeId>,
+    /// The sessions that began since the neighbor last sent all of its claims.
+    unsynchronized_session_count: u32,
 }
 
 pub(super) struct FailureDetector {
@@ -28,6 +33,8 @@ pub(super) struct FailureDetector {
     sent_rounds: VecDeque<(u64, Duration)>,
     neighbors: BTreeMap<NodeId, Neighbor>,
     last_timestamp_at: Duration,
+    /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
+    pub decision_wait: Duration,
     sync_wait: Duration,
     /// Since when neither timestamps nor log syncs have been late.
     stable_since: Duration,
@@ -43,6 +50,7 @@ impl FailureDetector {
             sent_rounds: VecDeque::new(),
             neighbors: BTreeMap::new(),
             last_timestamp_at: Duration::ZERO,
+            decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
             stable_since: Duration::ZERO,
         }
@@ -51,14 +59,24 @@ impl FailureDetector {
     /// A new neighbor counts as answering for `leader_timeout` plus `grace`.
     pub fn add_neighbor(&mut self, id: NodeId, grace: Duration) {
         let answers_until = self.running_time + self.tuning.leader_timeout + grace;
-        let neighbor = Neighbor { answers_until, health: Health::Healthy, suspects: Vec::new() };
+        let neighbor = Neighbor {
+            answers_until,
+            health: Health::Healthy,
+            suspects: Vec::new(),
+            unsynchronized_session_count: 0,
+        };
         self.neighbors.insert(id, neighbor);
     }
 
     /// Returns whether the neighbor's health or suspects changed.
     pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
         let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
+        neighbor.unsynchronized_session_count = match message.is_synchronized {
+            true => 0,
+            false => neighbor.unsynchronized_session_count + u32::from(message.sequence == 0),
+        };
         if let Some(acknowledged) = message.acknowledged
+            && neighbor.unsynchronized_session_count <= MAX_UNSYNCHRONIZED_SESSIONS
             && let Ok(index) =
                 self.sent_rounds.binary_search_by_key(&acknowledged.round, |(round, _)| *round)
         {
@@ -69,8 +87,10 @@ impl FailureDetector {
         is_changed
     }
 
-    pub fn handle_timestamp(&mut self) {
-        self.last_timestamp_at = self.running_time;
+    /// A timestamp is only as fresh as its request, which took `latency`.
+    pub fn handle_timestamp(&mut self, latency: Duration) {
+        self.last_timestamp_at =
+            self.last_timestamp_at.max(self.running_time.saturating_sub(latency));
     }
 
     pub fn set_sync_wait(&mut self, sync_wait: Duration) {
@@ -79,23 +99,28 @@ impl FailureDetector {
 
     /// Advances the running time to the start of `round`, and returns it.
     pub fn start_round(&mut self, round: u64, now: MonotonicTime) -> Duration {
-        self.running_time += (now - self.last_round_at).min(2 * self.tuning.round_interval);
+        let elapsed = now - self.last_round_at;
+        self.running_time += elapsed.min(2 * self.tuning.round_interval);
         self.last_round_at = now;
         let oldest_time = self.running_time.saturating_sub(self.tuning.leader_timeout);
         while self.sent_rounds.pop_front_if(|(_, sent_at)| *sent_at < oldest_time).is_some() {}
         self.sent_rounds.push_back((round, self.running_time));
         // Half the timeout, so that an outage that makes any neighbor suspect itself counts here too.
-        let longest_wait = self.sync_wait.max(self.running_time - self.last_timestamp_at);
+        let longest_wait = self.sync_wait.max(self.get_placement_wait()).max(elapsed);
         if longest_wait > self.tuning.leader_timeout / 2 {
             self.stable_since = self.running_time;
         }
         self.running_time
     }
 
+    fn get_placement_wait(&self) -> Duration {
+        (self.running_time - self.last_timestamp_at).max(self.decision_wait)
+    }
+
     pub fn get_health(&self) -> Health {
         if self.sync_wait > self.tuning.leader_timeout {
             Health::DiskStalled
-        } else if self.running_time - self.last_timestamp_at > self.tuning.leader_timeout {
+        } else if self.get_placement_wait() > self.tuning.leader_timeout {
             Health::NoTimestamps
         } else {
             Health::Healthy

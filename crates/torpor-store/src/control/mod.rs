@@ -204,9 +204,10 @@ impl Control {
                 self.placement.handle_decisions(id, decisions, &mut self.output);
             }
             FromPlacement::Timestamps { id, first } => {
-                let served = self.placement.handle_timestamps(from, id, first, &mut self.output);
-                let Some(waiters) = served else { return };
-                self.detector.handle_timestamp();
+                let served =
+                    self.placement.handle_timestamps(now, from, id, first, &mut self.output);
+                let Some((waiters, latency)) = served else { return };
+                self.detector.handle_timestamp(latency);
                 if waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round)) {
                     self.is_round_timestamp_requested = false;
                     // A round that went without its timestamp is repeated at once.
@@ -214,6 +215,7 @@ impl Control {
                         Phase::Running(_) => self.needs_extra_round = true,
                         Phase::Idle | Phase::AwaitingTimestamp { .. } => self.start_round(now),
                     }
+                    self.needs_extra_round |= latency > self.config.tuning.round_interval;
                 }
             }
         }
@@ -251,6 +253,7 @@ impl Control {
         self.round += 1;
         self.needs_extra_round = false;
         self.output.counters.increment(Counter::CheckRounds);
+        self.detector.decision_wait = self.placement.get_decision_wait(now);
         let running_time = self.detector.start_round(self.round, now);
         self.update_liveness();
         // Every timestamp up to this one is already on its way to its worker, ahead of this round.

@@ -64,7 +64,8 @@ struct MemberChoice {
     members: Vec<NodeId>,
     current_index: usize,
     changed_at: MonotonicTime,
-    next_probe_at: MonotonicTime,
+    /// The latest batch that also went to the nearest member, and when.
+    probe: Option<(BatchId, MonotonicTime)>,
 }
 
 impl MemberChoice {
@@ -78,9 +79,10 @@ impl MemberChoice {
             self.changed_at = now;
         }
         batch.retry_at = now + MEMBER_TIMEOUT;
-        let is_probe = self.current_index != 0 && now >= self.next_probe_at;
+        let is_probe = self.current_index != 0
+            && self.probe.is_none_or(|(_, sent_at)| now - sent_at >= PROBE_INTERVAL);
         if is_probe {
-            self.next_probe_at = now + PROBE_INTERVAL;
+            self.probe = Some((batch.id, now));
         }
         for index in [self.current_index].into_iter().chain(is_probe.then_some(0)) {
             output.counters.increment(match batch.message {
@@ -91,10 +93,15 @@ impl MemberChoice {
         }
     }
 
-    /// Prefers the nearest member if it answers at all, and otherwise the first to answer.
-    fn handle_answer(&mut self, from: NodeId, is_first_answer: bool) {
+    /// Prefers the nearest member if it answers a probe in time, and otherwise the first to answer.
+    fn handle_answer(&mut self, now: MonotonicTime, from: NodeId, id: BatchId, is_first: bool) {
+        let is_timely_probe = self
+            .probe
+            .is_some_and(|(probe, sent_at)| probe == id && now - sent_at < MEMBER_TIMEOUT);
         match self.members.iter().position(|member| *member == from) {
-            Some(index) if index == 0 || is_first_answer => self.current_index = index,
+            Some(index) if is_first || (index == 0 && is_timely_probe) => {
+                self.current_index = index
+            }
             _ => {}
         }
     }
@@ -117,7 +124,7 @@ impl PlacementClient {
     pub fn new(config: &StoreConfig, now: MonotonicTime) -> Self {
         let members = config.placement_members.clone();
         Self {
-            choice: MemberChoice { members, current_index: 0, changed_at: now, next_probe_at: now },
+            choice: MemberChoice { members, current_index: 0, changed_at: now, probe: None },
             last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
             timestamp_queue: VecDeque::new(),
             timestamp_batch: None,
@@ -171,17 +178,22 @@ impl PlacementClient {
         }
     }
 
-    /// Returns the waiters that were served, or `None` for a stale answer.
+    pub fn get_decision_wait(&self, now: MonotonicTime) -> Duration {
+        self.decision_batches.first().map_or(Duration::ZERO, |oldest| now - oldest.created_at)
+    }
+
+    /// Returns the waiters that were served and the batch's latency, or `None` for a stale answer.
     pub fn handle_timestamps(
         &mut self,
+        now: MonotonicTime,
         from: NodeId,
         id: BatchId,
         mut first: Timestamp,
         output: &mut Output,
-    ) -> Option<Vec<TimestampWaiter>> {
+    ) -> Option<(Vec<TimestampWaiter>, Duration)> {
         let batch = self.timestamp_batch.take_if(|batch| batch.id == id);
-        self.choice.handle_answer(from, batch.is_some());
-        let waiters = batch?.waiters;
+        self.choice.handle_answer(now, from, id, batch.is_some());
+        let Batch { waiters, created_at, .. } = batch?;
         for &waiter in &waiters {
             match waiter {
                 TimestampWaiter::Worker { worker_index, count } => {
@@ -195,7 +207,7 @@ impl PlacementClient {
             first.0 += u64::from(waiter.get_count());
         }
         self.newest_ts = self.newest_ts.max(first.previous());
-        Some(waiters)
+        Some((waiters, now - created_at))
     }
 
     pub fn handle_decisions(&mut self, id: BatchId, decisions: Vec<Decision>, output: &mut Output) {

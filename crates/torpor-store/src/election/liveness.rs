@@ -63,16 +63,17 @@ impl Liveness {
     /// Returns whether this store's follower of `region` should campaign. `claimant` is the store
     /// whose claim it holds.
     pub fn needs_election(&self, region: &RegionDescriptor, claimant: Option<NodeId>) -> bool {
+        // An outage of the timestamp service makes every store suspect itself. Electing another
+        // store that has no timestamps would gain nothing.
+        let has_failed = |store| {
+            (self.is_stable || !self.is_answering(store))
+                && self.is_suspected_by_majority(region, store)
+        };
         match claimant {
-            // An outage of the timestamp service makes every leader suspect itself. Electing another
-            // store that has no timestamps would gain nothing.
-            Some(leader) => {
-                (self.is_stable || !self.is_answering(leader))
-                    && self.is_suspected_by_majority(region, leader)
-            }
+            Some(leader) => has_failed(leader),
             None => region.voters.iter().filter(|voter| voter.store != self.store).all(|voter| {
                 self.find_answering(voter.store).is_some_and(|neighbor| neighbor.is_synchronized)
-                    || self.is_suspected_by_majority(region, voter.store)
+                    || has_failed(voter.store)
             }),
         }
     }

@@ -13,7 +13,7 @@ use torpor_proto::raft::LogPosition;
 pub(crate) use self::liveness::{Liveness, NeighborLiveness};
 pub(crate) use self::queue::CampaignQueue;
 use crate::Counter;
-use crate::replica::Replica;
+use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
 impl Replica {
@@ -25,6 +25,13 @@ impl Replica {
     fn get_rank_delay(&self, context: &Context) -> Duration {
         let rank = context.liveness.get_rank(&self.state.descriptor, self.get_claimant());
         rank * context.config.tuning.election_duration
+    }
+
+    /// Doubles with each election that produced no leader, so that slow disks can finish one.
+    pub(crate) fn get_election_timeout(&self, context: &mut Context) -> Duration {
+        let failed_count = (self.get_term().0 - self.get_applied().term.0).saturating_sub(1);
+        let duration = context.config.tuning.election_duration * (1 << failed_count.min(2));
+        duration + duration.mul_f32(context.random.random::<f32>() / 2.0)
     }
 
     /// Starts the timer if the region needs an election. It wakes nothing yet.
@@ -51,14 +58,38 @@ impl Replica {
     fn campaign(&mut self, context: &mut Context) {
         let region = self.get_region_id();
         let duration = context.config.tuning.election_duration;
-        let retry_delay = duration + duration.mul_f32(context.random.random());
+        let retry_delay = self.get_election_timeout(context);
         context.campaigns.schedule(region, context.now + retry_delay);
-        if context.liveness.health == Health::DiskStalled {
+        let is_abstaining =
+            self.get_awake().is_some_and(|awake| context.now < awake.abstains_until);
+        if is_abstaining || context.liveness.health == Health::DiskStalled {
             return;
         }
         context.counters.increment(Counter::Campaigns);
         context.campaigns.start_campaign(region, context.now + duration);
         self.update_group(context, |group| group.campaign());
+    }
+
+    /// Once a round. A leader that commits nothing although both followers are healthy has a fault
+    /// that the checks do not show. It steps down, and leaves the election to them.
+    pub(crate) fn check_commit_progress(&mut self, context: &mut Context) {
+        let mut voters = self.state.descriptor.voters.iter();
+        let is_healthy = voters.all(|voter| !context.liveness.is_suspected(voter.store));
+        let is_leader = self.is_leader();
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        let commit_index = awake.group.get_commit().index;
+        let is_waiting = is_leader && is_healthy && commit_index < awake.group.get_last_index();
+        if !is_waiting || awake.commit_progress.0 != commit_index {
+            awake.commit_progress = (commit_index, context.running_time);
+        }
+        // By then a follower with a stalled disk has said so.
+        let timeout = context.config.tuning.leader_timeout + context.get_rounds(4);
+        if context.running_time - awake.commit_progress.1 > timeout {
+            context.counters.increment(Counter::StalledLeaders);
+            awake.abstains_until = context.now + timeout;
+            self.update_group(context, |group| group.step_down());
+            self.postpone_campaign(timeout, context);
+        }
     }
 
     /// Returns whether Raft should see a pre-vote request from a candidate whose log ends at `last`.
@@ -72,8 +103,13 @@ impl Replica {
         if self.is_leader() || context.campaigns.is_in_progress(self.get_region_id()) {
             return true;
         }
-        if self.wake(context).group.is_log_up_to_date(last) {
-            self.postpone_campaign(context.config.tuning.election_duration, context);
+        let term = self.get_term();
+        let awake = self.wake(context);
+        if awake.group.is_log_up_to_date(last) {
+            // Only once: a candidate that never gets further must not hold the others back.
+            if std::mem::replace(&mut awake.postponed_term, term) != term {
+                self.postpone_campaign(context.config.tuning.election_duration, context);
+            }
         } else {
             // The candidate cannot win this vote, and this may be the only replica that can win.
             context.counters.increment(Counter::ForcedCampaigns);

@@ -1,6 +1,7 @@
 //! Dropping an idle replica's Raft group, and building it again.
 
 use torpor_proto::RegionId;
+use torpor_proto::Term;
 use torpor_proto::{LogIndex, ReplicaId, Timestamp, codec};
 use torpor_raft::{DurableState, RaftGroup};
 
@@ -88,6 +89,9 @@ impl Replica {
             is_touched: false,
             last_active_at: context.now,
             previous_round_applied_index: applied_index,
+            commit_progress: (applied_index, context.running_time),
+            postponed_term: Term(0),
+            abstains_until: context.now,
             barriers,
             recent_writes: RecentWrites::new(self.state.newest_commit_ts),
             apply_waiters: Vec::new(),

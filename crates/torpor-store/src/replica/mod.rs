@@ -6,6 +6,8 @@ mod replication;
 mod snapshot;
 mod status;
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use torpor_proto::check::ClaimIndexes;
 use torpor_proto::message::{RegionBody, RegionMessage};
@@ -77,6 +79,12 @@ pub(crate) struct Awake {
     /// When the replica last woke or wrote to its log.
     pub last_active_at: MonotonicTime,
     pub previous_round_applied_index: LogIndex,
+    /// A leader's commit index, and the running time since which it has waited for the next.
+    pub commit_progress: (LogIndex, Duration),
+    /// The term in which another replica's pre-vote has postponed this one's campaign.
+    pub postponed_term: Term,
+    /// It does not campaign before this time.
+    pub abstains_until: MonotonicTime,
     pub barriers: Barriers,
     pub recent_writes: RecentWrites,
     /// A follower's reads, each waiting until the leader's commit position is applied.

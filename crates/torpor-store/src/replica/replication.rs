@@ -65,7 +65,7 @@ impl Replica {
             context.campaigns.finish_campaign(region);
             self.await_claim(context.config.tuning.leader_timeout, context);
         } else if term > previous.0 {
-            self.await_claim(context.config.tuning.election_duration, context);
+            self.await_claim(self.get_election_timeout(context), context);
         }
         result
     }
