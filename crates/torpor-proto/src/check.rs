@@ -32,7 +32,11 @@ pub struct CheckMessage {
     pub verdicts: Vec<Verdict>,
     /// The sender has won elections or reset the session, so the receiver runs an extra round.
     pub is_urgent: bool,
+    /// The sender has a replica of a region that names the receiver. A session ends when neither
+    /// end needs it.
+    pub is_needed: bool,
     pub health: Health,
+    pub is_disk_full: bool,
     /// The neighbors that the sender suspects, in ascending order.
     pub suspects: Vec<NodeId>,
 }
@@ -56,8 +60,8 @@ pub struct Claim {
     pub recipient: ReplicaId,
     pub term: Term,
     pub epoch: Epoch,
-    /// `None` until the leader has committed an entry in its term. Such a claim only blocks
-    /// campaigns.
+    /// `None` until the leader has committed an entry in its term, while the region is frozen, and
+    /// where the leader and the recipient are not a majority. Such a claim only blocks campaigns.
     pub indexes: Option<ClaimIndexes>,
 }
 
@@ -84,4 +88,6 @@ pub enum Health {
     Healthy,
     NoTimestamps,
     DiskStalled,
+    /// The store is about to stop, and wants its followers to take over.
+    Stopping,
 }

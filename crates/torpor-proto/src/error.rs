@@ -29,6 +29,11 @@ pub enum Error {
     /// request was refused before it had any effect.
     #[error("the addressed store has no replica of region {0} that holds the requested keys")]
     StaleRoute(RegionId),
+    /// The request was refused before it had any effect.
+    #[error(
+        "the disk of store {0} is nearly full, so its regions take no new data; free space, delete keys or add a store"
+    )]
+    DiskFull(NodeId),
 }
 
 /// The stable code of an [`Error`], as users see it.
@@ -42,6 +47,7 @@ pub enum ErrorCode {
     TooOld,
     TooLarge,
     InvalidArgument,
+    DiskFull,
 }
 
 impl Error {
@@ -53,6 +59,7 @@ impl Error {
                 ErrorCode::Unavailable
             }
             Self::Overloaded(_) => ErrorCode::Overloaded,
+            Self::DiskFull(_) => ErrorCode::DiskFull,
             Self::TooOld(_) => ErrorCode::TooOld,
             Self::TooLarge(_) => ErrorCode::TooLarge,
             Self::InvalidArgument(_) => ErrorCode::InvalidArgument,

@@ -39,6 +39,8 @@ pub struct FeedPoll {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionSubscription {
     pub region: RegionId,
+    /// The store drops the region with `StaleRoute` unless it has the range of this epoch, and later
+    /// when its range changes or the replica stops being a voter.
     pub epoch: Epoch,
     /// Exclusive.
     pub from: Timestamp,

@@ -4,11 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::check::CheckMessage;
-use crate::placement::{FromPlacement, ToPlacement};
+use crate::placement::{CollectionPoint, FromPlacement, ToPlacement};
 use crate::raft::{LogPosition, RaftMessage};
 use crate::request::{Reply, Request};
 use crate::txn::{CommittedWrite, RetryRecord};
-use crate::{LogIndex, RegionId, ReplicaId, Term, Timestamp};
+use crate::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeMessage {
@@ -73,24 +73,69 @@ pub enum RegionBody {
         id: QueryId,
         term: Term,
     },
-    /// The follower is behind the leader's log. `state` is the encoded region state at `applied`.
+    /// The receiver is behind the leader's log, or does not exist. `state` is the encoded region state
+    /// at `applied`. `leader_term` is `None` if the sender does not lead.
     SnapshotOffer {
-        term: Term,
+        leader_term: Option<Term>,
         applied: LogPosition,
         state: Bytes,
     },
-    /// Asks for the region's data above `since`, from `cursor` on. An empty cursor starts.
-    SnapshotPull {
-        id: QueryId,
-        applied_index: LogIndex,
-        since: Timestamp,
-        cursor: Bytes,
-    },
-    /// `chunk` is `None` if the sender cannot serve the pull.
+    SnapshotPull(Box<SnapshotPull>),
+    /// `chunk` is `None` if the sender cannot serve the pull. `collection_point` is the sender's, as of
+    /// a moment after it read the chunk.
     SnapshotChunk {
         id: QueryId,
         chunk: Option<Box<DataChunk>>,
+        collection_point: CollectionPoint,
     },
+    /// The addressed replica does not exist yet. It needs a snapshot, or its store's split.
+    ReplicaMissing,
+    /// The sender has just been created.
+    ReplicaCreated,
+    /// A replica of a merge's target tells its leader about the source replica on its own store.
+    MergeReport {
+        source: RegionId,
+        source_epoch: Epoch,
+        status: SourceStatus,
+    },
+    /// A replica of a merge's source tells its leader that the merge at `epoch` was rolled back.
+    Unfreeze {
+        epoch: Epoch,
+    },
+}
+
+/// Asks for the data in `range` above `since`, from `cursor` on. An empty cursor starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotPull {
+    pub id: QueryId,
+    /// The sender must have applied this index.
+    pub applied_index: LogIndex,
+    pub range: KeyRange,
+    pub since: Timestamp,
+    pub cursor: Bytes,
+    /// The follower's. The sender raises its own to it.
+    pub collection_point: CollectionPoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceStatus {
+    /// The replica has durably applied the freeze, so its store holds all of the source's data.
+    Frozen(DataSummary),
+    /// The source is past the merge's epoch, so that merge can no longer hold or freeze it.
+    Released,
+}
+
+/// What a region knows about its data without reading it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataSummary {
+    /// The highest timestamp of any version, retry record or released read span.
+    pub newest_commit_ts: Timestamp,
+    pub newest_delete_ts: Timestamp,
+    /// The size of the newest versions at the latest measurement.
+    pub measured_bytes: u64,
+    /// The bytes put, and the keys deleted, since then.
+    pub written_bytes: u64,
+    pub deleted_key_count: u64,
 }
 
 /// The writes that a read index must cover, besides those that are committed.
@@ -117,6 +162,12 @@ pub struct DataChunk {
 pub enum Lane {
     Interactive,
     Bulk,
+}
+
+impl RegionBody {
+    pub fn is_snapshot_data(&self) -> bool {
+        matches!(self, Self::SnapshotOffer { .. } | Self::SnapshotChunk { .. })
+    }
 }
 
 impl RegionMessage {

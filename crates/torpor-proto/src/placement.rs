@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::check::Health;
-use crate::region::RegionDescriptor;
+use crate::region::{RegionCommand, RegionDescriptor};
 use crate::txn::AttemptId;
-use crate::{ClusterId, Key, KeyRange, NodeId, Timestamp};
+use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
 /// From a store's control to any placement member. A message can be sent again, to any member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,59 @@ pub enum ToPlacement {
     Decisions { id: BatchId, requests: Vec<DecisionRequest>, finalized: Vec<AttemptId> },
     /// Sent to every member once a second.
     Report(StoreReport),
+    /// Sent again until it is answered.
+    Regions { id: BatchId, reports: Vec<RegionReport> },
+}
+
+/// Every replica reports each descriptor that it applies. A replica that has no leader reports to
+/// learn whether it was removed, and a leader reports when its statistics change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionReport {
+    /// Committed, but possibly outdated.
+    pub descriptor: RegionDescriptor,
+    pub replica: ReplicaId,
+    /// Only from a leader.
+    pub statistics: Option<RegionStatistics>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionStatistics {
+    /// An estimate, which counts overwritten versions until the next measurement.
+    pub size_bytes: u64,
+    /// Log entries per second. A busy leader reports every few seconds, and an idle one stops.
+    pub write_rate: u32,
+    /// The region is too large or too busy, and asks to be split here.
+    pub split_key: Option<Key>,
+}
+
+/// The history that stores may drop. Each field never decreases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionPoint {
+    /// Reads and feeds below this timestamp are refused. Of the versions at or below it, only each
+    /// key's newest is needed, and not even that if it is a deletion.
+    pub history_ts: Timestamp,
+    /// Transactions first tried before this Unix time are refused, so their records are not needed.
+    pub first_try_ms: u64,
+}
+
+impl CollectionPoint {
+    /// Refuses a read, or the start of a feed, at a timestamp whose history may be incomplete.
+    pub fn check_history(self, timestamp: Timestamp) -> Result<(), Error> {
+        if timestamp < self.history_ts {
+            return Err(Error::TooOld(format!(
+                "timestamp {timestamp} is older than the retained history, which starts at {}",
+                self.history_ts
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            history_ts: self.history_ts.max(other.history_ts),
+            first_try_ms: self.first_try_ms.max(other.first_try_ms),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +82,17 @@ pub enum FromPlacement {
         id: BatchId,
         decisions: Vec<Decision>,
     },
+    /// Sent once the directory durably holds every reported descriptor, or a newer one for its keys.
+    /// One flag for each report: whether the directory's region at its start key has a higher epoch,
+    /// and is another region or lacks the reporting replica. The store then deletes that replica.
+    Regions {
+        id: BatchId,
+        is_removed: Vec<bool>,
+    },
+    /// Sent to every voter's store, since the service does not know which leads.
+    Commands(Vec<RegionCommand>),
+    /// Replicated before it is sent. It should move no more often than every few seconds.
+    CollectionPoint(CollectionPoint),
 }
 
 /// Never reused by one store, also across restarts.
@@ -68,6 +132,7 @@ pub enum Decision {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreReport {
     pub health: Health,
+    pub is_disk_full: bool,
     pub replica_count: u64,
     pub leader_count: u64,
     pub awake_leader_count: u64,

@@ -26,11 +26,30 @@ pub struct RaftMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RaftBody {
-    Append { previous: LogPosition, commit: LogIndex, entries: Vec<Entry> },
-    AppendAccepted { index: LogIndex },
-    AppendRejected { index: LogIndex, hint: LogPosition },
-    PreVoteRequest { last: LogPosition },
-    PreVoteResponse { is_granted: bool },
-    VoteRequest { last: LogPosition },
-    VoteResponse { is_granted: bool },
+    Append {
+        previous: LogPosition,
+        commit: LogIndex,
+        entries: Vec<Entry>,
+    },
+    AppendAccepted {
+        index: LogIndex,
+    },
+    AppendRejected {
+        index: LogIndex,
+        hint: LogPosition,
+    },
+    PreVoteRequest {
+        last: LogPosition,
+    },
+    PreVoteResponse {
+        is_granted: bool,
+    },
+    VoteRequest {
+        last: LogPosition,
+    },
+    VoteResponse {
+        is_granted: bool,
+    },
+    /// The leader hands over: the receiver campaigns at once, without a pre-vote.
+    TimeoutNow,
 }

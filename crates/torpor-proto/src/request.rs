@@ -9,7 +9,7 @@ use crate::placement::{PlacementRequest, PlacementResponse};
 use crate::read::{ReadRequest, ReadResponse};
 use crate::region::ReplicaStatus;
 use crate::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, Txn};
-use crate::{Error, NodeId, RegionId, Timestamp};
+use crate::{Epoch, Error, NodeId, RegionId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -62,7 +62,8 @@ pub enum RegionOperation {
     Lock(Box<LockRequest>),
     /// From a coordinator to the leader: turns the attempt's lock into versions at `commit_ts`, or
     /// removes it. Gives `Response::Done` once that is in the log, also if there is no such lock.
-    Resolve { attempt: AttemptId, commit_ts: Option<Timestamp> },
+    /// Gives `StaleRoute` if the range has changed since `epoch`: a split divides the lock.
+    Resolve { attempt: AttemptId, epoch: Epoch, commit_ts: Option<Timestamp> },
     /// From a coordinator to the leader of the anchor key: makes a failed outcome final, unless
     /// another attempt has recorded one. It waits while another attempt holds the anchor key. Gives
     /// `Response::Outcome` with the final outcome.

@@ -7,7 +7,7 @@ use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
 };
-use crate::{Error, Key, KeyRange, Timestamp, TxnId, Value};
+use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
@@ -202,6 +202,9 @@ pub struct AttemptId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockRequest {
     pub attempt: AttemptId,
+    /// The epoch of the route that `part` was cut by. If the region's range has changed since, the
+    /// answer is `StaleRoute`, and the coordinator must start another attempt.
+    pub epoch: Epoch,
     /// The conditions, read spans and mutations in this region.
     pub part: Txn,
     /// The whole transaction's anchor key, if it is in this region.

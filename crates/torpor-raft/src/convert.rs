@@ -48,6 +48,7 @@ pub(crate) fn to_library_message(from: ReplicaId, message: RaftMessage) -> Messa
             output.reject = !is_granted;
             MessageType::MsgRequestVoteResponse
         }
+        RaftBody::TimeoutNow => MessageType::MsgTimeoutNow,
     };
     output
 }

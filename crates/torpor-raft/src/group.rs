@@ -1,13 +1,14 @@
 //! One replica's Raft state machine.
 
 use bytes::Bytes;
-use raft::eraftpb::{self, ConfState, Message, MessageType};
+use raft::eraftpb::{self, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
 use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
+use crate::Configuration;
 use crate::convert::{from_library_entry, from_library_message, to_library_message};
-use crate::log_tail::{DurableState, HardState, LogAppend, LogTail};
+use crate::log_tail::{DurableState, HardState, LogAppend, LogTail, make_snapshot};
 
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 128;
@@ -40,14 +41,9 @@ pub struct RaftGroup {
 
 impl RaftGroup {
     /// Builds a follower that knows no leader.
-    pub fn new(
-        id: ReplicaId,
-        voters: impl IntoIterator<Item = ReplicaId>,
-        state: DurableState,
-    ) -> Self {
-        let voters = voters.into_iter().map(|voter| voter.0.into()).collect();
+    pub fn new(id: ReplicaId, configuration: Configuration, state: DurableState) -> Self {
         let tail = LogTail {
-            configuration: ConfState { voters, ..Default::default() },
+            configuration,
             base: state.applied,
             entry_bytes: state.entries.iter().map(|entry| entry.data.len()).sum(),
             entries: state.entries.into(),
@@ -79,7 +75,7 @@ impl RaftGroup {
         self.raft.leader_id = id;
         let followers = matched.into_iter().map(|(follower, index)| (follower.0.into(), index.0));
         for (replica, matched_index) in followers.chain([(id, last_index)]) {
-            let progress = self.raft.mut_prs().get_mut(replica).expect("replica is a voter");
+            let progress = self.raft.mut_prs().get_mut(replica).expect("replica is a member");
             progress.matched = matched_index;
             if matched_index == last_index {
                 progress.become_replicate();
@@ -106,6 +102,10 @@ impl RaftGroup {
 
     pub fn get_last_index(&self) -> LogIndex {
         LogIndex(self.raft.raft_log.last_index())
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        LogPosition { index: self.get_last_index(), term: Term(self.raft.raft_log.last_term()) }
     }
 
     pub fn get_commit(&self) -> LogPosition {
@@ -142,15 +142,40 @@ impl RaftGroup {
     }
 
     pub fn handle_message(&mut self, from: ReplicaId, message: RaftMessage) {
-        self.step(to_library_message(from, message));
+        if message.body != RaftBody::TimeoutNow || self.can_campaign() {
+            self.step(to_library_message(from, message));
+        }
     }
 
-    /// Starts a pre-vote, unless this is the leader.
+    /// Starts a pre-vote, unless this is the leader or a learner.
     pub fn campaign(&mut self) {
-        // `raft-rs` reads the entries after its applied index, which lags an unsynced snapshot.
-        if self.raft.raft_log.applied >= self.raft.store().base.index.0 {
+        if self.can_campaign() {
             self.step(Message { msg_type: MessageType::MsgHup, ..Default::default() });
         }
+    }
+
+    /// A committed entry can change the configuration, so all must be applied. And `raft-rs` reads
+    /// the entries after its own applied index, which lags a snapshot that is not synced.
+    fn can_campaign(&self) -> bool {
+        self.raft.promotable()
+            && self.get_applied().index.0 == self.raft.raft_log.committed
+            && self.raft.raft_log.applied >= self.raft.store().base.index.0
+    }
+
+    /// Takes on the configuration of the entry that was just applied. It must be one step from the
+    /// current one: a learner added or removed, or a joint configuration entered or left. The leader
+    /// proposes a step only after it has applied the previous one and an entry of its own term. A
+    /// leader that is no longer a voter must [step down](Self::step_down).
+    pub fn set_configuration(&mut self, configuration: Configuration) {
+        if let Some(change) = self.raft.store().configuration.get_change_to(&configuration) {
+            self.raft.apply_conf_change(&change).expect("the configuration changes by one step");
+        }
+        self.raft.mut_store().configuration = configuration;
+    }
+
+    /// Returns whether [`Self::take_log_append`] or [`Self::drain_outgoing`] has something new.
+    pub fn has_output(&self) -> bool {
+        self.has_unsent_proposals || !self.raft.msgs.is_empty()
     }
 
     /// Becomes a follower if `term` is higher than this replica's.
@@ -203,16 +228,23 @@ impl RaftGroup {
 
     /// Offers the state at `position`, from the leader of `term`. If this returns `true`, the log is
     /// replaced, and the host must replace its state and write both like a [`LogAppend`].
-    pub fn install_snapshot(&mut self, from: ReplicaId, term: Term, position: LogPosition) -> bool {
+    pub fn install_snapshot(
+        &mut self,
+        from: ReplicaId,
+        term: Term,
+        position: LogPosition,
+        configuration: Configuration,
+    ) -> bool {
         let mut message = Message { from: from.0.into(), term: term.0, ..Default::default() };
         message.msg_type = MessageType::MsgSnapshot;
-        message.set_snapshot(self.raft.store().make_snapshot(position));
+        message.set_snapshot(make_snapshot(position, &configuration));
         self.step(message);
         if self.raft.snap().is_none() {
             return false;
         }
         self.raft.raft_log.stable_snap(position.index.0);
         self.raft.mut_store().reset(position);
+        self.raft.mut_store().configuration = configuration;
         true
     }
 
@@ -309,7 +341,7 @@ impl RaftGroup {
     }
 
     fn get_progress(&mut self, follower: ReplicaId) -> &mut Progress {
-        self.raft.mut_prs().get_mut(follower.0.into()).expect("follower is a voter")
+        self.raft.mut_prs().get_mut(follower.0.into()).expect("follower is a member")
     }
 
     fn step(&mut self, message: Message) {

@@ -8,9 +8,11 @@
 //!    is synced and reported through [`RaftGroup::handle_persisted`];
 //! 3. applies [`RaftGroup::take_committed_entry`] until it returns `None`.
 
+mod configuration;
 mod convert;
 mod group;
 mod log_tail;
 
+pub use configuration::Configuration;
 pub use group::{Outgoing, RaftGroup};
 pub use log_tail::{DurableState, HardState, LogAppend, LogGap};

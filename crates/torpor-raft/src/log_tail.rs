@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{self, ConfState, Snapshot};
+use raft::eraftpb::{self, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use torpor_proto::raft::{Entry, LogPosition};
 use torpor_proto::{LogIndex, ReplicaId, Term};
 
+use crate::Configuration;
 use crate::convert::to_library_entry;
 
 /// Of two hard states of one replica, the later is the greater.
@@ -86,7 +87,7 @@ impl DurableState {
 }
 
 pub(crate) struct LogTail {
-    pub configuration: ConfState,
+    pub configuration: Configuration,
     /// The entry before `entries`.
     pub base: LogPosition,
     pub entries: VecDeque<Entry>,
@@ -125,20 +126,20 @@ impl LogTail {
         self.base = position;
         self.applied = position;
     }
+}
 
-    pub fn make_snapshot(&self, position: LogPosition) -> Snapshot {
-        let mut snapshot = Snapshot::default();
-        let metadata = snapshot.mut_metadata();
-        metadata.index = position.index.0;
-        metadata.term = position.term.0;
-        metadata.set_conf_state(self.configuration.clone());
-        snapshot
-    }
+pub(crate) fn make_snapshot(position: LogPosition, configuration: &Configuration) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    metadata.index = position.index.0;
+    metadata.term = position.term.0;
+    metadata.set_conf_state(configuration.to_library_state());
+    snapshot
 }
 
 impl raft::Storage for LogTail {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(eraftpb::HardState::default(), self.configuration.clone()))
+        Ok(RaftState::new(eraftpb::HardState::default(), self.configuration.to_library_state()))
     }
 
     fn entries(
@@ -184,6 +185,6 @@ impl raft::Storage for LogTail {
     }
 
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
-        Ok(self.make_snapshot(self.applied))
+        Ok(make_snapshot(self.applied, &self.configuration))
     }
 }

@@ -49,6 +49,16 @@ pub struct Tuning {
     pub snapshot_chunk_bytes: usize,
     /// One worker adds no further batch with writes to a feed frame of this size.
     pub feed_frame_bytes: usize,
+    /// The rate at which the store receives snapshot data.
+    pub snapshot_bytes_per_second: u64,
+    /// A region whose newest versions are larger than this asks to be split.
+    pub split_bytes: u64,
+    /// A region that appends more entries per second than this asks to be split.
+    pub split_write_rate: u32,
+    /// A store must have been healthy for this long before leadership moves back to it.
+    pub leader_return_delay: Duration,
+    /// The most leaderships per second that one worker moves back.
+    pub leader_returns_per_second: u32,
 }
 
 impl Default for Tuning {
@@ -65,6 +75,11 @@ impl Default for Tuning {
             recent_write_bytes: 64 << 20,
             snapshot_chunk_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,
+            snapshot_bytes_per_second: 256 << 20,
+            split_bytes: 40_000_000,
+            split_write_rate: 10_000,
+            leader_return_delay: Duration::from_secs(5),
+            leader_returns_per_second: 500,
         }
     }
 }

@@ -83,6 +83,26 @@ pub enum Counter {
     Snapshots,
     /// Snapshot chunks received.
     SnapshotChunks,
+    /// Snapshot offers ignored because another replica, or data to be deleted, holds their range.
+    SnapshotsBlocked,
+    /// Replicas created by a split or a snapshot.
+    ReplicasCreated,
+    /// Replicas removed after a move or a merge.
+    ReplicasRemoved,
+    /// Replicas dropped because they missed a merge or a collected deletion.
+    ReplicasDiscarded,
+    /// Splits applied.
+    Splits,
+    /// Merges applied.
+    Merges,
+    /// Merges rolled back.
+    MergeRollbacks,
+    /// Replica moves completed.
+    Moves,
+    /// Leadership transfers started.
+    Transfers,
+    /// Scans that measured a region's size.
+    Measurements,
     /// Feed frames sent.
     FeedFrames,
     /// Feed batches read from the change index.

@@ -4,11 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::{ClaimUpdate, Verdict};
-use torpor_proto::placement::{Decision, DecisionRequest, StoreReport};
+use torpor_proto::message::SourceStatus;
+use torpor_proto::placement::{
+    CollectionPoint, Decision, DecisionRequest, RegionReport, StoreReport,
+};
+use torpor_proto::region::RegionCommand;
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{NodeId, RegionId, Timestamp};
+use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
 
+use crate::admin::MergeQuery;
 use crate::election::Liveness;
+use crate::lifecycle::Handoff;
 use crate::read::ReadId;
 
 #[derive(Debug)]
@@ -29,6 +35,36 @@ pub(crate) enum WorkerEvent {
         count: u32,
     },
     Decisions(Vec<DecisionAnswer>),
+    Command(Box<RegionCommand>),
+    ReportAnswers(Vec<ReportAnswer>),
+    Local {
+        region: RegionId,
+        message: LocalMessage,
+    },
+}
+
+/// From one replica to another on the same store, which another worker can own.
+#[derive(Debug)]
+pub(crate) enum LocalMessage {
+    Handoff(Box<Handoff>),
+    HandoffDurable,
+    MergeQuery(MergeQuery),
+    /// Has the target send its query now instead of in the next round.
+    SourceFrozen,
+    SourceStatus {
+        merge: (RegionId, Epoch),
+        status: SourceStatus,
+    },
+    /// The local target has applied the merge that ends this source.
+    Absorbed,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReportAnswer {
+    pub region: RegionId,
+    pub replica: ReplicaId,
+    pub epoch: Epoch,
+    pub is_removed: bool,
 }
 
 #[derive(Debug)]
@@ -37,6 +73,8 @@ pub(crate) enum ControlEvent {
     RequestExtraRound,
     RequestTimestamps { count: u32 },
     RequestDecisions(Vec<(Asker, DecisionRequest)>),
+    Report(Vec<RegionReport>),
+    Relay { region: RegionId, message: LocalMessage },
 }
 
 /// What a worker needs a decision for.
@@ -61,6 +99,12 @@ pub(crate) struct RoundInput {
     /// The time that the store has run, without its pauses.
     pub running_time: Duration,
     pub liveness: Arc<Liveness>,
+    /// For one worker to pass to the engine.
+    pub collection_point: Option<CollectionPoint>,
+    /// A snapshot waits for a range that some worker may be able to free.
+    pub needs_vacancy: bool,
+    /// The sessions that have ended.
+    pub closed_sessions: Vec<NodeId>,
     /// The sessions that were reset or have received a message since the previous round.
     pub sessions: Vec<SessionInput>,
 }
@@ -98,6 +142,9 @@ pub(crate) struct RoundReport {
     /// How long the oldest unsynced log write has waited.
     pub sync_wait: Duration,
     pub counts: StoreReport,
+    /// The stores that the worker's regions name.
+    pub neighbors: Vec<NodeId>,
+    pub needs_vacancy: bool,
 }
 
 #[derive(Debug)]

@@ -47,8 +47,14 @@ pub enum WorkerInput {
     /// 1. starts a new log segment, which takes every append that it has not yet written;
     /// 2. sends this input to every worker, and waits for each [`WorkerAction::CheckpointReady`];
     /// 3. flushes the engine;
-    /// 4. deletes the segments before the new one.
-    Checkpoint,
+    /// 4. deletes the segments before the new one;
+    /// 5. sends [`Self::CheckpointFinished`] to every worker.
+    ///
+    /// `truncated_sequence` is that of this worker's last append in the old segments, or 0.
+    Checkpoint {
+        truncated_sequence: u64,
+    },
+    CheckpointFinished,
 }
 
 #[derive(Debug)]
@@ -70,6 +76,8 @@ pub enum WorkerAction {
     },
     /// Runs [`Task::run`] on a thread that may block.
     RunTask(Task),
+    /// Asks for a checkpoint soon: the data of removed replicas is deleted only after one.
+    RequestCheckpoint,
     CheckpointReady,
 }
 
@@ -95,6 +103,13 @@ pub enum ControlInput {
     },
     /// Every lock of this committed attempt has been resolved through its region's log.
     Finalize(AttemptId),
+    /// The placement members have changed. The nearest comes first.
+    SetPlacementMembers(Vec<NodeId>),
+    /// While the disk is full, the store's regions refuse new data.
+    SetDiskFull(bool),
+    /// Starts handing over leadership before a stop. [`ControlAction::HandedOver`] follows, unless a
+    /// region has no other majority, so the driver needs a timeout.
+    HandOver,
 }
 
 #[derive(Debug)]
@@ -117,4 +132,6 @@ pub enum ControlAction {
         token: Token,
         decision: Option<Decision>,
     },
+    /// The store leads no region any more. It repeats in every round.
+    HandedOver,
 }

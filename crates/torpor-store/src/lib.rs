@@ -4,6 +4,7 @@
 //! and a few [`Worker`]s, which share nothing and own the replicas. The server and the simulator
 //! drive both through the types in [`io`]. `docs/architecture.md` gives the safety arguments.
 
+mod admin;
 mod config;
 mod control;
 mod counters;
@@ -13,6 +14,7 @@ mod feed;
 mod internal;
 pub mod io;
 mod leader_check;
+mod lifecycle;
 mod read;
 mod recovery;
 mod region;

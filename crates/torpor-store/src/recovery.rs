@@ -6,17 +6,15 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
-use torpor_proto::raft::LogPosition;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, Term};
-use torpor_raft::{DurableState, HardState, LogAppend, LogGap};
+use torpor_proto::{KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
+use torpor_raft::{DurableState, LogAppend, LogGap};
 
 use crate::engine::{Engine, WriteBatch};
-use crate::region::{LogItem, RegionRecord, RegionState};
+use crate::lifecycle::Coverage;
+use crate::region::{LogItem, RegionRecord, RegionState, StoredRegion, Tombstone};
 use crate::{Control, StoreConfig, Worker};
 
-/// Every replica of a new region starts here, as if its first voter had been elected.
-const INITIAL_POSITION: LogPosition = LogPosition { index: LogIndex(1), term: Term(1) };
 /// In a new cluster, the extra time per local replica that neighbors get to create theirs.
 const CREATION_GRACE_PER_REPLICA: Duration = Duration::from_micros(10);
 
@@ -35,53 +33,65 @@ pub enum RecoveryError {
         gap.first_appended_index
     )]
     Gap { region: RegionId, gap: LogGap },
-    #[error("the engine holds region {region}, which has no replica on store {store}")]
+    #[error("the engine holds a replica of region {region} that does not belong to store {store}")]
     ForeignRegion { region: RegionId, store: NodeId },
 }
 
-/// Writes the records of a new store's regions. They are durable after [`Engine::flush`].
-pub fn create_replicas(engine: &dyn Engine, descriptors: &[RegionDescriptor]) {
+/// Writes the records of the regions that were created on `store` with the cluster. They are durable
+/// after [`Engine::flush`].
+pub fn create_replicas(engine: &dyn Engine, store: NodeId, descriptors: &[RegionDescriptor]) {
     let encode_record = |descriptor: &RegionDescriptor| {
-        let hard_state = HardState { term: INITIAL_POSITION.term, vote: None };
-        let state = RegionState::new(descriptor.clone());
-        (
-            descriptor.id,
-            codec::encode(&RegionRecord { hard_state, applied: INITIAL_POSITION, state }),
-        )
+        let peer = descriptor.find_peer(store)?;
+        let mut record =
+            RegionRecord::for_new_region(peer.replica, RegionState::new(descriptor.clone()));
+        record.reported_epoch = descriptor.epoch;
+        Some((descriptor.id, codec::encode(&StoredRegion::Replica(record))))
     };
-    let region_records = descriptors.iter().map(encode_record).collect();
+    let region_records = descriptors.iter().filter_map(encode_record).collect();
     engine.write(WriteBatch { region_records, ..WriteBatch::default() });
 }
 
 pub struct Recovery {
     engine: Arc<dyn Engine>,
-    /// Ascending by region ID.
-    records: Vec<RegionRecord>,
-    /// The regions that the log mentions.
+    records: BTreeMap<RegionId, Box<RegionRecord>>,
+    tombstones: BTreeMap<RegionId, Tombstone>,
+    /// The replicas that the log mentions.
     logs: FxHashMap<RegionId, DurableState>,
+    /// The tombstones that only the log holds.
+    logged_tombstones: BTreeSet<RegionId>,
     /// A checkpoint deletes the segments before it and then writes the unapplied entries again. So a
     /// gap can precede that write, but none may remain at the end of the log.
     gaps: BTreeMap<RegionId, LogGap>,
+    released_ranges: Vec<KeyRange>,
 }
 
 impl Recovery {
     pub fn new(engine: Arc<dyn Engine>) -> Result<Self, RecoveryError> {
-        let (mut records, mut error) = (Vec::new(), None);
-        engine.visit_region_records(&mut |_, bytes| match codec::decode(bytes) {
-            Ok(record) => records.push(record),
+        let (mut records, mut tombstones, mut error) = (Vec::new(), Vec::new(), None);
+        engine.visit_region_records(&mut |region, bytes| match codec::decode(bytes) {
+            Ok(StoredRegion::Replica(record)) => records.push((region, Box::new(record))),
+            Ok(StoredRegion::Tombstone(tombstone)) => tombstones.push((region, tombstone)),
             Err(cause) => error = Some(cause),
         });
-        match error {
-            Some(cause) => Err(cause.into()),
-            None => Ok(Self { engine, records, logs: FxHashMap::default(), gaps: BTreeMap::new() }),
+        if let Some(cause) = error {
+            return Err(cause.into());
         }
+        Ok(Self {
+            engine,
+            records: records.into_iter().collect(),
+            tombstones: tombstones.into_iter().collect(),
+            logs: FxHashMap::default(),
+            logged_tombstones: BTreeSet::new(),
+            gaps: BTreeMap::new(),
+            released_ranges: Vec::new(),
+        })
     }
 
     /// Returns every store that a local region names, in ascending order.
     pub fn get_stores(&self) -> Vec<NodeId> {
         let mut stores = BTreeSet::new();
-        for record in &self.records {
-            stores.extend(record.state.descriptor.voters.iter().map(|voter| voter.store));
+        for record in self.records.values() {
+            stores.extend(record.state.descriptor.list_peers().map(|peer| peer.store));
         }
         stores.into_iter().collect()
     }
@@ -92,32 +102,40 @@ impl Recovery {
             match item {
                 LogItem::Append { region, append } => self.replay_append(region, append)?,
                 LogItem::Applied { region, index } => self.apply_through(region, index)?,
-                LogItem::Snapshot(record) => self.replay_snapshot(*record)?,
-                LogItem::Import(chunk) => self.engine.write(WriteBatch {
-                    writes: chunk.writes.into_iter().map(Arc::new).collect(),
-                    retry_records: chunk.retry_records,
-                    region_records: Vec::new(),
-                }),
+                LogItem::Snapshot(record) => self.replay_snapshot(record),
+                LogItem::Import { chunk, collection_point } => {
+                    self.engine.raise_collection_point(collection_point);
+                    self.engine.write(WriteBatch::from_chunk(*chunk));
+                }
+                LogItem::Tombstone { region, tombstone } => {
+                    self.replay_tombstone(region, tombstone)
+                }
+                LogItem::Release(range) => self.released_ranges.push(range),
             }
         }
         Ok(())
     }
 
+    /// Returns `None` for a replica that was removed after the log item.
     fn find_replica(
         &mut self,
         region: RegionId,
-    ) -> Result<(&mut RegionRecord, &mut DurableState), RecoveryError> {
-        let search =
-            self.records.binary_search_by_key(&region, |record| record.state.descriptor.id);
-        let record = &mut self.records[search.map_err(|_| RecoveryError::UnknownRegion(region))?];
-        let new_log = || DurableState::new(record.hard_state, record.applied);
-        let log = self.logs.entry(region).or_insert_with(new_log);
-        Ok((record, log))
+    ) -> Result<Option<(&mut RegionRecord, &mut DurableState)>, RecoveryError> {
+        match self.records.get_mut(&region) {
+            Some(record) => {
+                let new_log = || DurableState::new(record.hard_state, record.applied);
+                let log = self.logs.entry(region).or_insert_with(new_log);
+                Ok(Some((record, log)))
+            }
+            None if self.tombstones.contains_key(&region) => Ok(None),
+            None => Err(RecoveryError::UnknownRegion(region)),
+        }
     }
 
     fn replay_append(&mut self, region: RegionId, append: LogAppend) -> Result<(), RecoveryError> {
         let has_entries = !append.entries.is_empty();
-        match self.find_replica(region)?.1.replay(append) {
+        let Some((_, log)) = self.find_replica(region)? else { return Ok(()) };
+        match log.replay(append) {
             Ok(()) if has_entries => drop(self.gaps.remove(&region)),
             Ok(()) => {}
             Err(gap) => drop(self.gaps.insert(region, gap)),
@@ -130,32 +148,65 @@ impl Recovery {
         if self.gaps.contains_key(&region) {
             return Ok(());
         }
-        let mut batch = WriteBatch::default();
-        let (record, log) = self.find_replica(region)?;
+        let Some((record, log)) = self.find_replica(region)? else { return Ok(()) };
+        let (mut batch, mut children) = (WriteBatch::default(), Vec::new());
         log.commit = log.commit.max(index);
         for (index, entry) in log.take_committed_entries() {
             let effects = record.state.apply_entry(index, &entry.data);
             batch.writes.extend(effects.write);
             batch.retry_records.extend(effects.record);
+            let child = effects.change.and_then(|change| change.child);
+            children.extend(child.map(|state| RegionRecord::for_new_region(record.replica, state)));
         }
         record.applied = log.applied;
         if !batch.is_empty() {
             self.engine.write(batch);
         }
+        for child in children {
+            if !self.records.contains_key(&child.state.descriptor.id) {
+                self.replay_snapshot(Box::new(child));
+            }
+        }
         Ok(())
     }
 
-    fn replay_snapshot(&mut self, snapshot: RegionRecord) -> Result<(), RecoveryError> {
+    fn replay_snapshot(&mut self, snapshot: Box<RegionRecord>) {
         let region = snapshot.state.descriptor.id;
-        self.gaps.remove(&region);
-        let (record, log) = self.find_replica(region)?;
-        // The snapshot replaced the whole log, also if the engine's record is newer than it.
-        log.entries.clear();
-        if snapshot.applied.index > record.applied.index {
-            *log = DurableState::new(log.hard_state.max(snapshot.hard_state), snapshot.applied);
-            *record = snapshot;
+        if self
+            .tombstones
+            .get(&region)
+            .is_some_and(|it| !it.admits(snapshot.replica, snapshot.applied))
+        {
+            return;
         }
-        Ok(())
+        self.gaps.remove(&region);
+        let mut hard_state = snapshot.hard_state;
+        if let Ok(Some((record, log))) = self.find_replica(region) {
+            // The snapshot replaced the whole log, also if the engine's record is newer than it.
+            log.entries.clear();
+            if snapshot.applied.index <= record.applied.index {
+                return;
+            }
+            hard_state = hard_state.max(log.hard_state);
+        }
+        self.tombstones.remove(&region);
+        self.logs.insert(region, DurableState::new(hard_state, snapshot.applied));
+        self.records.insert(region, snapshot);
+    }
+
+    fn replay_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
+        let is_newer = |record: &RegionRecord| tombstone.admits(record.replica, record.applied);
+        if self.records.get(&region).is_some_and(|record| is_newer(record)) {
+            return;
+        }
+        let was_present = self.records.remove(&region).is_some();
+        self.logs.remove(&region);
+        self.gaps.remove(&region);
+        // Without a replica, the engine already holds this tombstone or a later one.
+        if was_present || !self.tombstones.contains_key(&region) {
+            self.tombstones.insert(region, tombstone);
+            self.logged_tombstones.insert(region);
+        }
     }
 
     /// `is_first_start` is true only in the process that ran [`create_replicas`], and only if no
@@ -172,22 +223,31 @@ impl Recovery {
         }
         let neighbors = self.get_stores().into_iter().filter(|store| *store != config.store);
         let grace_count = if is_first_start { self.records.len() as u32 } else { 0 };
-        let grace = grace_count * CREATION_GRACE_PER_REPLICA;
-        let control = Control::new(config.clone(), neighbors, grace, now);
+        let control =
+            Control::new(config.clone(), neighbors, grace_count * CREATION_GRACE_PER_REPLICA, now);
+        let coverage = Coverage::default();
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
-                Worker::new(config.clone(), index, engine, liveness, now)
+                Worker::new(config.clone(), index, engine, coverage.clone(), liveness, now)
             })
             .collect();
-        for record in self.records {
-            let region = record.state.descriptor.id;
-            let Some(peer) = record.state.descriptor.find_peer(config.store) else {
+        for (region, record) in self.records {
+            let descriptor = &record.state.descriptor;
+            if descriptor.find_store(record.replica).is_some_and(|store| store != config.store) {
                 return Err(RecoveryError::ForeignRegion { region, store: config.store });
-            };
-            let is_leader = is_first_start && record.state.descriptor.voters[0] == peer;
+            }
+            let is_leader = is_first_start && descriptor.voters[0].replica == record.replica;
+            coverage.add(&record.state.get_covered_range());
             let log = self.logs.remove(&region);
-            workers[config.get_worker_index(region)].load_replica(peer, record, log, is_leader);
+            workers[config.get_worker_index(region)].load_replica(*record, log, is_leader);
+        }
+        for (region, tombstone) in self.tombstones {
+            let is_logged = self.logged_tombstones.contains(&region);
+            workers[config.get_worker_index(region)].load_tombstone(region, tombstone, is_logged);
+        }
+        for range in self.released_ranges {
+            workers[0].context.release_uncovered(&range);
         }
         Ok((control, workers))
     }

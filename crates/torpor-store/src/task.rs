@@ -1,41 +1,60 @@
-//! Engine reads that may block, which a worker hands to the driver.
+//! Engine work that may block, which a worker hands to the driver.
 
-use bytes::Bytes;
-use torpor_proto::message::{QueryId, RegionBody, RegionMessage};
+use std::fmt;
+use std::sync::Arc;
+
+use torpor_proto::message::{RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::region::Peer;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::{Error, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Error, KeyRange, NodeId, RegionId, ReplicaId};
 
+use crate::admin::{MeasureJob, MeasureResult};
 use crate::engine::Engine;
 use crate::feed::{CatchUp, CatchUpResult};
 use crate::io::Token;
+use crate::lifecycle::Coverage;
 use crate::read::Lookup;
 
-#[derive(Debug)]
-pub struct Task(pub(crate) Job);
-
-#[derive(Debug)]
-pub(crate) enum Job {
-    Read { token: Token, lookup: Lookup },
-    CatchUp(CatchUp),
-    Export(Export),
+pub struct Task {
+    pub(crate) job: Job,
+    /// While it exists, no data that the task may read is deleted.
+    pub(crate) _guard: Arc<()>,
 }
 
-/// Reads one chunk of a snapshot for a follower.
-#[derive(Debug)]
+#[derive(strum::IntoStaticStr)]
+pub(crate) enum Job {
+    Read {
+        token: Token,
+        lookup: Lookup,
+    },
+    CatchUp(CatchUp),
+    Export(Export),
+    Measure(MeasureJob),
+    /// Deletes the ranges durably, and gives up the hold on them.
+    Delete {
+        ranges: Vec<KeyRange>,
+        coverage: Coverage,
+    },
+}
+
+/// Reads one chunk of a snapshot.
 pub(crate) struct Export {
     pub region: RegionId,
     pub from: ReplicaId,
     pub to: Peer,
-    pub id: QueryId,
-    pub range: KeyRange,
-    pub since: Timestamp,
-    pub cursor: Bytes,
+    pub pull: SnapshotPull,
     pub byte_limit: usize,
 }
 
 #[derive(Debug)]
-pub struct TaskResult(pub(crate) CatchUpResult);
+pub struct TaskResult(pub(crate) JobResult);
+
+#[derive(Debug)]
+pub(crate) enum JobResult {
+    CatchUp(CatchUpResult),
+    Measure(MeasureResult),
+    Deleted,
+}
 
 #[derive(Debug)]
 pub enum TaskOutput {
@@ -51,21 +70,41 @@ pub enum TaskOutput {
     ToWorker(TaskResult),
 }
 
+impl fmt::Debug for Task {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Task({})", <&str>::from(&self.job))
+    }
+}
+
 impl Task {
     pub fn run(self, engine: &dyn Engine) -> TaskOutput {
-        match self.0 {
+        let result = match self.job {
             Job::Read { token, lookup } => {
-                TaskOutput::Reply { token, reply: Ok(Response::Read(lookup.run(engine))) }
+                return TaskOutput::Reply { token, reply: lookup.run(engine).map(Response::Read) };
             }
-            Job::CatchUp(catch_up) => TaskOutput::ToWorker(TaskResult(catch_up.run(engine))),
-            Job::Export(export) => export.run(engine),
-        }
+            Job::Export(export) => return export.run(engine),
+            Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
+            Job::Measure(job) => JobResult::Measure(job.run(engine)),
+            Job::Delete { ranges, coverage } => {
+                ranges.iter().for_each(|range| engine.delete_range(range));
+                engine.flush();
+                ranges.iter().for_each(|range| coverage.remove(range));
+                JobResult::Deleted
+            }
+        };
+        TaskOutput::ToWorker(TaskResult(result))
+    }
+
+    /// Returns whether a client waits for the task. The others can take long, and should not hold
+    /// up these.
+    pub fn is_client_read(&self) -> bool {
+        matches!(self.job, Job::Read { .. })
     }
 
     /// Refuses a client's read, for a driver whose queue is full. Returns any other task, which must
     /// run: their number is bounded.
     pub fn refuse(self) -> Result<(Token, Reply), Box<Self>> {
-        match self.0 {
+        match self.job {
             Job::Read { token, .. } => {
                 Ok((token, Err(Error::Overloaded("the store's read queue is full".into()))))
             }
@@ -76,8 +115,14 @@ impl Task {
 
 impl Export {
     fn run(self, engine: &dyn Engine) -> TaskOutput {
-        let chunk = engine.export_chunk(&self.range, self.since, &self.cursor, self.byte_limit);
-        let body = RegionBody::SnapshotChunk { id: self.id, chunk: chunk.map(Box::new) };
+        let SnapshotPull { id, range, since, cursor, collection_point, .. } = self.pull;
+        engine.raise_collection_point(collection_point);
+        let chunk = engine.export_chunk(&range, since, &cursor, self.byte_limit).map(Box::new);
+        let body = RegionBody::SnapshotChunk {
+            id,
+            chunk,
+            collection_point: engine.get_collection_point(),
+        };
         let message =
             RegionMessage { region: self.region, from: self.from, to: self.to.replica, body };
         TaskOutput::Send { to: self.to.store, message }

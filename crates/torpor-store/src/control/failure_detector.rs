@@ -19,6 +19,7 @@ struct Neighbor {
     /// It answers until this running time, unless it acknowledges a later round.
     answers_until: Duration,
     health: Health,
+    is_disk_full: bool,
     suspects: Vec<NodeId>,
     /// The sessions that began since the neighbor last sent all of its claims.
     unsynchronized_session_count: u32,
@@ -38,6 +39,8 @@ pub(super) struct FailureDetector {
     sync_wait: Duration,
     /// Since when neither timestamps nor log syncs have been late.
     stable_since: Duration,
+    pub is_disk_full: bool,
+    pub is_stopping: bool,
 }
 
 impl FailureDetector {
@@ -53,6 +56,8 @@ impl FailureDetector {
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
             stable_since: Duration::ZERO,
+            is_disk_full: false,
+            is_stopping: false,
         }
     }
 
@@ -62,10 +67,15 @@ impl FailureDetector {
         let neighbor = Neighbor {
             answers_until,
             health: Health::Healthy,
+            is_disk_full: false,
             suspects: Vec::new(),
             unsynchronized_session_count: 0,
         };
         self.neighbors.insert(id, neighbor);
+    }
+
+    pub fn remove_neighbor(&mut self, id: NodeId) {
+        self.neighbors.remove(&id);
     }
 
     /// Returns whether the neighbor's health or suspects changed.
@@ -84,6 +94,7 @@ impl FailureDetector {
         }
         let is_changed = neighbor.health != message.health || neighbor.suspects != message.suspects;
         (neighbor.health, neighbor.suspects) = (message.health, message.suspects);
+        neighbor.is_disk_full = message.is_disk_full;
         is_changed
     }
 
@@ -122,6 +133,8 @@ impl FailureDetector {
             Health::DiskStalled
         } else if self.get_placement_wait() > self.tuning.leader_timeout {
             Health::NoTimestamps
+        } else if self.is_stopping {
+            Health::Stopping
         } else {
             Health::Healthy
         }
@@ -132,6 +145,7 @@ impl FailureDetector {
             let is_answering = self.running_time <= neighbor.answers_until;
             let liveness = is_answering.then(|| NeighborLiveness {
                 health: neighbor.health,
+                is_disk_full: neighbor.is_disk_full,
                 is_synchronized: is_synchronized(id),
                 suspects: neighbor.suspects.clone(),
             });
@@ -140,6 +154,7 @@ impl FailureDetector {
         Liveness {
             store: self.store,
             health: self.get_health(),
+            is_disk_full: self.is_disk_full,
             is_stable: self.running_time - self.stable_since >= self.tuning.leader_timeout,
             neighbors: neighbors.collect(),
         }

@@ -6,20 +6,23 @@
 
 mod failure_detector;
 mod placement_client;
+mod reporter;
 mod session;
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::check::{CheckMessage, Health};
+use torpor_proto::check::{CheckMessage, Health, SessionNonce};
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{FromPlacement, StoreReport};
+use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::failure_detector::FailureDetector;
 use self::placement_client::{DecisionWaiter, PlacementClient, TimestampWaiter};
+use self::reporter::Reporter;
 use self::session::{RoundSummary, Session};
 use crate::election::Liveness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
@@ -57,14 +60,21 @@ struct RunningRound {
     remaining_report_count: usize,
     sync_wait: Duration,
     counts: StoreReport,
+    neighbors: BTreeSet<NodeId>,
 }
 
 pub struct Control {
     config: StoreConfig,
     sessions: BTreeMap<NodeId, Session>,
+    /// The nonce that a new session starts with. It is above those of all closed sessions.
+    first_nonce: SessionNonce,
+    closed_sessions: Vec<NodeId>,
     detector: FailureDetector,
     liveness: Arc<Liveness>,
     placement: PlacementClient,
+    reporter: Reporter,
+    new_collection_point: Option<CollectionPoint>,
+    needs_vacancy: bool,
     round: u64,
     phase: Phase,
     next_round_at: MonotonicTime,
@@ -88,12 +98,18 @@ impl Control {
     ) -> Self {
         let mut detector = FailureDetector::new(&config, now);
         let mut sessions = BTreeMap::new();
+        let first_nonce = SessionNonce { incarnation: config.incarnation, reset_count: 0 };
         for neighbor in neighbors {
             detector.add_neighbor(neighbor, grace);
-            sessions.insert(neighbor, Session::new(config.incarnation));
+            sessions.insert(neighbor, Session::new(first_nonce));
         }
         Self {
             sessions,
+            first_nonce,
+            closed_sessions: Vec::new(),
+            reporter: Reporter::default(),
+            new_collection_point: None,
+            needs_vacancy: false,
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
             placement: PlacementClient::new(&config, now),
@@ -142,6 +158,13 @@ impl Control {
                 self.placement.request_decision(waiter, request, &mut self.output);
             }
             ControlInput::Finalize(attempt) => self.placement.finalize(attempt),
+            ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
+            ControlInput::SetDiskFull(is_full) => self.detector.is_disk_full = is_full,
+            // The store then suspects itself, so its followers campaign by the ordinary rules.
+            ControlInput::HandOver => {
+                self.detector.is_stopping = true;
+                self.request_urgent_round();
+            }
         }
     }
 
@@ -153,6 +176,7 @@ impl Control {
             }
         }
         self.placement.flush(now, &mut self.output);
+        self.reporter.flush(now, &mut self.placement, &mut self.output);
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = ControlAction> {
@@ -175,6 +199,9 @@ impl Control {
     }
 
     fn handle_check(&mut self, from: NodeId, mut message: CheckMessage) {
+        if message.is_needed {
+            self.open_session(from);
+        }
         let Some(session) = self.sessions.get_mut(&from) else { return };
         let has_verdicts = !message.verdicts.is_empty();
         let receipt = session.handle_message(&mut message);
@@ -186,6 +213,31 @@ impl Control {
             self.needs_extra_round |= message.is_urgent || has_verdicts;
             self.needs_extra_round |= self.detector.handle_message(from, message);
         }
+    }
+
+    fn open_session(&mut self, neighbor: NodeId) {
+        if let Entry::Vacant(entry) = self.sessions.entry(neighbor) {
+            entry.insert(Session::new(self.first_nonce));
+            self.detector.add_neighbor(neighbor, Duration::ZERO);
+            self.request_urgent_round();
+        }
+    }
+
+    /// Opens the sessions that the workers need, and closes those that neither end needs.
+    fn update_sessions(&mut self, neighbors: &BTreeSet<NodeId>) {
+        neighbors.iter().for_each(|neighbor| self.open_session(*neighbor));
+        self.sessions.retain(|neighbor, session| {
+            session.is_needed_locally = neighbors.contains(neighbor);
+            let is_silent = self.liveness.neighbors.get(neighbor).is_some_and(Option::is_none);
+            let is_needed = session.is_needed_locally || (session.is_needed_remotely && !is_silent);
+            if !is_needed {
+                self.first_nonce = self.first_nonce.max(session.get_local_nonce());
+                self.first_nonce.reset_count += 1;
+                self.detector.remove_neighbor(*neighbor);
+                self.closed_sessions.push(*neighbor);
+            }
+            is_needed
+        });
     }
 
     fn request_urgent_round(&mut self) {
@@ -203,6 +255,17 @@ impl Control {
             FromPlacement::Decisions { id, decisions } => {
                 self.placement.handle_decisions(id, decisions, &mut self.output);
             }
+            FromPlacement::Regions { id, is_removed } => {
+                self.reporter.handle_answer(id, is_removed, &self.config, &mut self.output);
+            }
+            FromPlacement::Commands(commands) => {
+                for command in commands {
+                    let worker_index = self.config.get_worker_index(command.region);
+                    self.output
+                        .send_to_worker(worker_index, WorkerEvent::Command(Box::new(command)));
+                }
+            }
+            FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
             FromPlacement::Timestamps { id, first } => {
                 let served =
                     self.placement.handle_timestamps(now, from, id, first, &mut self.output);
@@ -225,6 +288,13 @@ impl Control {
         let worker_index = message.worker_index;
         match message.event {
             ControlEvent::RoundFinished(report) => self.handle_round_report(now, report),
+            ControlEvent::Report(reports) => {
+                reports.into_iter().for_each(|report| self.reporter.add_report(report));
+            }
+            ControlEvent::Relay { region, message } => {
+                let worker_index = self.config.get_worker_index(region);
+                self.output.send_to_worker(worker_index, WorkerEvent::Local { region, message });
+            }
             ControlEvent::RequestExtraRound => self.request_urgent_round(),
             ControlEvent::RequestTimestamps { count } => {
                 self.placement.request_timestamp(TimestampWaiter::Worker { worker_index, count });
@@ -258,10 +328,17 @@ impl Control {
         self.update_liveness();
         // Every timestamp up to this one is already on its way to its worker, ahead of this round.
         let round_ts = self.placement.newest_ts;
+        let closed_sessions = mem::take(&mut self.closed_sessions);
+        let needs_vacancy = mem::take(&mut self.needs_vacancy);
         let mut inputs: Vec<_> = (0..self.config.worker_count)
-            .map(|_| {
-                let liveness = Arc::clone(&self.liveness);
-                RoundInput { round_ts, running_time, liveness, sessions: Vec::new() }
+            .map(|_| RoundInput {
+                round_ts,
+                running_time,
+                liveness: Arc::clone(&self.liveness),
+                collection_point: self.new_collection_point.take(),
+                needs_vacancy,
+                closed_sessions: closed_sessions.clone(),
+                sessions: Vec::new(),
             })
             .collect();
         for (&neighbor, session) in &mut self.sessions {
@@ -279,7 +356,12 @@ impl Control {
             is_urgent: mem::take(&mut self.is_next_round_urgent),
             remaining_report_count: self.config.worker_count,
             sync_wait: Duration::ZERO,
-            counts: StoreReport { health: self.liveness.health, ..StoreReport::default() },
+            counts: StoreReport {
+                health: self.liveness.health,
+                is_disk_full: self.liveness.is_disk_full,
+                ..StoreReport::default()
+            },
+            neighbors: BTreeSet::new(),
         });
     }
 
@@ -307,6 +389,8 @@ impl Control {
                 session.handle_report(session_report);
             }
         }
+        self.needs_vacancy |= report.needs_vacancy;
+        running.neighbors.extend(report.neighbors);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
         running.counts.replica_count += report.counts.replica_count;
         running.counts.leader_count += report.counts.leader_count;
@@ -327,12 +411,17 @@ impl Control {
             round_ts: running.round_ts,
             is_urgent: running.is_urgent,
             health: self.liveness.health,
+            is_disk_full: self.liveness.is_disk_full,
             suspects: self.liveness.list_suspects().collect(),
         };
         for (&neighbor, session) in &mut self.sessions {
             self.output.counters.increment(Counter::CheckMessages);
             self.output
                 .send(neighbor, NodeMessage::Check(Box::new(session.take_message(&summary))));
+        }
+        self.update_sessions(&running.neighbors);
+        if summary.health == Health::Stopping && running.counts.leader_count == 0 {
+            self.output.actions.push(ControlAction::HandedOver);
         }
         // Extra rounds take at most a quarter of the workers' time.
         let pause = (3 * (now - running.started_at)).max(self.config.tuning.round_interval / 10);

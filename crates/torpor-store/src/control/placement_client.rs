@@ -136,6 +136,13 @@ impl PlacementClient {
         }
     }
 
+    /// Replaces the members, the nearest first.
+    pub fn set_members(&mut self, members: Vec<NodeId>) {
+        if members != self.choice.members {
+            (self.choice.members, self.choice.current_index) = (members, 0);
+        }
+    }
+
     pub fn request_timestamp(&mut self, waiter: TimestampWaiter) {
         self.timestamp_queue.push_back(waiter);
     }
@@ -274,7 +281,11 @@ impl PlacementClient {
         Batch { id, message, waiters, created_at: now, retry_at: now }
     }
 
-    fn take_batch_id(&mut self) -> BatchId {
+    pub fn get_current_member(&self) -> NodeId {
+        self.choice.members[self.choice.current_index]
+    }
+
+    pub fn take_batch_id(&mut self) -> BatchId {
         self.last_batch_id.sequence += 1;
         self.last_batch_id
     }

@@ -18,6 +18,7 @@ pub(super) struct RoundSummary {
     pub round_ts: Timestamp,
     pub is_urgent: bool,
     pub health: Health,
+    pub is_disk_full: bool,
     pub suspects: Vec<NodeId>,
 }
 
@@ -33,6 +34,8 @@ pub(super) struct Session {
     /// The default until the neighbor has been heard.
     remote_nonce: SessionNonce,
     stream: Stream,
+    pub is_needed_locally: bool,
+    pub is_needed_remotely: bool,
 }
 
 /// Everything that a reset discards.
@@ -54,12 +57,19 @@ struct Stream {
 }
 
 impl Session {
-    pub fn new(incarnation: u64) -> Self {
+    /// `local_nonce` must be above that of every earlier session of this store.
+    pub fn new(local_nonce: SessionNonce) -> Self {
         Self {
-            local_nonce: SessionNonce { incarnation, reset_count: 0 },
+            local_nonce,
             remote_nonce: SessionNonce::default(),
             stream: Stream::default(),
+            is_needed_locally: true,
+            is_needed_remotely: true,
         }
+    }
+
+    pub fn get_local_nonce(&self) -> SessionNonce {
+        self.local_nonce
     }
 
     pub fn is_remote_synchronized(&self) -> bool {
@@ -72,6 +82,7 @@ impl Session {
         if message.sender_nonce < self.remote_nonce {
             return receipt;
         }
+        self.is_needed_remotely = message.is_needed;
         if message.sender_nonce > self.remote_nonce {
             self.remote_nonce = message.sender_nonce;
             self.reset(&mut receipt);
@@ -153,7 +164,9 @@ impl Session {
             acknowledged: stream.examined_round,
             verdicts: deltas.verdicts,
             is_urgent: summary.is_urgent,
+            is_needed: self.is_needed_locally,
             health: summary.health,
+            is_disk_full: summary.is_disk_full,
             suspects: summary.suspects.clone(),
         }
     }

@@ -9,6 +9,7 @@ use torpor_proto::region::RegionDescriptor;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct NeighborLiveness {
     pub health: Health,
+    pub is_disk_full: bool,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
     pub suspects: Vec<NodeId>,
@@ -18,6 +19,7 @@ pub(crate) struct NeighborLiveness {
 pub(crate) struct Liveness {
     pub store: NodeId,
     pub health: Health,
+    pub is_disk_full: bool,
     /// This store has had timestamps and log syncs throughout the last `leader_timeout`.
     pub is_stable: bool,
     /// `None` for a neighbor that does not answer.
@@ -36,6 +38,11 @@ impl Liveness {
     /// Returns whether appends to `store` can be expected to be acknowledged.
     pub fn can_replicate_to(&self, store: NodeId) -> bool {
         self.find_answering(store).is_some_and(|neighbor| neighbor.health != Health::DiskStalled)
+    }
+
+    pub fn has_full_disk(&self, store: NodeId) -> bool {
+        self.find_answering(store)
+            .map_or(store == self.store && self.is_disk_full, |it| it.is_disk_full)
     }
 
     pub fn is_suspected(&self, store: NodeId) -> bool {

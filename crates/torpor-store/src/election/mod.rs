@@ -18,8 +18,14 @@ use crate::worker::Context;
 
 impl Replica {
     fn needs_election(&self, context: &Context) -> bool {
-        !self.is_leader()
-            && context.liveness.needs_election(&self.state.descriptor, self.get_claimant())
+        let (descriptor, claimant) = (&self.state.descriptor, self.get_claimant());
+        if self.is_leader() || !descriptor.can_lead(self.id) {
+            return false;
+        }
+        if descriptor.is_joint() {
+            return claimant.is_none_or(|leader| context.liveness.is_suspected(leader));
+        }
+        context.liveness.needs_election(descriptor, claimant)
     }
 
     fn get_rank_delay(&self, context: &Context) -> Duration {
@@ -37,6 +43,9 @@ impl Replica {
     /// Starts the timer if the region needs an election. It wakes nothing yet.
     pub(crate) fn consider_campaign(&self, context: &mut Context) {
         let region = self.get_region_id();
+        if self.is_in_doubt(context) {
+            context.doubts.add(region, context.now);
+        }
         if self.needs_election(context) && !context.campaigns.is_scheduled(region) {
             context.campaigns.schedule(region, context.now + self.get_rank_delay(context));
         }
@@ -46,6 +55,7 @@ impl Replica {
     pub(crate) fn postpone_campaign(&self, delay: Duration, context: &mut Context) {
         let deadline = context.now + delay + self.get_rank_delay(context);
         context.campaigns.schedule(self.get_region_id(), deadline);
+        context.doubts.add(self.get_region_id(), context.now);
     }
 
     /// A timer that is not restarted here is started again by a change of claim or of liveness.

@@ -1,6 +1,6 @@
 //! A deterministic engine in memory, for the simulator and as the model of the production engine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, slice_mutations,
 };
@@ -28,7 +29,14 @@ pub struct MemoryEngine {
 struct State {
     visible: Tables,
     durable: Tables,
-    unflushed: Vec<Arc<WriteBatch>>,
+    unflushed: Vec<Arc<Update>>,
+}
+
+enum Update {
+    Write(WriteBatch),
+    DeleteRange(KeyRange),
+    /// Collects at once, which is the least that a caller may rely on.
+    Collect(CollectionPoint),
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +46,7 @@ struct Tables {
     writes: BTreeMap<Timestamp, Arc<CommittedWrite>>,
     retry_records: BTreeMap<RetryKey, RetryRecord>,
     region_records: BTreeMap<RegionId, Vec<u8>>,
+    collection_point: CollectionPoint,
 }
 
 /// The first item that an export has not returned. Versions come before retry records.
@@ -45,6 +54,13 @@ struct Tables {
 enum ExportCursor {
     Version(Key, Timestamp),
     RetryRecord(RetryKey),
+}
+
+impl State {
+    fn add_update(&mut self, update: Update) {
+        self.visible.apply_update(&update);
+        self.unflushed.push(Arc::new(update));
+    }
 }
 
 impl MemoryEngine {
@@ -66,7 +82,7 @@ impl MemoryEngine {
         let state = self.state.read();
         let kept_count = SmallRng::seed_from_u64(seed).random_range(0..=state.unflushed.len());
         let mut durable = state.durable.clone();
-        state.unflushed[..kept_count].iter().for_each(|batch| durable.apply_batch(batch));
+        state.unflushed[..kept_count].iter().for_each(|update| durable.apply_update(update));
         self.copy_with_state(State { visible: durable.clone(), durable, unflushed: Vec::new() })
     }
 
@@ -90,6 +106,38 @@ impl Clone for MemoryEngine {
 }
 
 impl Tables {
+    fn apply_update(&mut self, update: &Update) {
+        match update {
+            Update::Write(batch) => self.apply_batch(batch),
+            Update::DeleteRange(range) => {
+                self.versions.retain(|key, _| !range.contains(key));
+                self.retry_records.retain(|key, _| !range.contains(&key.anchor_key));
+                self.writes.retain(|_, write| {
+                    if !slice_mutations(&write.mutations, range).is_empty() {
+                        Arc::make_mut(write).mutations.retain(|it| !range.contains(it.key()));
+                    }
+                    !write.mutations.is_empty()
+                });
+            }
+            Update::Collect(point) => self.collect(*point),
+        }
+    }
+
+    fn collect(&mut self, point: CollectionPoint) {
+        self.collection_point = point;
+        self.retry_records.retain(|key, _| key.first_try_ms >= point.first_try_ms);
+        let mut needed_timestamps = BTreeSet::new();
+        self.versions.retain(|_, history| {
+            if let Some(Version { commit_ts, value }) = find_version(history, point.history_ts) {
+                *history =
+                    history.split_off(&if value.is_some() { commit_ts } else { commit_ts.next() });
+                needed_timestamps.insert(commit_ts);
+            }
+            !history.is_empty()
+        });
+        self.writes.retain(|ts, _| *ts > point.history_ts || needed_timestamps.contains(ts));
+    }
+
     fn apply_batch(&mut self, batch: &WriteBatch) {
         batch.writes.iter().for_each(|write| self.insert_write(write));
         let retry_records = batch.retry_records.iter().cloned();
@@ -139,8 +187,10 @@ impl Tables {
     ) -> Option<ExportCursor> {
         let range = KeyRange::new((&start.0).max(&range.start).clone(), range.end.clone());
         for (key, history) in self.iterate_histories(&range) {
-            for (&commit_ts, value) in history.range((Excluded(since), Unbounded)) {
-                if (key, commit_ts) < (&start.0, start.1) {
+            let oldest_needed = find_version(history, self.collection_point.history_ts);
+            let floor_ts = oldest_needed.map_or(since, |it| since.max(it.commit_ts.previous()));
+            for (&commit_ts, value) in history.range((Excluded(floor_ts), Unbounded)).rev() {
+                if *key == start.0 && commit_ts > start.1 {
                     continue;
                 }
                 if *remaining_bytes == 0 {
@@ -194,14 +244,34 @@ fn find_version(
 
 impl Engine for MemoryEngine {
     fn write(&self, batch: WriteBatch) {
+        self.state.write().add_update(Update::Write(batch));
+    }
+
+    fn get_collection_point(&self) -> CollectionPoint {
+        self.state.read().visible.collection_point
+    }
+
+    fn raise_collection_point(&self, point: CollectionPoint) {
         let mut state = self.state.write();
-        state.visible.apply_batch(&batch);
-        state.unflushed.push(Arc::new(batch));
+        let point = point.merge(state.visible.collection_point);
+        if point != state.visible.collection_point {
+            state.add_update(Update::Collect(point));
+        }
+    }
+
+    fn has_data(&self, range: &KeyRange) -> bool {
+        let tables = &self.state.read().visible;
+        tables.iterate_histories(range).next().is_some()
+            || tables.retry_records.keys().any(|key| range.contains(&key.anchor_key))
+    }
+
+    fn delete_range(&self, range: &KeyRange) {
+        self.state.write().add_update(Update::DeleteRange(range.clone()));
     }
 
     fn flush(&self) {
         let State { durable, unflushed, .. } = &mut *self.state.write();
-        unflushed.drain(..).for_each(|batch| durable.apply_batch(&batch));
+        unflushed.drain(..).for_each(|update| durable.apply_update(&update));
     }
 
     fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
@@ -270,7 +340,7 @@ impl Engine for MemoryEngine {
         byte_limit: usize,
     ) -> Option<DataChunk> {
         let cursor = if cursor.is_empty() {
-            ExportCursor::Version(Key::new(), Timestamp::ZERO)
+            ExportCursor::Version(Key::new(), Timestamp::MAX)
         } else {
             codec::decode(cursor).ok()?
         };
@@ -304,8 +374,6 @@ impl Engine for MemoryEngine {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use torpor_proto::txn::TxnHeader;
 
     use super::*;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
@@ -31,6 +32,11 @@ pub struct WriteBatch {
 }
 
 impl WriteBatch {
+    pub fn from_chunk(chunk: DataChunk) -> Self {
+        let writes = chunk.writes.into_iter().map(Arc::new).collect();
+        Self { writes, retry_records: chunk.retry_records, region_records: Vec::new() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty() && self.retry_records.is_empty() && self.region_records.is_empty()
     }
@@ -88,7 +94,8 @@ pub trait Engine: Send + Sync {
 
     /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps above
     /// `since`. Following `next_cursor` from an empty cursor returns all that were written before
-    /// the first call. A malformed cursor gives `None`.
+    /// the first call, each key's newest version first, except versions that have a newer one at or
+    /// below the collection point. A malformed cursor gives `None`.
     fn export_chunk(
         &self,
         range: &KeyRange,
@@ -96,6 +103,20 @@ pub trait Engine: Send + Sync {
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk>;
+
+    /// Is cheap, and never decreases. A caller that reads history checks it *after* the read.
+    fn get_collection_point(&self) -> CollectionPoint;
+
+    /// Lets the engine drop, in the background, the versions, changes and retry records that the point
+    /// makes unnecessary. The point is durable before anything is dropped, and after the next flush.
+    fn raise_collection_point(&self, point: CollectionPoint);
+
+    /// Returns whether `range` holds any version or retry record that is not collected.
+    fn has_data(&self, range: &KeyRange) -> bool;
+
+    /// Removes the versions, changes and retry records in `range`. Nothing reads or writes the range
+    /// until a later flush has returned.
+    fn delete_range(&self, range: &KeyRange);
 
     /// Visits every region record, in ascending order of region ID.
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8]));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use torpor_proto::feed::{FeedBatch, SubscriptionId};
 use torpor_proto::txn::{CommittedWrite, slice_mutations};
-use torpor_proto::{KeyRange, RegionId, Timestamp};
+use torpor_proto::{Error, KeyRange, RegionId, Timestamp};
 
 use crate::engine::Engine;
 use crate::io::Token;
@@ -37,14 +37,20 @@ pub(crate) struct CatchUpResult {
     pub(super) subscription: SubscriptionId,
     pub(super) token: Token,
     pub(super) batches: Vec<FeedBatch>,
+    pub(super) dropped: Vec<(RegionId, Error)>,
     pub(super) has_more: bool,
 }
 
 impl CatchUp {
     pub fn run(self, engine: &dyn Engine) -> CatchUpResult {
         let (subscription, token) = (self.subscription, self.token);
-        let mut result =
-            CatchUpResult { subscription, token, batches: Vec::new(), has_more: false };
+        let mut result = CatchUpResult {
+            subscription,
+            token,
+            batches: Vec::new(),
+            dropped: Vec::new(),
+            has_more: false,
+        };
         let mut remaining_bytes = self.byte_limit;
         for Interval { region, range, from, to, newest_commit_ts } in self.intervals {
             if remaining_bytes == 0 {
@@ -53,6 +59,10 @@ impl CatchUp {
             }
             let last_ts = to.min(newest_commit_ts);
             let page = engine.read_changes(&range, from, last_ts, remaining_bytes);
+            if let Err(error) = engine.get_collection_point().check_history(from) {
+                result.dropped.push((region, error));
+                continue;
+            }
             result.has_more |= page.to < last_ts;
             let page_bytes = page.writes.iter().map(|write| write.count_bytes()).sum();
             remaining_bytes = remaining_bytes.saturating_sub(page_bytes);

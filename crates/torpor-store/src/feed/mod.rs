@@ -10,6 +10,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::check::Health;
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::request::Response;
 use torpor_proto::{Error, MonotonicTime, RegionId};
@@ -83,9 +84,17 @@ impl Context {
 impl Worker {
     pub(crate) fn handle_feed_poll(&mut self, token: Token, mut poll: FeedPoll) {
         let (id, is_immediate) = (poll.subscription, poll.is_immediate);
+        if self.context.liveness.health == Health::Stopping {
+            let message = format!("store {} is stopping", self.context.config.store);
+            return self.context.reply(token, Err(Error::Unavailable(message)));
+        }
         match self.context.feeds.admit_poll(&mut poll, self.context.now) {
             Ok(subscription) => {
-                subscription.apply_poll(poll, &self.replicas);
+                subscription.apply_poll(
+                    poll,
+                    &self.replicas,
+                    self.context.engine.get_collection_point(),
+                );
                 subscription.poll_state = PollState::AwaitingRound(token);
             }
             Err(error) => return self.context.reply(token, Err(error)),
@@ -136,6 +145,9 @@ impl Worker {
         let subscription = context.feeds.subscriptions.get_mut(&result.subscription);
         let subscription = subscription.expect("a subscription with an open poll is kept");
         subscription.frame.has_more |= result.has_more;
+        for (region, error) in result.dropped {
+            subscription.drop_region(region, error);
+        }
         for batch in result.batches {
             context.counters.increment(Counter::FeedCatchUpBatches);
             subscription.advance_cursor(batch);

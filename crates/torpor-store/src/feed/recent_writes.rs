@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use torpor_proto::Timestamp;
 use torpor_proto::txn::CommittedWrite;
+use torpor_proto::{Key, Timestamp};
 
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -51,6 +51,12 @@ impl RecentWrites {
         (from >= self.floor_ts).then_some(writes)
     }
 
+    /// Returns the first key of up to about `count` evenly spaced writes.
+    pub fn sample_keys(&self, count: usize) -> Vec<&Key> {
+        let writes = self.writes.iter().step_by(self.writes.len() / count + 1);
+        writes.map(|write| write.mutations[0].key()).collect()
+    }
+
     fn drop_through(&mut self, timestamp: Timestamp) {
         while let Some(write) = self.writes.pop_front_if(|write| write.commit_ts <= timestamp) {
             self.floor_ts = write.commit_ts;
@@ -68,7 +74,7 @@ impl Replica {
             1 => 4,
             _ => 0,
         };
-        let current_ts = context.round_ts.max(self.state.newest_commit_ts);
+        let current_ts = context.round_ts.max(self.state.summary.newest_commit_ts);
         awake
             .recent_writes
             .drop_through(current_ts.saturating_sub(context.get_rounds(round_count)));

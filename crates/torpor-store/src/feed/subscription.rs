@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId};
-use torpor_proto::{Error, KeyRange, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId, RegionSubscription};
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS, select_writes};
 use crate::StoreConfig;
@@ -18,6 +19,8 @@ use crate::replica::Replica;
 use crate::worker::Replicas;
 
 struct Cursor {
+    /// The consumer expects the range of this epoch.
+    epoch: Epoch,
     /// Every change at or below this timestamp has been sent.
     sent_ts: Timestamp,
     /// The consumer still believes that the region follows a group.
@@ -54,8 +57,8 @@ pub(super) struct Subscription {
     pub frame: FeedFrame,
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
-    /// For each member of a group, its `sent_ts` when it joined. The group is that of its attachment.
-    members: FxHashMap<RegionId, Timestamp>,
+    /// For each member of a group, its cursor when it joined. The group is that of its attachment.
+    members: FxHashMap<RegionId, (Epoch, Timestamp)>,
     groups: BTreeMap<Attachment, Group>,
     created_group_count: u32,
 }
@@ -76,7 +79,12 @@ impl Subscription {
         }
     }
 
-    pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas) {
+    pub fn apply_poll(
+        &mut self,
+        poll: FeedPoll,
+        replicas: &Replicas,
+        collection_point: CollectionPoint,
+    ) {
         self.ceiling = poll.ceiling;
         for region in poll.removed.into_iter().chain(poll.added.iter().map(|added| added.region)) {
             if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
@@ -84,22 +92,27 @@ impl Subscription {
             }
             self.cursors.remove(&region);
         }
-        for added in poll.added {
-            let epoch = replicas.get(&added.region).map(|replica| replica.state.descriptor.epoch);
-            if epoch == Some(added.epoch) {
-                self.cursors
-                    .insert(added.region, Cursor { sent_ts: added.from, has_left_group: false });
-            } else {
-                self.frame.dropped.push((added.region, Error::StaleRoute(added.region)));
+        for RegionSubscription { region, epoch, from } in poll.added {
+            match collection_point.check_history(from) {
+                Ok(()) => drop(
+                    self.cursors
+                        .insert(region, Cursor { epoch, sent_ts: from, has_left_group: false }),
+                ),
+                Err(error) => self.frame.dropped.push((region, error)),
             }
         }
     }
 
+    pub fn drop_region(&mut self, region: RegionId, error: Error) {
+        self.cursors.remove(&region);
+        self.frame.dropped.push((region, error));
+    }
+
     pub fn detach_region(&mut self, region: RegionId, attachment: Attachment) {
-        let Some(joined_ts) = self.members.remove(&region) else { return };
+        let Some((epoch, joined_ts)) = self.members.remove(&region) else { return };
         let group = self.groups.get_mut(&attachment).expect("a member's attachment has a group");
         let sent_ts = joined_ts.max(group.sent_ts);
-        self.cursors.insert(region, Cursor { sent_ts, has_left_group: true });
+        self.cursors.insert(region, Cursor { epoch, sent_ts, has_left_group: true });
         // A session reset lowers the watermark and detaches every member, so no group's value falls.
         group.member_count -= 1;
         if group.member_count == 0 {
@@ -109,7 +122,7 @@ impl Subscription {
 
     pub fn advance_cursor(&mut self, batch: FeedBatch) {
         if let Some(cursor) = self.cursors.get_mut(&batch.region) {
-            *cursor = Cursor { sent_ts: batch.to, has_left_group: false };
+            (cursor.sent_ts, cursor.has_left_group) = (batch.to, false);
         }
         self.frame.batches.push(batch);
     }
@@ -136,7 +149,8 @@ impl Subscription {
                     self.advance_cursor(FeedBatch { region, from, to, writes });
                 }
                 None => {
-                    let (range, newest_commit_ts) = (range.clone(), replica.state.newest_commit_ts);
+                    let (range, newest_commit_ts) =
+                        (range.clone(), replica.state.summary.newest_commit_ts);
                     intervals.push(Interval { region, range, from, to, newest_commit_ts });
                 }
             }
@@ -156,15 +170,18 @@ impl Subscription {
         let mut changed = Vec::new();
         let mut joined = BTreeMap::<Attachment, Vec<RegionId>>::new();
         self.cursors.retain(|&region, cursor| {
-            let Some(replica) = source.replicas.get(&region) else {
+            let replica = source.replicas.get(&region);
+            let Some(replica) =
+                replica.filter(|it| it.is_serving() && it.state.has_range_of(cursor.epoch))
+            else {
                 self.frame.dropped.push((region, Error::StaleRoute(region)));
                 return false;
             };
-            let (from, newest_commit_ts) = (cursor.sent_ts, replica.state.newest_commit_ts);
+            let (from, newest_commit_ts) = (cursor.sent_ts, replica.state.summary.newest_commit_ts);
             let is_unchanged = newest_commit_ts <= from;
             if is_unchanged && let Some(attachment) = replica.get_attachment() {
                 joined.entry(attachment).or_default().push(region);
-                self.members.insert(region, from);
+                self.members.insert(region, (cursor.epoch, from));
                 return false;
             }
             let resolved_ts = replica.get_resolved_ts(source.sessions).max(from);
@@ -182,7 +199,7 @@ impl Subscription {
                     to: empty_to,
                     writes: Vec::new(),
                 });
-                *cursor = Cursor { sent_ts: empty_to, has_left_group: false };
+                (cursor.sent_ts, cursor.has_left_group) = (empty_to, false);
             }
             true
         });

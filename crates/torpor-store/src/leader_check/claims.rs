@@ -19,7 +19,7 @@ impl Replica {
             }
             Activity::Awake(awake) => {
                 let (last, commit) = (awake.group.get_last_index(), awake.group.get_commit());
-                (commit.term == awake.group.get_term())
+                (commit.term == awake.group.get_term() && self.can_confirm())
                     .then_some(ClaimIndexes { last, commit: commit.index })
             }
         }
@@ -34,7 +34,9 @@ impl Replica {
             recipient: link.peer.replica,
             term: self.get_term(),
             epoch: self.state.descriptor.epoch,
-            indexes: self.get_claim_indexes(),
+            indexes: self
+                .get_claim_indexes()
+                .filter(|_| self.state.descriptor.has_voter(link.peer.replica)),
         };
         context.counters.increment(Counter::Claims);
         context.sessions.send_claim(neighbor, self.get_region_id(), Some(claim));
@@ -81,6 +83,10 @@ impl Replica {
             }
             return;
         };
+        // The leader repeats its claim until this replica has applied the leader's addition.
+        if self.state.descriptor.find_peer(from).is_none() {
+            return;
+        }
         let held = self.get_claim();
         let newest_term = held.map_or(self.get_term(), |held| held.term);
         if claim.term < newest_term {

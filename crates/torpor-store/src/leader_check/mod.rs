@@ -12,6 +12,8 @@ mod session_views;
 pub(crate) use self::barriers::Barriers;
 pub(crate) use self::resolved::Attachment;
 pub(crate) use self::session_views::SessionViews;
+use torpor_proto::NodeId;
+
 use crate::internal::SessionInput;
 use crate::worker::Worker;
 
@@ -20,12 +22,8 @@ impl Worker {
     pub(crate) fn examine_session(&mut self, input: SessionInput) {
         let neighbor = input.neighbor;
         if input.is_reset {
-            for region in self.context.sessions.list_shared_regions(neighbor) {
-                self.with_replica(region, |replica, context| {
-                    replica.end_session(neighbor, context)
-                });
-            }
-            self.context.sessions.reset(neighbor);
+            self.close_session(neighbor);
+            self.context.sessions.open(neighbor);
         }
         for update in input.deltas.claims {
             self.with_replica(update.region, |replica, context| {
@@ -38,6 +36,13 @@ impl Worker {
             });
         }
         self.context.sessions.set_watermarks(neighbor, input.watermarks);
+    }
+
+    pub(crate) fn close_session(&mut self, neighbor: NodeId) {
+        for region in self.context.sessions.list_shared_regions(neighbor) {
+            self.with_replica(region, |replica, context| replica.end_session(neighbor, context));
+        }
+        self.context.sessions.close(neighbor);
     }
 
     /// Adds the next chunk of claims to each new session.

@@ -36,7 +36,10 @@ impl Attachment {
 
 impl Replica {
     fn get_leader_attachment(&self) -> Option<Attachment> {
-        let accepting = self.get_links().iter().filter(|link| link.is_accepting);
+        let descriptor = &self.state.descriptor;
+        let accepting = self.get_links().iter().filter(|link| {
+            link.is_accepting && descriptor.has_voter(link.peer.replica) && !descriptor.is_joint()
+        });
         let mut followers = accepting.map(|link| link.peer.store);
         let first_follower = followers.next()?;
         let last_follower = followers.next().unwrap_or(first_follower);
@@ -90,8 +93,10 @@ impl Replica {
         }
         let barrier_ts = barriers.advance(awake.group.get_applied().index);
         self.resolved_ts = self.resolved_ts.max(self.state.clamp_below_locks(barrier_ts));
-        if is_changed {
-            for link in self.get_links() {
+        // A follower ignores a claim while its replica does not exist, or does not know this one.
+        for link in self.get_links() {
+            if is_changed || (!link.is_accepting && context.liveness.is_answering(link.peer.store))
+            {
                 self.announce_claim(link.peer.store, context);
             }
         }

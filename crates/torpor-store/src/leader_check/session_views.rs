@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 use torpor_proto::check::{Claim, ClaimUpdate, Verdict};
 use torpor_proto::region::RegionDescriptor;
@@ -16,6 +17,10 @@ struct SessionView {
     shared_regions: BTreeSet<RegionId>,
     /// Hibernated leaders whose follower on the neighbor lacks entries.
     lagging_regions: BTreeSet<RegionId>,
+    /// Hibernated leaders whose preferred store is the neighbor.
+    displaced_regions: BTreeSet<RegionId>,
+    /// How much longer the neighbor must stay healthy before leadership moves back to it.
+    probation: Duration,
     /// False until the neighbor has been heard.
     is_open: bool,
     /// The claims of the regions from this one on may not have been sent in this session.
@@ -29,9 +34,22 @@ pub(crate) struct SessionViews(BTreeMap<NodeId, SessionView>);
 
 impl SessionViews {
     pub fn add_region(&mut self, descriptor: &RegionDescriptor, local_store: NodeId) {
-        for voter in descriptor.voters.iter().filter(|voter| voter.store != local_store) {
-            self.0.entry(voter.store).or_default().shared_regions.insert(descriptor.id);
+        for peer in descriptor.list_peers().filter(|peer| peer.store != local_store) {
+            self.0.entry(peer.store).or_default().shared_regions.insert(descriptor.id);
         }
+    }
+
+    pub fn remove_region(&mut self, descriptor: &RegionDescriptor) {
+        for peer in descriptor.list_peers() {
+            if let Some(view) = self.0.get_mut(&peer.store) {
+                view.shared_regions.remove(&descriptor.id);
+            }
+        }
+    }
+
+    pub fn list_neighbors(&self) -> Vec<NodeId> {
+        let needed = self.0.iter().filter(|(_, view)| !view.shared_regions.is_empty());
+        needed.map(|(&neighbor, _)| neighbor).collect()
     }
 
     pub fn list_shared_regions(&self, neighbor: NodeId) -> Vec<RegionId> {
@@ -48,19 +66,26 @@ impl SessionViews {
         self.0.entry(neighbor).or_default().watermarks = watermarks;
     }
 
-    pub(super) fn reset(&mut self, neighbor: NodeId) {
+    pub(super) fn open(&mut self, neighbor: NodeId) {
         let view = self.0.entry(neighbor).or_default();
         view.is_open = true;
         view.first_unsent_region = view.shared_regions.first().copied();
-        view.watermarks = Watermarks::default();
-        view.outgoing = Deltas::default();
+    }
+
+    pub(super) fn close(&mut self, neighbor: NodeId) {
+        let Some(view) = self.0.get_mut(&neighbor) else { return };
+        (view.is_open, view.first_unsent_region) = (false, None);
+        (view.watermarks, view.outgoing) = Default::default();
+        if view.shared_regions.is_empty() {
+            self.0.remove(&neighbor);
+        }
     }
 
     fn get_outgoing(&mut self, neighbor: NodeId) -> Option<&mut Deltas> {
         self.0.get_mut(&neighbor).filter(|view| view.is_open).map(|view| &mut view.outgoing)
     }
 
-    pub(super) fn send_claim(&mut self, neighbor: NodeId, region: RegionId, claim: Option<Claim>) {
+    pub fn send_claim(&mut self, neighbor: NodeId, region: RegionId, claim: Option<Claim>) {
         if let Some(outgoing) = self.get_outgoing(neighbor) {
             outgoing.claims.push(ClaimUpdate { region, claim });
         }
@@ -97,6 +122,32 @@ impl SessionViews {
             }
         }
         regions
+    }
+
+    pub fn add_displaced_region(&mut self, preferred_store: NodeId, region: RegionId) {
+        self.0.entry(preferred_store).or_default().displaced_regions.insert(region);
+    }
+
+    /// A neighbor is trusted once it has not been suspected for `probation`.
+    pub fn update_trust(&mut self, liveness: &Liveness, elapsed: Duration, probation: Duration) {
+        for (&neighbor, view) in &mut self.0 {
+            let is_suspected = liveness.is_suspected(neighbor);
+            view.probation =
+                if is_suspected { probation } else { view.probation.saturating_sub(elapsed) };
+        }
+    }
+
+    pub fn is_trusted(&self, neighbor: NodeId) -> bool {
+        self.0.get(&neighbor).is_some_and(|view| view.probation.is_zero())
+    }
+
+    /// Returns up to `limit` regions whose preferred store is trusted.
+    pub fn take_displaced_regions(&mut self, limit: usize) -> Vec<RegionId> {
+        let trusted = self.0.values_mut().filter(|view| view.probation.is_zero());
+        trusted
+            .flat_map(|view| std::iter::from_fn(|| view.displaced_regions.pop_first()))
+            .take(limit)
+            .collect()
     }
 
     pub fn take_reports(&mut self) -> Vec<SessionReport> {

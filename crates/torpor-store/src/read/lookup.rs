@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
 use torpor_proto::read::{ReadResponse, ReadTarget, Row};
 use torpor_proto::txn::Mutation;
-use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 
 use crate::engine::{Engine, Version};
 
@@ -70,17 +70,19 @@ impl Lookup {
         }
     }
 
-    pub fn try_run_cached(&self, engine: &dyn Engine) -> Option<ReadResponse> {
+    pub fn try_run_cached(&self, engine: &dyn Engine) -> Option<Result<ReadResponse, Error>> {
         match &self.target {
             ReadTarget::Keys(keys) if keys.len() <= MAX_INLINE_KEYS => {
-                self.read_keys(keys, |key| engine.get_cached(key, self.get_upper_ts())).ok()
+                let response =
+                    self.read_keys(keys, |key| engine.get_cached(key, self.get_upper_ts()));
+                Some(self.check_response(response.ok()?, engine))
             }
             _ => None,
         }
     }
 
-    pub fn run(&self, engine: &dyn Engine) -> ReadResponse {
-        match &self.target {
+    pub fn run(&self, engine: &dyn Engine) -> Result<ReadResponse, Error> {
+        let response = match &self.target {
             ReadTarget::Keys(keys) => {
                 let get = |key: &Key| Ok::<_, Infallible>(engine.get(key, self.get_upper_ts()));
                 let Ok(response) = self.read_keys(keys, get);
@@ -89,7 +91,19 @@ impl Lookup {
             ReadTarget::Scan { range, is_reverse, row_limit } => {
                 self.scan(engine, range, *is_reverse, *row_limit as usize)
             }
-        }
+        };
+        self.check_response(response, engine)
+    }
+
+    /// The collection point never falls, so a check after the read also covers the read.
+    fn check_response(
+        &self,
+        response: ReadResponse,
+        engine: &dyn Engine,
+    ) -> Result<ReadResponse, Error> {
+        self.read_ts
+            .map_or(Ok(()), |read_ts| engine.get_collection_point().check_history(read_ts))?;
+        Ok(response)
     }
 
     fn start_page(&self, row_limit: usize) -> Page {

@@ -72,7 +72,7 @@ impl Context {
     fn run_lookup(&mut self, token: Token, lookup: Lookup) {
         self.counters.increment(Counter::Reads);
         match lookup.try_run_cached(&*self.engine) {
-            Some(response) => self.reply(token, Ok(Response::Read(response))),
+            Some(result) => self.reply(token, result.map(Response::Read)),
             None => self.run_task(Job::Read { token, lookup }),
         }
     }
@@ -85,7 +85,7 @@ impl Replica {
         if let Err(error) = target.validate() {
             return context.reply(token, Err(error));
         }
-        if !target.is_within(&self.state.descriptor.range) {
+        if !self.is_serving() || !target.is_within(&self.state.descriptor.range) {
             return context.reply(token, Err(Error::StaleRoute(region)));
         }
         let is_single_key = matches!(&target, ReadTarget::Keys(keys) if keys.len() == 1);

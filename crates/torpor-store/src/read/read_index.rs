@@ -66,7 +66,8 @@ impl Replica {
         let is_answering = |peer: &Peer| context.liveness.is_answering(peer.store);
         if self.is_leader() {
             // The follower that acknowledged the newest round is the least likely to have failed.
-            let followers = self.get_links().iter().map(|link| link.peer).filter(is_answering);
+            let voters = self.state.descriptor.voters.iter().copied();
+            let followers = voters.filter(is_answering);
             match followers
                 .max_by_key(|peer| context.sessions.get_watermarks(peer.store).acknowledged)
             {
@@ -75,7 +76,7 @@ impl Replica {
                 }
                 None => context.refuse_read(id, "no follower answers"),
             }
-        } else if self.is_pulling() {
+        } else if context.pulls.contains(self.get_region_id()) {
             context.refuse_read(id, "the replica is catching up");
         } else if let Some(leader) = self.find_leader().filter(is_answering) {
             let body = RegionBody::ReadIndexRequest { id, term: self.get_term(), scope };
@@ -89,7 +90,11 @@ impl Replica {
     pub(super) fn repeat_term_request(&self, id: ReadId, context: &mut Context) {
         let awaiting = context.reads.reads.get(&id).map(|read| &read.awaiting);
         if matches!(awaiting, Some(Awaiting::Confirmation)) {
-            for link in self.get_links() {
+            for link in self
+                .get_links()
+                .iter()
+                .filter(|link| self.state.descriptor.has_voter(link.peer.replica))
+            {
                 self.send_read_message(link.peer, RegionBody::TermRequest { id }, context);
             }
         }
@@ -99,9 +104,15 @@ impl Replica {
         self.send_read_message(from, RegionBody::TermReply { id, term: self.get_term() }, context);
     }
 
-    pub(crate) fn handle_term_reply(&mut self, id: ReadId, term: Term, context: &mut Context) {
+    pub(crate) fn handle_term_reply(
+        &mut self,
+        from: Peer,
+        id: ReadId,
+        term: Term,
+        context: &mut Context,
+    ) {
         if let Some(scope) = context.confirm_read(id) {
-            self.find_read_index(IndexRequester::Local(id), term, scope, context);
+            self.find_read_index(IndexRequester::Local(id), (from, term), scope, context);
         }
     }
 
@@ -113,17 +124,18 @@ impl Replica {
         scope: ReadScope,
         context: &mut Context,
     ) {
-        self.find_read_index(IndexRequester::Follower(from, id), term, scope, context);
+        self.find_read_index(IndexRequester::Follower(from, id), (from, term), scope, context);
     }
 
     fn find_read_index(
         &mut self,
         requester: IndexRequester,
-        follower_term: Term,
+        (follower, follower_term): (Peer, Term),
         scope: ReadScope,
         context: &mut Context,
     ) {
-        if !self.is_leader() || follower_term > self.get_term() {
+        let is_majority = self.can_confirm() && self.state.descriptor.has_voter(follower.replica);
+        if !self.is_leader() || !is_majority || follower_term > self.get_term() {
             return self.send_read_index(requester, None, context);
         }
         let commit = match &mut self.activity {

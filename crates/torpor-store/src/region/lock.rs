@@ -71,6 +71,20 @@ impl Lock {
             recorded_ts: commit_ts,
             outcome: Outcome::Committed(commit_ts),
         });
-        Some(Effects { commit_ts: Some(commit_ts), write, record })
+        Some(Effects::for_commit(commit_ts, write, record))
+    }
+
+    /// Returns the part of this lock in `range`, if any.
+    pub fn narrow(&self, range: &KeyRange) -> Option<Self> {
+        let whole = &*self.content;
+        let content = LockContent {
+            header: whole.header.clone(),
+            first_try_ms: whole.first_try_ms,
+            anchor_key: whole.anchor_key.clone().filter(|key| range.contains(key)),
+            read_spans: whole.read_spans.iter().filter_map(|span| span.intersect(range)).collect(),
+            mutations: slice_mutations(&whole.mutations, range).to_vec(),
+        };
+        let is_empty = content.read_spans.is_empty() && content.mutations.is_empty();
+        (!is_empty).then(|| Self { content: Arc::new(content), ..*self })
     }
 }

@@ -1,9 +1,11 @@
 //! What is replicated and stored for each region: its state machine and its records.
 
+mod admin;
 mod lock;
 mod record;
 mod state;
 
+pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, Shape};
 pub(crate) use self::lock::Lock;
-pub(crate) use self::record::{LogItem, RegionRecord};
-pub(crate) use self::state::{Command, Effects, RegionState};
+pub(crate) use self::record::{LogItem, RegionRecord, StoredRegion, Tombstone};
+pub(crate) use self::state::{Command, Effects, Measurement, RegionState};

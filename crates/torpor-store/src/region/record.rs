@@ -2,18 +2,69 @@
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::{LogIndex, RegionId};
+use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term};
 use torpor_raft::{HardState, LogAppend};
 
 use super::RegionState;
 
+/// The engine's record of a region.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum StoredRegion {
+    Replica(RegionRecord),
+    Tombstone(Tombstone),
+}
+
 /// A replica as of one applied entry. The engine holds all data up to that entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RegionRecord {
+    pub replica: ReplicaId,
     pub hard_state: HardState,
     pub applied: LogPosition,
     pub state: RegionState,
+    /// The newest epoch that the directory has confirmed to this replica.
+    pub reported_epoch: Epoch,
+}
+
+impl RegionRecord {
+    /// Every replica of a new region starts here, as if a leader had been elected for this term.
+    pub const INITIAL_POSITION: LogPosition = LogPosition { index: LogIndex(1), term: Term(1) };
+
+    pub fn for_new_region(replica: ReplicaId, state: RegionState) -> Self {
+        let applied = Self::INITIAL_POSITION;
+        let hard_state = HardState { term: applied.term, vote: None };
+        Self { replica, hard_state, applied, state, reported_epoch: Epoch(0) }
+    }
+}
+
+/// What remains of a replica, so that a delayed snapshot cannot bring it back without its memory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Tombstone {
+    /// The region, or this replica of it, no longer exists.
+    Removed(ReplicaId),
+    /// The replica is still a member, but had to drop its data and log. It returns with its vote, and
+    /// only from a snapshot at `floor` or later, which covers every entry that it acknowledged.
+    Discarded { replica: ReplicaId, hard_state: HardState, floor: LogPosition },
+}
+
+impl Tombstone {
+    pub fn has_removed(&self, id: ReplicaId) -> bool {
+        match *self {
+            Self::Removed(replica) => id <= replica,
+            Self::Discarded { replica, .. } => id < replica,
+        }
+    }
+
+    /// Returns whether replica `id` may exist with its log applied up to `position`.
+    pub fn admits(&self, id: ReplicaId, position: LogPosition) -> bool {
+        match *self {
+            Self::Discarded { replica, floor, .. } if replica == id => {
+                (position.term, position.index) >= (floor.term, floor.index)
+            }
+            _ => !self.has_removed(id),
+        }
+    }
 }
 
 /// One record of the store's log is a list of these.
@@ -23,13 +74,22 @@ pub(crate) enum LogItem {
         region: RegionId,
         append: LogAppend,
     },
-    /// The replica has applied its log up to `index`. It precedes an item that relies on the data of
-    /// those entries, since the commit index is otherwise written only with later entries.
+    /// The replica has applied its log up to `index`. It precedes whatever relies on those entries,
+    /// since the commit index is otherwise written only with later entries.
     Applied {
         region: RegionId,
         index: LogIndex,
     },
-    /// A snapshot replaced the replica's state and log. Its data is in earlier `Import` items.
+    /// Creates the replica, or replaces its state and log. Its data is in earlier items.
     Snapshot(Box<RegionRecord>),
-    Import(Box<DataChunk>),
+    Import {
+        chunk: Box<DataChunk>,
+        collection_point: CollectionPoint,
+    },
+    Tombstone {
+        region: RegionId,
+        tombstone: Tombstone,
+    },
+    /// Nothing needs the data in this range any more.
+    Release(KeyRange),
 }

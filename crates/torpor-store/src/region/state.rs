@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{AttemptId, CommittedWrite, Outcome, RetryKey, RetryRecord};
 use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
-use super::Lock;
+use super::{AdminCommand, Change, Lock, MergeState};
 
 /// The content of a log entry, after the epoch in which it was proposed.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,29 +34,57 @@ pub(crate) enum Command {
         attempt: AttemptId,
         min_commit_ts: Timestamp,
     },
+    Measure(Measurement),
+    Admin(Box<AdminCommand>),
 }
 
-/// What a command writes to the engine.
+/// The size of a region's newest versions, and the changes that were counted when the scan began.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Measurement {
+    pub measured_bytes: u64,
+    pub written_bytes: u64,
+    pub deleted_key_count: u64,
+}
+
+/// What a command does outside the region's state.
 #[derive(Default)]
 pub(crate) struct Effects {
     /// Also set by a lock that only read, so that later writers commit above it.
     pub commit_ts: Option<Timestamp>,
     pub write: Option<Arc<CommittedWrite>>,
     pub record: Option<RetryRecord>,
+    pub change: Option<Box<Change>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RegionState {
     pub descriptor: RegionDescriptor,
-    /// The highest timestamp of any version, retry record or released read span. Every later
-    /// `Write`, `Record` and `Lock` in the log is above it.
-    pub newest_commit_ts: Timestamp,
+    /// The epoch in which the range last changed.
+    pub range_epoch: Epoch,
+    /// Every later `Write`, `Record` and `Lock` in the log is above its `newest_commit_ts`.
+    pub summary: DataSummary,
+    pub merge: Option<Box<MergeState>>,
     pub locks: Vec<Lock>,
+}
+
+impl Effects {
+    pub fn for_commit(
+        commit_ts: Timestamp,
+        write: Option<Arc<CommittedWrite>>,
+        record: Option<RetryRecord>,
+    ) -> Self {
+        Self { commit_ts: Some(commit_ts), write, record, change: None }
+    }
 }
 
 impl RegionState {
     pub fn new(descriptor: RegionDescriptor) -> Self {
-        Self { descriptor, newest_commit_ts: Timestamp::ZERO, locks: Vec::new() }
+        let (range_epoch, summary) = (descriptor.epoch, DataSummary::default());
+        Self { descriptor, range_epoch, summary, merge: None, locks: Vec::new() }
+    }
+
+    pub fn get_estimated_bytes(&self) -> u64 {
+        self.summary.measured_bytes + self.summary.written_bytes
     }
 
     /// Lowers `timestamp` below everything at which a present lock can commit.
@@ -65,7 +94,7 @@ impl RegionState {
 
     /// Returns a timestamp such that no later entry writes anything at or below it.
     pub fn get_complete_ts(&self) -> Timestamp {
-        self.clamp_below_locks(self.newest_commit_ts)
+        self.clamp_below_locks(self.summary.newest_commit_ts)
     }
 
     /// Applies the data of a log entry. A new leader's entry is empty, and has no effect.
@@ -88,11 +117,9 @@ impl RegionState {
                 let key = RetryKey { anchor_key, id: write.header.id, first_try_ms };
                 let outcome = Outcome::Committed(commit_ts);
                 let record = RetryRecord { key, recorded_ts: commit_ts, outcome };
-                Effects { commit_ts: Some(commit_ts), write: Some(write), record: Some(record) }
+                Effects::for_commit(commit_ts, Some(write), Some(record))
             }
-            Command::Record(record) => {
-                Effects { commit_ts: Some(record.recorded_ts), write: None, record: Some(record) }
-            }
+            Command::Record(record) => Effects::for_commit(record.recorded_ts, None, Some(record)),
             Command::Lock(lock) => {
                 self.locks.push(lock);
                 Effects::default()
@@ -109,8 +136,34 @@ impl RegionState {
                 }
                 Effects::default()
             }
+            Command::Measure(measurement) => {
+                let summary = &mut self.summary;
+                summary.measured_bytes = measurement.measured_bytes;
+                summary.written_bytes =
+                    summary.written_bytes.saturating_sub(measurement.written_bytes);
+                summary.deleted_key_count =
+                    summary.deleted_key_count.saturating_sub(measurement.deleted_key_count);
+                Effects::default()
+            }
+            Command::Admin(command) => {
+                Effects { change: Some(Box::new(self.apply_admin(*command))), ..Effects::default() }
+            }
         };
-        self.newest_commit_ts = self.newest_commit_ts.max(effects.commit_ts.unwrap_or_default());
+        self.summarize(&effects);
         effects
+    }
+
+    fn summarize(&mut self, effects: &Effects) {
+        let Some(commit_ts) = effects.commit_ts else { return };
+        let summary = &mut self.summary;
+        summary.newest_commit_ts = summary.newest_commit_ts.max(commit_ts);
+        for mutation in effects.write.iter().flat_map(|write| &write.mutations) {
+            if mutation.value().is_some() {
+                summary.written_bytes += mutation.count_bytes() as u64;
+            } else {
+                summary.deleted_key_count += 1;
+                summary.newest_delete_ts = summary.newest_delete_ts.max(commit_ts);
+            }
+        }
     }
 }

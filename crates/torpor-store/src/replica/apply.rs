@@ -10,6 +10,7 @@ use crate::worker::Context;
 impl Replica {
     pub(super) fn apply_committed(&mut self, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
+        let region = self.state.descriptor.id;
         // The entries that a waiting read needs can arrive after the leader's reply.
         if let Some(&(commit, _)) = awake.apply_waiters.last()
             && !awake.group.is_leader()
@@ -20,7 +21,11 @@ impl Replica {
             && let Some((index, entry)) = awake.group.take_committed_entry()
         {
             context.counters.increment(Counter::EntriesApplied);
-            self.apply_entry(index, &entry.data, context);
+            // Applying a change can commit or append more, which must be written first.
+            if self.apply_entry(index, &entry.data, context) {
+                self.wake(context).touch(region, context);
+                break;
+            }
         }
         let Activity::Awake(awake) = &mut self.activity else { return };
         let applied = awake.group.get_applied();
@@ -31,16 +36,18 @@ impl Replica {
             return;
         }
         if awake.pipeline.is_none() {
-            awake.pipeline = Some(Box::new(Pipeline::new(&self.state, context.now)));
-            context.campaigns.finish_campaign(self.state.descriptor.id);
+            awake.pipeline = Some(Box::new(Pipeline::new(&self.state, applied.index, context.now)));
+            context.campaigns.finish_campaign(region);
             context.needs_extra_round = true;
             self.query_inherited_locks(context);
         }
         self.release_applied_requests(context);
         self.send_commit_notice(context);
+        self.continue_changes(context);
     }
 
-    fn apply_entry(&mut self, index: LogIndex, data: &[u8], context: &mut Context) {
+    /// Returns whether the entry changed the region.
+    fn apply_entry(&mut self, index: LogIndex, data: &[u8], context: &mut Context) -> bool {
         let region = self.get_region_id();
         let effects = self.state.apply_entry(index, data);
         if let Some(commit_ts) = effects.commit_ts {
@@ -56,5 +63,6 @@ impl Replica {
         }
         context.engine_batch.writes.extend(effects.write);
         context.engine_batch.retry_records.extend(effects.record);
+        effects.change.map(|change| self.handle_change(index, *change, context)).is_some()
     }
 }

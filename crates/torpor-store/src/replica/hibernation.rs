@@ -1,11 +1,9 @@
 //! Dropping an idle replica's Raft group, and building it again.
 
-use torpor_proto::RegionId;
-use torpor_proto::Term;
-use torpor_proto::{LogIndex, ReplicaId, Timestamp, codec};
+use torpor_proto::{LogIndex, Term, Timestamp};
 use torpor_raft::{DurableState, RaftGroup};
 
-use super::{Activity, Awake, FollowerLink, Replica, Role};
+use super::{Activity, Awake, FollowerLink, Replica, Role, get_configuration};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
@@ -14,27 +12,27 @@ use crate::txn::Pipeline;
 use crate::worker::Context;
 
 impl Replica {
-    /// Builds a replica at the store's start. It is hibernated unless it has locks or entries that
-    /// are not known to be committed.
+    /// Builds a replica at the store's start. It is hibernated unless it has locks, a merge, or entries
+    /// that are not known to be committed.
     pub fn load(
-        id: ReplicaId,
         record: RegionRecord,
         log: Option<DurableState>,
         is_initial_leader: bool,
         context: &mut Context,
     ) -> Self {
-        let RegionRecord { hard_state, applied, state } = record;
+        let RegionRecord { replica: id, hard_state, applied, state, reported_epoch } = record;
         let mut replica = Self {
             id,
             state,
             resolved_ts: Timestamp::ZERO,
+            reported_epoch,
             role: Role::Follower { claim: None },
             activity: Activity::Hibernated { hard_state, applied },
         };
         if is_initial_leader {
             replica.take_leader_role(applied.index, context);
         }
-        if log.is_some() || !replica.state.locks.is_empty() {
+        if log.is_some() || !replica.state.locks.is_empty() || replica.state.merge.is_some() {
             replica.build_group(log.unwrap_or(DurableState::new(hard_state, applied)), context);
             if replica.is_quiescent(context) {
                 replica.hibernate(context);
@@ -44,15 +42,20 @@ impl Replica {
     }
 
     pub fn take_leader_role(&mut self, matched_index: LogIndex, context: &mut Context) {
-        let followers = self.state.descriptor.voters.iter().filter(|peer| peer.replica != self.id);
-        let links = followers.map(|&peer| FollowerLink {
-            peer,
-            is_accepting: false,
-            matched_index,
-            retransmit_at: None,
-        });
+        let followers = self.state.descriptor.list_peers().filter(|peer| peer.replica != self.id);
+        let links = followers.map(|peer| FollowerLink::new(peer, matched_index));
         self.role = Role::Leader { links: links.collect() };
         context.leader_count += 1;
+    }
+
+    /// Makes a split's new child the leader of its first term, in which there is no other.
+    pub fn start_as_leader(&mut self, context: &mut Context) {
+        let applied = self.get_applied();
+        let state = DurableState::new(self.get_hard_state(), applied);
+        self.take_leader_role(LogIndex(0), context);
+        self.build_group(state, context);
+        self.query_inherited_locks(context);
+        context.needs_extra_round = true;
     }
 
     /// Returns the awake state, after building it if necessary.
@@ -70,8 +73,7 @@ impl Replica {
 
     fn build_group(&mut self, state: DurableState, context: &mut Context) {
         let applied_index = state.applied.index;
-        let voters = self.state.descriptor.voters.iter().map(|voter| voter.replica);
-        let mut group = RaftGroup::new(self.id, voters, state);
+        let mut group = RaftGroup::new(self.id, get_configuration(&self.state.descriptor), state);
         let (mut barriers, mut pipeline) = (Barriers::default(), None);
         if let Role::Leader { links } = &mut self.role {
             // Leadership is held only in memory, so this process led the term when it hibernated.
@@ -82,7 +84,7 @@ impl Replica {
                 link.retransmit_at = Some(context.now);
             }
             barriers = Barriers::for_woken_leader(context.round_ts, applied_index);
-            pipeline = Some(Box::new(Pipeline::new(&self.state, context.now)));
+            pipeline = Some(Box::new(Pipeline::new(&self.state, applied_index, context.now)));
         }
         self.activity = Activity::Awake(Box::new(Awake {
             group,
@@ -93,10 +95,10 @@ impl Replica {
             postponed_term: Term(0),
             abstains_until: context.now,
             barriers,
-            recent_writes: RecentWrites::new(self.state.newest_commit_ts),
+            recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
             apply_waiters: Vec::new(),
             pipeline,
-            pull: None,
+            unknown_peer: None,
         }));
         context.awake_regions.insert(self.get_region_id());
         context.dirty_regions.insert(self.get_region_id());
@@ -104,35 +106,43 @@ impl Replica {
 
     /// Runs last in a round, so a leader's standing claim is the one that hibernation implies.
     pub fn try_hibernate(&mut self, context: &mut Context) {
-        let delay = context.config.tuning.hibernation_delay;
-        if self.get_awake().is_some_and(|awake| context.now - awake.last_active_at >= delay)
-            && self.is_quiescent(context)
-        {
+        if self.is_past_hibernation_delay(context) && self.is_quiescent(context) {
             context.counters.increment(Counter::Hibernations);
             self.hibernate(context);
         }
+    }
+
+    pub fn is_past_hibernation_delay(&self, context: &Context) -> bool {
+        let delay = context.config.tuning.hibernation_delay;
+        self.get_awake().is_some_and(|awake| context.now - awake.last_active_at >= delay)
     }
 
     fn is_quiescent(&self, context: &Context) -> bool {
         let Some(awake) = self.get_awake() else { return true };
         // A follower that is down does not keep its leader awake.
         let is_follower_settled = |link: &FollowerLink| {
-            link.matched_index == awake.group.get_last_index()
+            (link.is_accepting && link.matched_index == awake.group.get_last_index())
                 || !context.liveness.can_replicate_to(link.peer.store)
         };
         awake.group.is_idle()
             && !awake.is_touched
             && self.state.locks.is_empty()
             && awake.apply_waiters.is_empty()
-            && awake.pull.is_none()
+            && self.state.merge.is_none()
+            && !(self.is_leader() && self.state.descriptor.replica_move.is_some())
             && awake.pipeline.as_ref().map_or(!self.is_leader(), |pipeline| pipeline.is_idle())
             && self.get_links().iter().all(is_follower_settled)
     }
 
     fn hibernate(&mut self, context: &mut Context) {
         let (region, applied) = (self.get_region_id(), self.get_applied());
-        for link in self.get_links().iter().filter(|link| link.matched_index < applied.index) {
-            context.sessions.add_lagging_region(link.peer.store, region);
+        for link in self.get_links() {
+            if link.matched_index < applied.index {
+                context.sessions.add_lagging_region(link.peer.store, region);
+            }
+            if link.peer == self.state.descriptor.voters[0] {
+                context.sessions.add_displaced_region(link.peer.store, region);
+            }
         }
         self.state.locks = Vec::new();
         self.activity = Activity::Hibernated { hard_state: self.get_hard_state(), applied };
@@ -140,17 +150,23 @@ impl Replica {
     }
 
     /// Logs the unapplied entries again, and returns the record that replaces all older log records.
-    pub fn write_checkpoint(&self, context: &mut Context) -> (RegionId, Vec<u8>) {
+    pub fn log_unapplied_entries(&self, context: &mut Context) -> RegionRecord {
         let region = self.get_region_id();
         let append = self.get_awake().map(|awake| awake.group.get_unapplied_append());
         if let Some(append) = append.filter(|append| !append.entries.is_empty()) {
             context.log.items.push(LogItem::Append { region, append });
         }
-        (region, codec::encode(&self.get_record()))
+        self.get_record()
     }
 
-    pub(super) fn get_record(&self) -> RegionRecord {
+    pub fn get_record(&self) -> RegionRecord {
         let (hard_state, applied) = (self.get_hard_state(), self.get_applied());
-        RegionRecord { hard_state, applied, state: self.state.clone() }
+        RegionRecord {
+            replica: self.id,
+            hard_state,
+            applied,
+            state: self.state.clone(),
+            reported_epoch: self.reported_epoch,
+        }
     }
 }

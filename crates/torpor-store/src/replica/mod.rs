@@ -3,7 +3,6 @@
 mod apply;
 mod hibernation;
 mod replication;
-mod snapshot;
 mod status;
 
 use std::time::Duration;
@@ -12,12 +11,10 @@ use smallvec::SmallVec;
 use torpor_proto::check::ClaimIndexes;
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::LogPosition;
-use torpor_proto::region::Peer;
-use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
-use torpor_raft::{HardState, RaftGroup};
+use torpor_proto::region::{MovePhase, Peer, RegionDescriptor};
+use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
+use torpor_raft::{Configuration, HardState, RaftGroup};
 
-use self::snapshot::Pull;
-pub(crate) use self::snapshot::PullQueue;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
 use crate::read::ReadId;
@@ -29,6 +26,7 @@ pub(crate) struct Replica {
     pub state: RegionState,
     /// The resolved timestamp, or a lower bound of it while the replica is attached to a watermark.
     pub resolved_ts: Timestamp,
+    pub reported_epoch: Epoch,
     /// Agrees with the Raft group after every input.
     pub role: Role,
     pub activity: Activity,
@@ -91,7 +89,30 @@ pub(crate) struct Awake {
     pub apply_waiters: Vec<(LogPosition, ReadId)>,
     /// Present on a leader that has applied an entry of its term.
     pub pipeline: Option<Box<Pipeline>>,
-    pull: Option<Box<Pull>>,
+    /// The latest sender that the descriptor does not name: a replica added beyond the applied index.
+    pub unknown_peer: Option<Peer>,
+}
+
+impl FollowerLink {
+    pub fn new(peer: Peer, matched_index: LogIndex) -> Self {
+        Self { peer, is_accepting: false, matched_index, retransmit_at: None }
+    }
+}
+
+pub(crate) fn get_configuration(descriptor: &RegionDescriptor) -> Configuration {
+    let mut configuration =
+        Configuration::from_voters(descriptor.voters.iter().map(|voter| voter.replica));
+    let Some(change) = &descriptor.replica_move else { return configuration };
+    match change.phase {
+        MovePhase::Learning => configuration.learners.push(change.to.replica),
+        MovePhase::Joint => {
+            configuration.outgoing_voters = configuration.voters.clone();
+            configuration.voters.retain(|voter| *voter != change.from.replica);
+            configuration.voters.push(change.to.replica);
+        }
+        MovePhase::Leaving => configuration.learners.push(change.from.replica),
+    }
+    configuration
 }
 
 impl Replica {
@@ -149,13 +170,22 @@ impl Replica {
 
     /// Returns the replica that most recently appeared to lead, which can be this one.
     pub fn find_leader(&self) -> Option<Peer> {
-        let voters = &self.state.descriptor.voters;
         if let Some(store) = self.get_claimant() {
             return self.state.descriptor.find_peer(store);
         }
         let leader =
             if self.is_leader() { self.id } else { self.get_awake()?.group.get_leader()? };
-        voters.iter().copied().find(|voter| voter.replica == leader)
+        self.find_replica(leader)
+    }
+
+    pub fn find_replica(&self, replica: ReplicaId) -> Option<Peer> {
+        let unknown_peer = self.get_awake().and_then(|awake| awake.unknown_peer);
+        self.state.descriptor.list_peers().chain(unknown_peer).find(|peer| peer.replica == replica)
+    }
+
+    /// A learner, or a replica that is becoming a voter, serves neither reads nor feeds.
+    pub fn is_serving(&self) -> bool {
+        self.state.descriptor.has_voter(self.id)
     }
 
     pub fn address_message(&self, to: Peer, body: RegionBody) -> RegionMessage {

@@ -3,10 +3,11 @@
 use std::mem;
 use std::time::Duration;
 
-use torpor_proto::message::{RegionBody, RegionMessage};
+use smallvec::SmallVec;
+use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::Peer;
-use torpor_proto::{LogIndex, RegionId, codec};
+use torpor_proto::{LogIndex, RegionId};
 use torpor_raft::{Outgoing, RaftGroup};
 
 use super::{Activity, Awake, Replica, Role};
@@ -33,7 +34,16 @@ impl Replica {
         {
             return;
         }
+        if self.find_replica(from.replica).is_none() {
+            self.wake(context).unknown_peer = Some(from);
+        }
         self.update_group(context, |group| group.handle_message(from.replica, message));
+    }
+
+    pub fn handle_replica_created(&mut self, from: Peer, context: &mut Context) {
+        if self.get_links().iter().any(|link| link.peer == from) {
+            self.update_group(context, |group| group.retransmit(from.replica));
+        }
     }
 
     /// Wakes the replica and runs `update`. Every input that can change the group's term or role goes
@@ -80,17 +90,17 @@ impl Replica {
         context.counters.increment(Counter::Elections);
         context.campaigns.cancel(self.get_region_id());
         context.needs_extra_round = true;
-        self.abandon_pull(context);
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
         self.take_leader_role(LogIndex(0), context);
     }
 
-    fn leave_leader_role(&mut self, context: &mut Context) {
+    pub fn leave_leader_role(&mut self, context: &mut Context) {
         context.counters.increment(Counter::StepDowns);
         context.leader_count -= 1;
         self.withdraw_claims(context);
         self.role = Role::Follower { claim: None };
         self.close_pipeline(context);
+        self.await_claim(context.config.tuning.election_duration, context);
     }
 
     /// On a follower, learns that the entry at `commit` is committed. A hibernated replica has
@@ -130,31 +140,29 @@ impl Replica {
         }
         self.send_outgoing(context);
         self.apply_committed(context);
+        if let Activity::Awake(awake) = &mut self.activity
+            && awake.group.has_output()
+        {
+            awake.touch(region, context);
+        }
     }
 
     fn send_outgoing(&mut self, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
-        let descriptor = &self.state.descriptor;
-        let (term, applied) = (awake.group.get_term(), awake.group.get_applied());
-        let is_leader = awake.group.is_leader();
-        for outgoing in awake.group.drain_outgoing() {
+        for outgoing in SmallVec::<[_; 4]>::from_iter(awake.group.drain_outgoing()) {
             let (to, body, needs_sync) = match outgoing {
                 Outgoing::Message { to, message, needs_sync } => {
                     (to, RegionBody::Raft(message), needs_sync)
                 }
-                Outgoing::Snapshot { to } if is_leader => {
-                    let state = codec::encode(&self.state).into();
-                    (to, RegionBody::SnapshotOffer { term, applied, state }, false)
-                }
-                Outgoing::Snapshot { .. } => continue,
+                Outgoing::Snapshot { to } => (to, self.make_snapshot_offer(), false),
             };
-            let store = descriptor.find_store(to).expect("Raft addresses only voters");
-            let message = RegionMessage { region: descriptor.id, from: self.id, to, body };
+            let Some(peer) = self.find_replica(to) else { continue };
+            let message = self.address_message(peer, body);
             context.counters.increment(Counter::RegionMessages);
             if needs_sync {
-                context.log.after_sync.messages.push((store, message));
+                context.send_after_sync(peer.store, message);
             } else {
-                context.send(store, message);
+                context.send(peer.store, message);
             }
         }
     }

@@ -38,7 +38,9 @@ impl Replica {
             Some(ResolvedBlocker::TimestampService)
         } else if self.get_resolved_ts(&context.sessions) >= expected_ts {
             None
-        } else if self.is_pulling() || claimed_index > Some(self.get_applied().index) {
+        } else if context.pulls.contains(self.get_region_id())
+            || claimed_index > Some(self.get_applied().index)
+        {
             Some(ResolvedBlocker::ApplyLag)
         } else if self.state.clamp_below_locks(expected_ts) < expected_ts {
             Some(ResolvedBlocker::Lock)

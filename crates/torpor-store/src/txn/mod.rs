@@ -13,12 +13,13 @@ mod validation;
 use torpor_proto::check::Health;
 use torpor_proto::placement::Decision;
 use torpor_proto::txn::{AttemptId, LockRequest, Outcome, RetryKey, Txn};
-use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_proto::{Epoch, Error, Timestamp};
 
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 use self::proposer::Proposer;
 use crate::io::Token;
+use crate::region::RegionState;
 use crate::replica::{Activity, Replica};
 use crate::worker::{Context, Ticket};
 
@@ -37,19 +38,29 @@ impl Proposal {
         }
     }
 
-    fn is_within(&self, range: &KeyRange) -> bool {
+    fn is_routed_to(&self, state: &RegionState) -> bool {
+        let range = &state.descriptor.range;
         match self {
             Self::Commit(txn) => txn.is_within(range),
-            Self::Lock(request) => request.part.is_within(range),
+            // After a merge, one attempt's lock must not pass for its lock of the other part.
+            Self::Lock(request) => {
+                state.has_range_of(request.epoch) && request.part.is_within(range)
+            }
             Self::RecordOutcome { key, .. } => range.contains(&key.anchor_key),
         }
+    }
+
+    fn has_puts(&self) -> bool {
+        self.get_txn().is_some_and(|txn| txn.mutations.iter().any(|it| it.value().is_some()))
     }
 }
 
 impl Replica {
     fn get_proposer<'a>(&'a mut self, context: &'a mut Context) -> Option<Proposer<'a>> {
         let Activity::Awake(awake) = &mut self.activity else { return None };
-        awake.pipeline.as_ref()?;
+        if awake.pipeline.as_ref()?.administration.is_blocking() || self.state.is_frozen() {
+            return None;
+        }
         awake.touch(self.state.descriptor.id, context);
         Some(Proposer {
             descriptor: &self.state.descriptor,
@@ -77,7 +88,8 @@ impl Replica {
         if !self.has_answering_majority(context) {
             return Err(Error::NotLeader { region, leader: None });
         }
-        if self.wake(context).pipeline.is_none() {
+        self.wake(context);
+        if self.get_proposer(context).is_none() {
             return Err(Error::NotLeader { region, leader: Some(context.config.store) });
         }
         Ok(())
@@ -87,8 +99,14 @@ impl Replica {
         if let Proposal::Commit(txn) = proposal {
             txn.validate()?;
         }
-        if !proposal.is_within(&self.state.descriptor.range) {
+        if !self.state.descriptor.can_lead(self.id) || !proposal.is_routed_to(&self.state) {
             return Err(Error::StaleRoute(self.get_region_id()));
+        }
+        let mut voters = self.state.descriptor.voters.iter().map(|voter| voter.store);
+        if let Some(store) = voters.find(|store| context.liveness.has_full_disk(*store))
+            && proposal.has_puts()
+        {
+            return Err(Error::DiskFull(store));
         }
         // A leader that suspects itself stops appending, so that a follower can catch up and win.
         if self.is_leader() && context.liveness.health != Health::Healthy {
@@ -108,9 +126,13 @@ impl Replica {
         &mut self,
         token: Token,
         attempt: AttemptId,
+        epoch: Epoch,
         commit_ts: Option<Timestamp>,
         context: &mut Context,
     ) {
+        if !self.state.has_range_of(epoch) {
+            return context.reply(token, Err(Error::StaleRoute(self.get_region_id())));
+        }
         match self.check_leadership(context) {
             Ok(()) => {
                 let mut proposer = self.get_proposer(context).expect("leadership was checked");
@@ -143,7 +165,7 @@ impl Replica {
         }
     }
 
-    fn get_pipeline(&mut self) -> Option<&mut Pipeline> {
+    pub(crate) fn get_pipeline(&mut self) -> Option<&mut Pipeline> {
         match &mut self.activity {
             Activity::Awake(awake) => awake.pipeline.as_deref_mut(),
             Activity::Hibernated { .. } => None,
@@ -183,6 +205,13 @@ impl Replica {
             (pipeline.take_expired_blocked_waiters(context.now), "timed out waiting for a lock")
         };
         self.fail_waiters(waiters, cause, context);
+    }
+
+    /// Their timestamps, and the routes that they came by, belong to the epoch that is ending.
+    pub(crate) fn fail_unappended_requests(&mut self, cause: &str, context: &mut Context) {
+        if let Some(waiters) = self.get_pipeline().map(Pipeline::take_unappended_waiters) {
+            self.fail_waiters(waiters, cause, context);
+        }
     }
 
     pub(crate) fn close_pipeline(&mut self, context: &mut Context) {

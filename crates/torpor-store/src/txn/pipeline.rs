@@ -13,6 +13,7 @@ use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp};
 
 use super::Proposal;
 use super::locks::LeaderLock;
+use crate::admin::Administration;
 use crate::io::Token;
 use crate::read::{IndexRequester, hash_key};
 use crate::region::RegionState;
@@ -108,16 +109,17 @@ pub(crate) struct Pipeline {
     pub(super) keys: KeyCounts,
     /// The locks as of the end of the log.
     pub(super) locks: Vec<LeaderLock>,
-    /// [`RegionState::newest_commit_ts`] as of the end of the log.
+    /// The region's newest commit timestamp as of the end of the log.
     pub(super) newest_commit_ts: Timestamp,
-    /// A timestamp requested by this pipeline has arrived. It is above everything that earlier
+    /// A timestamp requested in this term and epoch has arrived. It is above everything that earlier
     /// leaders confirmed, so the worker's newest timestamp is a safe floor for locks.
     pub(super) has_term_timestamp: bool,
+    pub administration: Administration,
 }
 
 impl Pipeline {
     /// `state` must be the state at the end of the leader's log.
-    pub fn new(state: &RegionState, now: MonotonicTime) -> Self {
+    pub fn new(state: &RegionState, applied_index: LogIndex, now: MonotonicTime) -> Self {
         Self {
             queue: VecDeque::new(),
             blocked: Vec::new(),
@@ -125,9 +127,21 @@ impl Pipeline {
             waiters: VecDeque::new(),
             keys: KeyCounts::default(),
             locks: state.locks.iter().map(|lock| LeaderLock::new(lock.clone(), now)).collect(),
-            newest_commit_ts: state.newest_commit_ts,
+            newest_commit_ts: state.summary.newest_commit_ts,
             has_term_timestamp: false,
+            administration: Administration::new(state, applied_index, now),
         }
+    }
+
+    /// Runs when a change of the region, which is the last entry of the log, has been applied.
+    pub fn start_epoch(&mut self, state: &RegionState, now: MonotonicTime) {
+        self.locks = state.locks.iter().map(|lock| LeaderLock::new(lock.clone(), now)).collect();
+        self.newest_commit_ts = state.summary.newest_commit_ts;
+        self.has_term_timestamp = false;
+    }
+
+    pub fn has_locks(&self) -> bool {
+        !self.locks.is_empty()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -135,6 +149,7 @@ impl Pipeline {
             && self.blocked.is_empty()
             && self.waiters.is_empty()
             && self.locks.is_empty()
+            && self.administration.is_idle()
     }
 
     /// Returns whether a read of `scope` must wait. A write that has its timestamp, or has requested

@@ -94,11 +94,13 @@ impl Proposer<'_> {
         }
         let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
         let window_ms = RETRY_WINDOW.as_millis() as u64;
-        if first_try_ms.abs_diff(current_ms) <= window_ms {
+        // An earlier try's record may have been collected, so its absence proves nothing.
+        let is_collected = first_try_ms < self.context.engine.get_collection_point().first_try_ms;
+        if !is_collected && first_try_ms.abs_diff(current_ms) <= window_ms {
             return true;
         }
         let message = format!(
-            "first_try_ms {first_try_ms} is more than {window_ms} ms from the cluster's time \
+            "first_try_ms {first_try_ms} is outside the retry window at the cluster's time \
              {current_ms}, so this try was not executed; check the client's clock, and read the keys \
              to learn the outcome of any earlier try"
         );
@@ -125,8 +127,7 @@ impl Proposer<'_> {
         let write = Arc::new(CommittedWrite { commit_ts, header, mutations });
         let record = RetryRecord { key, recorded_ts: commit_ts, outcome: outcome.clone() };
         let index = self.append(&Command::Write { write: Arc::clone(&write), first_try_ms });
-        let effects =
-            Effects { commit_ts: Some(commit_ts), write: Some(write), record: Some(record) };
+        let effects = Effects::for_commit(commit_ts, Some(write), Some(record));
         self.add_effects(index, effects);
         self.wait_for_log(Waiter::Request { token, response: Response::Outcome(outcome) });
     }
@@ -140,10 +141,7 @@ impl Proposer<'_> {
     ) {
         let record = RetryRecord { key, recorded_ts: timestamp, outcome: outcome.clone() };
         let index = self.append(&Command::Record(record.clone()));
-        self.add_effects(
-            index,
-            Effects { commit_ts: Some(timestamp), write: None, record: Some(record) },
-        );
+        self.add_effects(index, Effects::for_commit(timestamp, None, Some(record)));
         self.wait_for_log(Waiter::Request { token, response: Response::Outcome(outcome) });
     }
 
@@ -159,7 +157,7 @@ impl Proposer<'_> {
 
     /// Makes the effects of the entry at `index` visible to validation.
     pub fn add_effects(&mut self, index: LogIndex, effects: Effects) {
-        let Effects { commit_ts, write, record } = effects;
+        let Effects { commit_ts, write, record, .. } = effects;
         self.pipeline.newest_commit_ts =
             self.pipeline.newest_commit_ts.max(commit_ts.unwrap_or_default());
         self.pipeline.add_unapplied(Unapplied { index, write, record });

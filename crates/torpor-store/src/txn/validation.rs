@@ -68,7 +68,11 @@ impl Proposer<'_> {
 
     fn has_conflict(&self, read_set: &ReadSet) -> bool {
         self.pipeline.newest_commit_ts > read_set.read_ts
-            && read_set.spans.iter().any(|span| self.is_written_after(span, read_set.read_ts))
+            && read_set.spans.iter().any(|span| {
+                // A deletion below the collection point may be gone, so that counts as a conflict.
+                self.is_written_after(span, read_set.read_ts)
+                    || read_set.read_ts < self.context.engine.get_collection_point().history_ts
+            })
     }
 
     fn is_written_after(&self, span: &KeyRange, read_ts: Timestamp) -> bool {

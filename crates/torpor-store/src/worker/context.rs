@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use torpor_proto::message::{QueryId, RegionMessage};
-use torpor_proto::placement::{DecisionIntent, DecisionRequest, MAX_BATCH_LENGTH};
+use torpor_proto::placement::{DecisionIntent, DecisionRequest, MAX_BATCH_LENGTH, RegionReport};
 use torpor_proto::request::Reply;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
@@ -17,11 +17,11 @@ use super::log_writer::LogWriter;
 use crate::election::{CampaignQueue, Liveness};
 use crate::engine::{Engine, WriteBatch};
 use crate::feed::Feeds;
-use crate::internal::{Asker, ControlEvent, ToControl};
+use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::leader_check::SessionViews;
+use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls};
 use crate::read::{PendingReads, ReadId};
-use crate::replica::PullQueue;
 use crate::task::{Job, Task};
 use crate::{Counters, StoreConfig};
 
@@ -77,13 +77,20 @@ pub(crate) struct Context {
     pub tickets: Tickets,
     pub reads: PendingReads,
     pub feeds: Feeds,
-    pub pulls: PullQueue,
+    pub pulls: Pulls,
+    pub coverage: Coverage,
+    pub checkpoints: Checkpoints,
+    pub doubts: Doubts,
+    /// How many leaderships may move back to their preferred stores now.
+    pub leader_return_budget: f64,
 
     pub awake_regions: BTreeSet<RegionId>,
     /// The awake replicas whose Raft group may have output.
     pub touched_regions: Vec<RegionId>,
     /// The replicas that have been awake since the latest checkpoint.
     pub dirty_regions: BTreeSet<RegionId>,
+    /// The replicas that have applied their own removal.
+    pub removed_regions: Vec<RegionId>,
     pub leader_count: u64,
     /// The requests that have not been answered or handed to a task.
     pub pending_request_count: usize,
@@ -92,6 +99,9 @@ pub(crate) struct Context {
     pub engine_batch: WriteBatch,
     pub actions: Vec<WorkerAction>,
     pub needs_extra_round: bool,
+    /// A snapshot has been blocked by a holder of its range since the previous round.
+    pub needs_vacancy: bool,
+    pub region_reports: Vec<RegionReport>,
     decision_requests: Vec<(Asker, DecisionRequest)>,
     last_query_sequence: u64,
 }
@@ -101,6 +111,7 @@ impl Context {
         config: StoreConfig,
         worker_index: usize,
         engine: Arc<dyn Engine>,
+        coverage: Coverage,
         liveness: Arc<Liveness>,
         now: MonotonicTime,
     ) -> Self {
@@ -120,7 +131,14 @@ impl Context {
             tickets: Tickets::default(),
             reads: PendingReads::default(),
             feeds: Feeds::default(),
-            pulls: PullQueue::default(),
+            pulls: Pulls::default(),
+            coverage,
+            checkpoints: Checkpoints::default(),
+            doubts: Doubts::default(),
+            leader_return_budget: 0.0,
+            removed_regions: Vec::new(),
+            needs_vacancy: false,
+            region_reports: Vec::new(),
             awake_regions: BTreeSet::new(),
             touched_regions: Vec::new(),
             dirty_regions: BTreeSet::new(),
@@ -152,6 +170,18 @@ impl Context {
         self.actions.push(WorkerAction::Send { to, message });
     }
 
+    /// Sends `message` once everything that this worker has logged so far is durable.
+    pub fn send_after_sync(&mut self, to: NodeId, message: RegionMessage) {
+        self.log.after_sync.actions.push(WorkerAction::Send { to, message });
+    }
+
+    /// Is [`Self::send_after_sync`] for this store's replica of `region`.
+    pub fn send_local_after_sync(&mut self, region: RegionId, message: LocalMessage) {
+        let event = ControlEvent::Relay { region, message };
+        let message = ToControl { worker_index: self.worker_index, event };
+        self.log.after_sync.actions.push(WorkerAction::ToControl(message));
+    }
+
     pub fn reply(&mut self, token: Token, reply: Reply) {
         self.pending_request_count -= 1;
         self.actions.push(WorkerAction::Reply { token, reply });
@@ -159,7 +189,10 @@ impl Context {
 
     pub fn run_task(&mut self, job: Job) {
         self.pending_request_count -= usize::from(matches!(job, Job::Read { .. }));
-        self.actions.push(WorkerAction::RunTask(Task(job)));
+        self.actions.push(WorkerAction::RunTask(Task {
+            job,
+            _guard: Arc::clone(&self.checkpoints.task_guard),
+        }));
     }
 
     pub fn request_decision(&mut self, asker: Asker, attempt: AttemptId, intent: DecisionIntent) {
@@ -180,6 +213,10 @@ impl Context {
         if !self.decision_requests.is_empty() {
             let requests = mem::take(&mut self.decision_requests);
             self.send_to_control(ControlEvent::RequestDecisions(requests));
+        }
+        if !self.region_reports.is_empty() {
+            let reports = mem::take(&mut self.region_reports);
+            self.send_to_control(ControlEvent::Report(reports));
         }
         if mem::take(&mut self.needs_extra_round) {
             self.send_to_control(ControlEvent::RequestExtraRound);

@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use torpor_proto::message::RegionMessage;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::{NodeId, RegionId, codec};
+use torpor_proto::{RegionId, codec};
 
 use crate::io::WorkerAction;
 use crate::region::LogItem;
@@ -15,7 +14,7 @@ use crate::region::LogItem;
 #[derive(Default)]
 pub(crate) struct AfterSync {
     pub persisted: Vec<(RegionId, LogPosition)>,
-    pub messages: Vec<(NodeId, RegionMessage)>,
+    pub actions: Vec<WorkerAction>,
     /// The region records of a checkpoint. They must not reach the engine before the log holds every
     /// entry that they have applied, or recovery could join them to entries that were overwritten.
     pub checkpoint: Option<Vec<(RegionId, Vec<u8>)>>,
@@ -44,11 +43,15 @@ impl LogWriter {
             self.items.clear();
             self.unsynced.push_back(UnsyncedRecord { sequence, running_time, after_sync });
         } else if let Some(newest) = self.unsynced.back_mut() {
-            newest.after_sync.messages.append(&mut self.after_sync.messages);
+            newest.after_sync.actions.append(&mut self.after_sync.actions);
         } else {
-            let messages = self.after_sync.messages.drain(..);
-            actions.extend(messages.map(|(to, message)| WorkerAction::Send { to, message }));
+            actions.append(&mut self.after_sync.actions);
         }
+    }
+
+    /// Returns the sequence of the record that takes the items added now.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.last_sequence + 1
     }
 
     pub fn take_synced(&mut self, sequence: u64) -> Option<AfterSync> {

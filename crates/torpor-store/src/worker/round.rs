@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use torpor_proto::placement::StoreReport;
 
@@ -20,27 +21,42 @@ impl Worker {
     /// Takes the round's timestamp and hands over the claim changes in one step, so that every claim
     /// that stands after this round is a barrier for that timestamp.
     pub(super) fn run_round(&mut self, round: RoundInput) {
-        self.context.running_time = round.running_time;
+        let elapsed =
+            round.running_time - mem::replace(&mut self.context.running_time, round.running_time);
         self.context.round_ts = round.round_ts;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
         let previous_liveness = mem::replace(&mut self.context.liveness, round.liveness);
+        for neighbor in round.closed_sessions {
+            self.close_session(neighbor);
+        }
         for session in round.sessions {
             self.examine_session(session);
         }
         if !Arc::ptr_eq(&previous_liveness, &self.context.liveness) {
             self.consider_campaigns(&previous_liveness);
         }
-        self.wake_leaders_of_lagging_followers();
+        if let Some(collection_point) = round.collection_point {
+            self.context.engine.raise_collection_point(collection_point);
+        }
+        if round.needs_vacancy {
+            self.context.checkpoints.expedite_deletion(self.context.now);
+            self.context.doubts.expedite(self.context.now);
+        }
+        self.wake_leaders_with_work(elapsed);
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();
         let counts = self.visit_awake_replicas();
         self.announce_unsent_claims();
         self.check_pending_reads();
+        self.check_pulls(elapsed);
+        self.check_doubts();
         self.send_feed_frames();
         let report = RoundReport {
             sessions: self.context.sessions.take_reports(),
             sync_wait: self.context.log.get_sync_wait(round.running_time),
             counts,
+            neighbors: self.context.sessions.list_neighbors(),
+            needs_vacancy: mem::take(&mut self.context.needs_vacancy),
         };
         self.context.send_to_control(ControlEvent::RoundFinished(report));
     }
@@ -54,9 +70,19 @@ impl Worker {
         }
     }
 
-    fn wake_leaders_of_lagging_followers(&mut self) {
-        let limit = self.context.config.tuning.max_campaigns;
-        for region in self.context.sessions.take_lagging_regions(&self.context.liveness, limit) {
+    /// Wakes, at a bounded rate, the leaders whose lagging follower or preferred store is back.
+    fn wake_leaders_with_work(&mut self, elapsed: Duration) {
+        let context = &mut self.context;
+        let tuning = &context.config.tuning;
+        let rate = f64::from(tuning.leader_returns_per_second);
+        let max_budget = (rate * tuning.round_interval.as_secs_f64()).max(1.0);
+        let budget = (context.leader_return_budget + rate * elapsed.as_secs_f64()).min(max_budget);
+        context.leader_return_budget = budget;
+        context.sessions.update_trust(&context.liveness, elapsed, tuning.leader_return_delay);
+        let mut regions =
+            context.sessions.take_lagging_regions(&context.liveness, tuning.max_campaigns);
+        regions.extend(context.sessions.take_displaced_regions(budget as usize));
+        for region in regions {
             self.with_replica(region, |replica, context| {
                 if replica.is_leader() {
                     replica.wake(context);
@@ -78,7 +104,7 @@ impl Worker {
             replica.run_barrier(context);
             replica.check_pipeline(context);
             replica.check_replication(is_log_full, context);
-            replica.check_pull(context);
+            replica.check_changes(context);
             replica.trim_recent_writes(recent_write_load, context);
             replica.try_hibernate(context);
             if let Some(awake) = replica.get_awake() {

@@ -1,0 +1,108 @@
+//! Moving a replica: add a learner, enter a joint configuration, leave it, remove the old replica.
+//!
+//! The old replica stays a learner until one more entry has committed. That entry carries the commit
+//! index, so a majority of the new voters knows the new configuration before its vote is gone.
+
+use torpor_proto::region::{MovePhase, Peer, ReplicaMove};
+use torpor_proto::{LogIndex, NodeId, ReplicaId};
+
+use crate::Counter;
+use crate::region::AdminCommand;
+use crate::replica::{FollowerLink, Replica, Role, get_configuration};
+use crate::worker::Context;
+
+/// A learner this close to the commit index is promoted.
+const MAX_LEARNER_LAG: u64 = 64;
+
+impl Replica {
+    fn propose_move(&mut self, replica_move: Option<ReplicaMove>, context: &mut Context) {
+        let mut voters = self.state.descriptor.voters.clone();
+        if let Some(ReplicaMove { from, to, phase: MovePhase::Leaving }) = replica_move {
+            voters.iter_mut().filter(|voter| **voter == from).for_each(|voter| *voter = to);
+        }
+        let replica_move = replica_move.map(Box::new);
+        self.propose_admin(AdminCommand::SetPeers { voters, replica_move }, context);
+    }
+
+    pub(super) fn start_move(&mut self, from: NodeId, to: NodeId, context: &mut Context) {
+        let descriptor = &self.state.descriptor;
+        if let (Some(from), None) = (descriptor.find_peer(from), descriptor.find_peer(to)) {
+            // The first three replicas are 1 to 3, and each epoch adds at most one, so this is new.
+            let to = Peer { replica: ReplicaId(descriptor.epoch.0 + 3), store: to };
+            self.propose_move(Some(ReplicaMove { from, to, phase: MovePhase::Learning }), context);
+        }
+    }
+
+    pub(super) fn cancel_move(&mut self, context: &mut Context) {
+        let replica_move = self.state.descriptor.replica_move.as_deref();
+        if replica_move.is_some_and(|change| change.phase == MovePhase::Learning) {
+            self.propose_move(None, context);
+        }
+    }
+
+    pub(super) fn prefer_leader(&mut self, store: NodeId, context: &mut Context) {
+        let mut voters = self.state.descriptor.voters.clone();
+        if let Some(index @ 1..) = voters.iter().position(|voter| voter.store == store) {
+            voters.swap(0, index);
+            self.propose_admin(AdminCommand::SetPeers { voters, replica_move: None }, context);
+        }
+    }
+
+    /// Returns whether `peer` answers and has nearly all committed entries.
+    pub(super) fn is_caught_up(&self, peer: Peer, context: &Context) -> bool {
+        self.get_awake().is_some_and(|awake| {
+            let matched_index = awake.group.get_matched_index(peer.replica);
+            !context.liveness.is_suspected(peer.store)
+                && matched_index > LogIndex(0)
+                && matched_index.0 + MAX_LEARNER_LAG >= awake.group.get_commit().index.0
+        })
+    }
+
+    pub(super) fn continue_move(&mut self, context: &mut Context) {
+        let Some(&current) = self.state.descriptor.replica_move.as_deref() else { return };
+        let in_phase = |phase| Some(ReplicaMove { phase, ..current });
+        match current.phase {
+            MovePhase::Learning if !self.is_caught_up(current.to, context) => {}
+            MovePhase::Learning if current.from.replica == self.id => {
+                let voters = self.state.descriptor.voters.iter().copied();
+                let mut successors = voters.filter(|voter| voter.replica != self.id);
+                if let Some(successor) = successors.find(|voter| self.is_caught_up(*voter, context))
+                {
+                    self.start_transfer(successor, context);
+                }
+            }
+            MovePhase::Learning => self.propose_move(in_phase(MovePhase::Joint), context),
+            MovePhase::Joint => self.propose_move(in_phase(MovePhase::Leaving), context),
+            MovePhase::Leaving => {
+                context.counters.increment(Counter::Moves);
+                self.propose_move(None, context);
+            }
+        }
+    }
+
+    /// Gives the applied descriptor's members to the Raft group and to the leader's links.
+    pub(super) fn apply_membership(&mut self, context: &mut Context) {
+        let configuration = get_configuration(&self.state.descriptor);
+        let is_demoted = self.is_leader() && !self.state.descriptor.can_lead(self.id);
+        let group = &mut self.wake(context).group;
+        group.set_configuration(configuration);
+        if is_demoted {
+            group.step_down();
+            return self.leave_leader_role(context);
+        }
+        let descriptor = &self.state.descriptor;
+        let Role::Leader { links } = &mut self.role else { return };
+        links.retain(|link| {
+            let is_member = descriptor.find_store(link.peer.replica).is_some();
+            if !is_member {
+                context.sessions.send_claim(link.peer.store, descriptor.id, None);
+            }
+            is_member
+        });
+        for peer in descriptor.list_peers().filter(|peer| peer.replica != self.id) {
+            if !links.iter().any(|link| link.peer == peer) {
+                links.push(FollowerLink::new(peer, LogIndex(0)));
+            }
+        }
+    }
+}

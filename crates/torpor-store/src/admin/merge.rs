@@ -1,0 +1,209 @@
+//! Merging a region, the *source*, into its left neighbor, the *target*, on the same three stores.
+//!
+//! 1. The target's log prepares the merge. Each target replica asks the source replica on its store.
+//! 2. The source's leader, which is on one of those stores, appends a freeze.
+//! 3. Each store that has durably applied both tells the target's leader.
+//! 4. With all three, the target's log commits the merge. Every store then already holds all of the
+//!    source's data, so the entry carries none. After a timeout or an election it rolls back.
+//!
+//! Only the target's log decides. The two leaders need not reach each other, because every replica
+//! repeats its part in every round until the merge has ended.
+
+use std::time::Duration;
+
+use torpor_proto::message::{RegionBody, SourceStatus};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{Epoch, RegionId, ReplicaId};
+
+use crate::Counter;
+use crate::internal::LocalMessage;
+use crate::region::{AdminCommand, MergeSource, MergeState};
+use crate::replica::Replica;
+use crate::worker::{Context, Worker};
+
+/// The source's resolved timestamp stalls for at most this long, plus an election.
+const MERGE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// From a target replica to the source replica on the same store.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MergeQuery {
+    target: RegionId,
+    source_epoch: Epoch,
+    /// The source's replica on this store in that epoch.
+    source_replica: ReplicaId,
+    is_rolled_back: bool,
+}
+
+impl Replica {
+    pub(super) fn prepare_merge(&mut self, source: RegionDescriptor, context: &mut Context) {
+        let target = &self.state.descriptor;
+        let is_mergeable = !target.range.end.is_empty()
+            && target.range.end == source.range.start
+            && source.replica_move.is_none()
+            && source.voters.iter().all(|voter| target.find_peer(voter.store).is_some())
+            && target.voters.iter().all(|voter| !context.liveness.is_suspected(voter.store));
+        if !is_mergeable {
+            return;
+        }
+        let source = MergeSource {
+            id: source.id,
+            epoch: source.epoch,
+            voters: source.voters,
+            end_key: source.range.end,
+        };
+        self.propose_admin(AdminCommand::PrepareMerge(source), context);
+        if let Some(administration) = self.get_administration() {
+            administration.merge_deadline = Some(context.now + MERGE_TIMEOUT);
+            administration.merge_ready_voters.clear();
+        }
+    }
+
+    /// Once a round, and after every step. Every local message waits for the log, so it also says
+    /// that its sender's state is durable.
+    pub(super) fn check_merge(&mut self, context: &mut Context) {
+        self.query_merge_source(context);
+        match self.state.merge.as_deref() {
+            Some(&MergeState::Frozen { target }) => {
+                context.doubts.add(self.get_region_id(), context.now);
+                context.send_local_after_sync(target, LocalMessage::SourceFrozen);
+            }
+            Some(MergeState::Prepared(_)) => {
+                let deadline = self.get_administration().and_then(|it| it.merge_deadline);
+                if deadline.is_none_or(|deadline| context.now >= deadline) && self.can_append() {
+                    self.roll_back_merge(context);
+                }
+            }
+            Some(MergeState::RolledBack(_)) | None => {}
+        }
+    }
+
+    pub(crate) fn query_merge_source(&mut self, context: &mut Context) {
+        let (source, is_rolled_back) = match self.state.merge.as_deref() {
+            Some(MergeState::Prepared(source)) => (source, false),
+            Some(MergeState::RolledBack(source)) => (source, true),
+            Some(MergeState::Frozen { .. }) | None => return,
+        };
+        let local_voter = source.voters.iter().find(|voter| voter.store == context.config.store);
+        let source_replica = local_voter.expect("both regions are on the same stores").replica;
+        let (target, source_epoch) = (self.get_region_id(), source.epoch);
+        let query = MergeQuery { target, source_epoch, source_replica, is_rolled_back };
+        context.send_local_after_sync(source.id, LocalMessage::MergeQuery(query));
+    }
+
+    fn roll_back_merge(&mut self, context: &mut Context) {
+        context.counters.increment(Counter::MergeRollbacks);
+        self.propose_admin(AdminCommand::RollBackMerge, context);
+    }
+
+    /// On the source. Returns its status, if that is one that the target waits for.
+    fn answer_merge_query(
+        &mut self,
+        query: MergeQuery,
+        context: &mut Context,
+    ) -> Option<SourceStatus> {
+        let epoch = self.state.descriptor.epoch;
+        if epoch != query.source_epoch {
+            return (epoch > query.source_epoch).then_some(SourceStatus::Released);
+        }
+        if query.is_rolled_back {
+            match self.find_leader().filter(|_| !self.is_leader()) {
+                Some(leader) => {
+                    context.counters.increment(Counter::RegionMessages);
+                    context.send(
+                        leader.store,
+                        self.address_message(leader, RegionBody::Unfreeze { epoch }),
+                    );
+                }
+                None => self.unfreeze(epoch, context),
+            }
+        } else if self.state.is_frozen() {
+            return Some(SourceStatus::Frozen(self.state.summary));
+        } else if self.is_leader() && self.state.merge.is_none() {
+            self.wake(context);
+            // A lock could commit at any time, and the frozen log could not take that commit.
+            if self.can_append() && self.get_pipeline().is_some_and(|it| !it.has_locks()) {
+                self.propose_admin(AdminCommand::Freeze { target: query.target }, context);
+            }
+        }
+        None
+    }
+
+    pub(crate) fn unfreeze(&mut self, epoch: Epoch, context: &mut Context) {
+        if self.is_leader() && self.state.descriptor.epoch == epoch {
+            self.wake(context);
+            if self.can_append() {
+                self.propose_admin(AdminCommand::Unfreeze, context);
+            }
+        }
+    }
+
+    /// On the target: passes the local source's status to the leader, which can be this replica.
+    pub(crate) fn relay_source_status(
+        &mut self,
+        (source, source_epoch): (RegionId, Epoch),
+        status: SourceStatus,
+        context: &mut Context,
+    ) {
+        if self.is_leader() {
+            self.handle_merge_report(self.id, (source, source_epoch), status, context);
+        } else if let Some(leader) = self.find_leader() {
+            context.counters.increment(Counter::RegionMessages);
+            let body = RegionBody::MergeReport { source, source_epoch, status };
+            context.send(leader.store, self.address_message(leader, body));
+        }
+    }
+
+    pub(crate) fn handle_merge_report(
+        &mut self,
+        from: ReplicaId,
+        merge: (RegionId, Epoch),
+        status: SourceStatus,
+        context: &mut Context,
+    ) {
+        let is_prepared = match self.state.merge.as_deref() {
+            Some(MergeState::Prepared(source)) if (source.id, source.epoch) == merge => true,
+            Some(MergeState::RolledBack(source)) if (source.id, source.epoch) == merge => false,
+            _ => return,
+        };
+        let voter_count = self.state.descriptor.voters.len();
+        if !self.can_append() || !self.state.descriptor.has_voter(from) {
+            return;
+        }
+        match (status, is_prepared) {
+            (SourceStatus::Released, true) => self.roll_back_merge(context),
+            (SourceStatus::Released, false) => {
+                self.propose_admin(AdminCommand::FinishMerge, context)
+            }
+            (SourceStatus::Frozen(_), false) => {}
+            (SourceStatus::Frozen(summary), true) => {
+                let Some(administration) = self.get_administration() else { return };
+                if !administration.merge_ready_voters.contains(&from) {
+                    administration.merge_ready_voters.push(from);
+                }
+                if administration.merge_ready_voters.len() == voter_count {
+                    self.propose_admin(AdminCommand::CommitMerge(summary), context);
+                }
+            }
+        }
+    }
+}
+
+impl Worker {
+    pub(crate) fn handle_merge_query(&mut self, source: RegionId, query: MergeQuery) {
+        let status = match self.replicas.get_mut(&source) {
+            Some(replica) => replica.answer_merge_query(query, &mut self.context),
+            // Removing a replica takes a later epoch, or this very merge. The target's leader has
+            // then appended the merge, and ignores the report.
+            None => self
+                .tombstones
+                .get(&source)
+                .filter(|it| it.has_removed(query.source_replica))
+                .map(|_| SourceStatus::Released),
+        };
+        if let Some(status) = status {
+            let message =
+                LocalMessage::SourceStatus { merge: (source, query.source_epoch), status };
+            self.context.send_local_after_sync(query.target, message);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A leader's part in changing its region: splits, merges, replica moves and leadership transfers.
+
+mod membership;
+mod merge;
+mod sizing;
+mod transfer;
+
+use smallvec::SmallVec;
+use torpor_proto::message::RegionBody;
+use torpor_proto::region::{RegionAction, RegionCommand};
+use torpor_proto::{LogIndex, MonotonicTime, ReplicaId, codec};
+
+pub(crate) use self::merge::MergeQuery;
+use self::sizing::Sizing;
+pub(crate) use self::sizing::{MeasureJob, MeasureResult};
+use self::transfer::Transfer;
+use crate::Counter;
+use crate::feed::RecentWrites;
+use crate::internal::LocalMessage;
+use crate::lifecycle::Handoff;
+use crate::region::{AdminCommand, Change, Command, LogItem, RegionRecord, RegionState};
+use crate::replica::{Activity, Replica};
+use crate::worker::Context;
+
+/// What a leader keeps about changes, for one term.
+pub(crate) struct Administration {
+    /// The [`AdminCommand`] that is appended and not applied, and whether it is a freeze.
+    pending: Option<(LogIndex, bool)>,
+    transfer: Option<Transfer>,
+    /// `None` for a merge that an earlier leader prepared.
+    merge_deadline: Option<MonotonicTime>,
+    /// The voters whose stores hold the prepared merge's source frozen.
+    merge_ready_voters: SmallVec<[ReplicaId; 3]>,
+    sizing: Sizing,
+}
+
+impl Administration {
+    pub fn new(state: &RegionState, applied_index: LogIndex, now: MonotonicTime) -> Self {
+        Self {
+            pending: None,
+            transfer: None,
+            merge_deadline: None,
+            merge_ready_voters: SmallVec::new(),
+            sizing: Sizing::new(state, applied_index, now),
+        }
+    }
+
+    /// Returns whether the leader must not append.
+    pub fn is_blocking(&self) -> bool {
+        self.pending.is_some() || self.transfer.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_blocking() && self.sizing.is_idle()
+    }
+}
+
+impl Replica {
+    fn get_administration(&mut self) -> Option<&mut Administration> {
+        Some(&mut self.get_pipeline()?.administration)
+    }
+
+    /// Returns whether this is a leader that may append now.
+    fn can_append(&mut self) -> bool {
+        self.get_administration().is_some_and(|administration| !administration.is_blocking())
+    }
+
+    /// Returns whether this leader and one voter can confirm a read or a timestamp. They are no
+    /// majority in a joint configuration, which lasts about one round trip. A source confirms nothing
+    /// from the moment that it appends its freeze, since the target may then take its keys.
+    pub(crate) fn can_confirm(&self) -> bool {
+        let pipeline = self.get_awake().and_then(|awake| awake.pipeline.as_ref());
+        let is_freezing =
+            pipeline.is_some_and(|it| matches!(it.administration.pending, Some((_, true))));
+        !self.state.descriptor.is_joint() && !self.state.is_frozen() && !is_freezing
+    }
+
+    fn append_command(&mut self, command: &Command, context: &mut Context) -> LogIndex {
+        let data = codec::encode(&(self.state.descriptor.epoch, command));
+        self.update_group(context, |group| group.propose(data.into()))
+    }
+
+    /// The caller has checked [`Self::can_append`].
+    fn propose_admin(&mut self, command: AdminCommand, context: &mut Context) {
+        self.fail_unappended_requests("is changing the region", context);
+        let is_freeze = matches!(command, AdminCommand::Freeze { .. });
+        let index = self.append_command(&Command::Admin(Box::new(command)), context);
+        self.get_administration().expect("a leader proposes").pending = Some((index, is_freeze));
+    }
+
+    pub(crate) fn handle_command(&mut self, command: RegionCommand, context: &mut Context) {
+        if !self.is_leader() || command.epoch != self.state.descriptor.epoch {
+            return;
+        }
+        self.wake(context);
+        let is_moving = self.state.descriptor.replica_move.is_some();
+        if !self.can_append() || self.state.merge.is_some() {
+            return;
+        }
+        match command.action {
+            RegionAction::CancelMove => self.cancel_move(context),
+            _ if is_moving => {}
+            RegionAction::Split { key, child } => {
+                let range = &self.state.descriptor.range;
+                if key > range.start && range.ends_after(&key) {
+                    self.propose_admin(AdminCommand::Split { key, child }, context);
+                }
+            }
+            RegionAction::Merge { source } => self.prepare_merge(*source, context),
+            RegionAction::Move { from, to } => self.start_move(from, to, context),
+            RegionAction::PreferLeader(store) => self.prefer_leader(store, context),
+        }
+    }
+
+    /// Takes the next step of whatever is in progress. It runs after every apply on a leader.
+    pub(crate) fn continue_changes(&mut self, context: &mut Context) {
+        self.continue_transfer(context);
+        if self.state.descriptor.replica_move.is_some() && self.can_append() {
+            self.continue_move(context);
+        }
+    }
+
+    /// Once a round, on every awake replica.
+    pub(crate) fn check_changes(&mut self, context: &mut Context) {
+        if self.state.merge.is_some() {
+            self.check_merge(context);
+        }
+        if self.is_leader() {
+            self.check_transfer(context);
+            self.continue_changes(context);
+            self.check_size(context);
+        }
+    }
+
+    /// Runs when the [`AdminCommand`] at `index` has been applied to the state.
+    pub(crate) fn handle_change(&mut self, index: LogIndex, change: Change, context: &mut Context) {
+        let Change { previous, child, absorbed_region } = change;
+        let region = self.get_region_id();
+        context.log.items.push(LogItem::Applied { region, index });
+        let is_proposer = self.get_pipeline().is_some_and(|pipeline| {
+            pipeline.administration.pending.take_if(|pending| pending.0 == index).is_some()
+        });
+        if is_proposer {
+            self.send_change_notice(context);
+        }
+        if let Some(child) = child {
+            self.hand_off_child(child, is_proposer, context);
+        }
+        if let Some(source) = absorbed_region {
+            context.counters.increment(Counter::Merges);
+            context.send_local_after_sync(source, LocalMessage::Absorbed);
+        }
+        if let Activity::Awake(awake) = &mut self.activity {
+            if self.state.descriptor.range != previous.descriptor.range {
+                awake.recent_writes = RecentWrites::new(self.state.summary.newest_commit_ts);
+            }
+            if let Some(pipeline) = &mut awake.pipeline {
+                pipeline.start_epoch(&self.state, context.now);
+            }
+        }
+        self.apply_membership(context);
+        self.handle_new_shape(previous, context);
+        self.check_merge(context);
+    }
+
+    /// Followers otherwise learn of a commit only with the next append or round.
+    fn send_change_notice(&self, context: &mut Context) {
+        for link in self.get_links() {
+            context.counters.increment(Counter::RegionMessages);
+            let notice = RegionBody::CommitNotice(self.get_applied());
+            context.send(link.peer.store, self.address_message(link.peer, notice));
+        }
+    }
+
+    /// The child leaves after the sync, so that recovery applies the parent's entries, which hold its
+    /// data, wherever it finds the child.
+    fn hand_off_child(&mut self, state: RegionState, is_leader: bool, context: &mut Context) {
+        context.counters.increment(Counter::Splits);
+        context.coverage.add(&state.descriptor.range);
+        context.checkpoints.handoff_count += 1;
+        let child = state.descriptor.id;
+        let handoff = Handoff {
+            parent: self.get_region_id(),
+            record: RegionRecord::for_new_region(self.id, state),
+            resolved_ts: self.resolved_ts,
+            is_leader,
+            leader: self.find_leader().filter(|leader| leader.replica != self.id),
+        };
+        context.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
+    }
+}

@@ -1,0 +1,77 @@
+//! Handing leadership to another voter, and back to the preferred one after a failure.
+
+use std::mem;
+
+use torpor_proto::MonotonicTime;
+use torpor_proto::message::RegionBody;
+use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::region::Peer;
+
+use crate::Counter;
+use crate::replica::Replica;
+use crate::worker::Context;
+
+/// The leader appends again if its successor has not won after this many rounds.
+const TRANSFER_TIMEOUT_ROUNDS: u32 = 3;
+
+pub(super) struct Transfer {
+    successor: Peer,
+    deadline: MonotonicTime,
+    is_requested: bool,
+}
+
+impl Replica {
+    /// The leader stops appending, so that the successor's log can equal its own.
+    pub(super) fn start_transfer(&mut self, successor: Peer, context: &mut Context) {
+        context.counters.increment(Counter::Transfers);
+        self.fail_unappended_requests("is handing over leadership", context);
+        let deadline = context.now + context.get_rounds(TRANSFER_TIMEOUT_ROUNDS);
+        if let Some(administration) = self.get_administration() {
+            administration.transfer = Some(Transfer { successor, deadline, is_requested: false });
+        }
+        self.continue_transfer(context);
+    }
+
+    pub(super) fn continue_transfer(&mut self, context: &mut Context) {
+        let Some(transfer) = self.get_administration().and_then(|it| it.transfer.as_ref()) else {
+            return;
+        };
+        let (successor, applied) = (transfer.successor, self.get_applied());
+        let group = &self.wake(context).group;
+        let last_index = group.get_last_index();
+        if applied.index < last_index || group.get_matched_index(successor.replica) < last_index {
+            return;
+        }
+        let transfer = self.get_administration().and_then(|it| it.transfer.as_mut());
+        if transfer.is_some_and(|transfer| !mem::replace(&mut transfer.is_requested, true)) {
+            context.counters.increment(Counter::RegionMessages);
+            let message = RaftMessage { term: applied.term, body: RaftBody::TimeoutNow };
+            context
+                .send(successor.store, self.address_message(successor, RegionBody::Raft(message)));
+        }
+    }
+
+    /// Once a round: ends a transfer that timed out, or starts one to the preferred leader.
+    pub(super) fn check_transfer(&mut self, context: &mut Context) {
+        if let Some(administration) = self.get_administration()
+            && administration
+                .transfer
+                .take_if(|transfer| context.now >= transfer.deadline)
+                .is_some()
+        {
+            return;
+        }
+        let preferred = self.state.descriptor.voters[0];
+        if preferred.replica != self.id
+            && self.state.descriptor.replica_move.is_none()
+            && self.state.merge.is_none()
+            && context.leader_return_budget >= 1.0
+            && context.sessions.is_trusted(preferred.store)
+            && self.is_caught_up(preferred, context)
+            && self.can_append()
+        {
+            context.leader_return_budget -= 1.0;
+            self.start_transfer(preferred, context);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What replicas tell the directory, and how a removed replica learns of its removal.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::time::Duration;
+
+use torpor_proto::check::Health;
+use torpor_proto::placement::{RegionReport, RegionStatistics};
+use torpor_proto::{MonotonicTime, RegionId};
+
+use crate::internal::ReportAnswer;
+use crate::replica::Replica;
+use crate::worker::{Context, Worker};
+
+/// Longer than an election, so that the replicas of a failed leader's regions ask nothing.
+const DOUBT_DELAY: Duration = Duration::from_secs(3);
+const EXPEDITED_DOUBT_DELAY: Duration = Duration::from_millis(200);
+/// The most replicas that one worker asks about at a time.
+const MAX_DOUBT_REPORTS: usize = 4096;
+
+/// The replicas that have recently been without a leader or a majority, or frozen.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    regions: BTreeSet<RegionId>,
+    check_at: Option<MonotonicTime>,
+    /// Where the previous check stopped.
+    next_region: RegionId,
+}
+
+impl Doubts {
+    pub fn add(&mut self, region: RegionId, now: MonotonicTime) {
+        self.regions.insert(region);
+        self.check_at.get_or_insert(now + DOUBT_DELAY);
+    }
+
+    /// A snapshot is waiting for a range, which a removed replica may still hold.
+    pub fn expedite(&mut self, now: MonotonicTime) {
+        self.check_at = self.check_at.map(|time| time.min(now + EXPEDITED_DOUBT_DELAY));
+    }
+}
+
+impl Replica {
+    pub(crate) fn report_descriptor(&self, context: &mut Context) {
+        self.send_report(None, context);
+    }
+
+    pub(crate) fn send_report(&self, statistics: Option<RegionStatistics>, context: &mut Context) {
+        let descriptor = self.state.descriptor.clone();
+        context.region_reports.push(RegionReport { descriptor, replica: self.id, statistics });
+    }
+
+    pub(crate) fn is_in_doubt(&self, context: &Context) -> bool {
+        let has_leader = if self.is_leader() {
+            self.has_answering_majority(context)
+        } else {
+            self.get_claimant().is_some_and(|store| context.liveness.is_answering(store))
+        };
+        !has_leader || self.state.is_frozen()
+    }
+}
+
+impl Worker {
+    /// Once a round. A store without timestamps cannot reach the directory either.
+    pub(crate) fn check_doubts(&mut self) {
+        let context = &mut self.context;
+        if context.liveness.health == Health::NoTimestamps
+            || context.doubts.check_at.take_if(|time| *time <= context.now).is_none()
+        {
+            return;
+        }
+        let mut regions = mem::take(&mut context.doubts.regions);
+        regions
+            .retain(|region| self.replicas.get(region).is_some_and(|it| it.is_in_doubt(context)));
+        let first = context.doubts.next_region;
+        for region in regions.range(first..).chain(regions.range(..first)).take(MAX_DOUBT_REPORTS) {
+            self.replicas[region].report_descriptor(context);
+            context.doubts.next_region = *region;
+        }
+        context.doubts.check_at = (!regions.is_empty()).then_some(context.now + DOUBT_DELAY);
+        context.doubts.regions = regions;
+    }
+
+    pub(crate) fn handle_report_answer(&mut self, answer: ReportAnswer) {
+        let ReportAnswer { region, replica: id, epoch, is_removed } = answer;
+        let Some(replica) = self.replicas.get_mut(&region).filter(|replica| replica.id == id)
+        else {
+            return;
+        };
+        if is_removed {
+            self.remove_replica(region);
+        } else if epoch > replica.reported_epoch {
+            replica.reported_epoch = epoch;
+            self.context.dirty_regions.insert(region);
+        }
+    }
+}

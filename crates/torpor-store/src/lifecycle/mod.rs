@@ -1,0 +1,184 @@
+//! Creating and removing replicas, and deleting the data that none of them needs.
+//!
+//! The engine has no region IDs, so a replica may only be created from a snapshot where the engine is
+//! empty and no other replica can write. [`Coverage`] enforces that.
+
+mod checkpoint;
+mod coverage;
+mod directory;
+mod snapshot;
+
+use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::region::Peer;
+use torpor_proto::{KeyRange, RegionId, Timestamp};
+use torpor_raft::DurableState;
+
+pub(crate) use self::checkpoint::Checkpoints;
+pub(crate) use self::coverage::Coverage;
+pub(crate) use self::directory::Doubts;
+use self::snapshot::refuse_pull;
+pub(crate) use self::snapshot::{Offer, Pulls};
+use crate::Counter;
+use crate::internal::LocalMessage;
+use crate::region::{LogItem, RegionRecord, Shape, Tombstone};
+use crate::replica::Replica;
+use crate::worker::{Context, Worker};
+
+/// A split's child, on its way from the parent's worker to its own.
+#[derive(Debug)]
+pub(crate) struct Handoff {
+    pub parent: RegionId,
+    pub record: RegionRecord,
+    pub resolved_ts: Timestamp,
+    /// True at most once for each child: in the process that proposed the split and still led.
+    pub is_leader: bool,
+    pub leader: Option<Peer>,
+}
+
+impl Context {
+    /// Gives up one hold on `range`. Where it was the last, the data is deleted after a checkpoint.
+    pub fn release(&mut self, range: &KeyRange) {
+        let parts = self.coverage.remove_unless_last(range);
+        self.schedule_deletion(parts);
+    }
+
+    /// Deletes, after a checkpoint, the data in the parts of `range` that nothing holds.
+    pub fn release_uncovered(&mut self, range: &KeyRange) {
+        let parts = self.coverage.add_vacant_parts(range);
+        self.schedule_deletion(parts);
+    }
+}
+
+impl Replica {
+    /// Updates the store's indexes after an entry or a snapshot has changed the region.
+    pub(crate) fn handle_new_shape(&mut self, previous: Shape, context: &mut Context) {
+        let covered_range = self.state.get_covered_range();
+        if covered_range != previous.covered_range {
+            context.coverage.add(&covered_range);
+            context.release(&previous.covered_range);
+        }
+        if self.state.descriptor.epoch == previous.descriptor.epoch {
+            return;
+        }
+        if self.get_claimant().is_some_and(|store| self.state.descriptor.find_peer(store).is_none())
+        {
+            self.revoke_claim(self.get_term(), context);
+        }
+        context.sessions.remove_region(&previous.descriptor);
+        context.sessions.add_region(&self.state.descriptor, context.config.store);
+        self.consider_campaign(context);
+        self.report_descriptor(context);
+        // That entry follows the demotion, so a majority of the voters knows that it is no voter.
+        if self.state.descriptor.find_store(self.id).is_none() {
+            context.removed_regions.push(self.get_region_id());
+        }
+    }
+}
+
+impl Worker {
+    /// The caller holds the replica's covered range.
+    pub(crate) fn load_replica(
+        &mut self,
+        record: RegionRecord,
+        log: Option<DurableState>,
+        is_leader: bool,
+    ) {
+        let context = &mut self.context;
+        context.sessions.add_region(&record.state.descriptor, context.config.store);
+        let replica = Replica::load(record, log, is_leader, context);
+        if replica.reported_epoch < replica.state.descriptor.epoch {
+            replica.report_descriptor(context);
+        }
+        context.doubts.add(replica.get_region_id(), context.now);
+        self.replicas.insert(replica.get_region_id(), Box::new(replica));
+    }
+
+    pub(crate) fn load_tombstone(
+        &mut self,
+        region: RegionId,
+        tombstone: Tombstone,
+        is_dirty: bool,
+    ) {
+        self.tombstones.insert(region, tombstone);
+        if is_dirty {
+            self.context.dirty_regions.insert(region);
+        }
+    }
+
+    /// Creates a replica whose data the engine holds, and tells `leader` once that is durable.
+    fn create_replica(&mut self, record: RegionRecord, leader: Option<Peer>, is_leader: bool) {
+        let region = record.state.descriptor.id;
+        self.context.counters.increment(Counter::ReplicasCreated);
+        self.context.log.items.push(LogItem::Snapshot(Box::new(record.clone())));
+        self.tombstones.remove(&region);
+        self.load_replica(record, None, false);
+        self.with_replica(region, |replica, context| {
+            context.dirty_regions.insert(region);
+            if is_leader {
+                return replica.start_as_leader(context);
+            }
+            replica.postpone_campaign(context.config.tuning.election_duration, context);
+            if let Some(leader) = leader {
+                let message = replica.address_message(leader, RegionBody::ReplicaCreated);
+                context.send_after_sync(leader.store, message);
+            }
+        });
+    }
+
+    /// The handoff arrives with a hold on the child's range.
+    pub(crate) fn accept_handoff(&mut self, handoff: Handoff) {
+        let Handoff { parent, record, resolved_ts, is_leader, leader } = handoff;
+        let region = record.state.descriptor.id;
+        if self.replicas.contains_key(&region) || self.tombstones.contains_key(&region) {
+            self.context.release(&record.state.descriptor.range);
+        } else {
+            self.create_replica(record, leader, is_leader);
+            self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);
+        }
+        self.context.send_local_after_sync(parent, LocalMessage::HandoffDurable);
+    }
+
+    /// Removes a replica that is no longer a member of its region, or whose region no longer exists.
+    pub(crate) fn remove_replica(&mut self, region: RegionId) {
+        if let Some(replica) = self.replicas.get(&region) {
+            self.context.counters.increment(Counter::ReplicasRemoved);
+            self.replace_with_tombstone(region, Tombstone::Removed(replica.id));
+        }
+    }
+
+    fn replace_with_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
+        self.abandon_pull(region);
+        let Some(mut replica) = self.replicas.remove(&region) else { return };
+        let context = &mut self.context;
+        if replica.is_leader() {
+            replica.update_group(context, |group| group.step_down());
+        }
+        replica.revoke_claim(replica.get_term(), context);
+        context.sessions.remove_region(&replica.state.descriptor);
+        context.campaigns.cancel(region);
+        context.awake_regions.remove(&region);
+        context.dirty_regions.insert(region);
+        // Recovery must write the same data as this process did: a merge's target relies on it.
+        let index = replica.get_applied().index;
+        context.log.items.push(LogItem::Applied { region, index });
+        context.log.items.push(LogItem::Tombstone { region, tombstone });
+        context.release(&replica.state.get_covered_range());
+        self.tombstones.insert(region, tombstone);
+    }
+
+    /// A message never creates a replica. The sender is told, and offers a snapshot.
+    pub(crate) fn handle_message_without_replica(&mut self, from: Peer, message: RegionMessage) {
+        let RegionMessage { region, to, body, .. } = message;
+        let is_removed = self.tombstones.get(&region).is_some_and(|it| it.has_removed(to));
+        let body = match body {
+            RegionBody::Raft(_) if !is_removed => RegionBody::ReplicaMissing,
+            RegionBody::ReadIndexRequest { id, .. } => {
+                RegionBody::ReadIndexReply { id, commit: None }
+            }
+            RegionBody::SnapshotPull(pull) => refuse_pull(&pull),
+            _ => return,
+        };
+        self.context.counters.increment(Counter::RegionMessages);
+        self.context.send(from.store, RegionMessage { region, from: to, to: from.replica, body });
+    }
+}

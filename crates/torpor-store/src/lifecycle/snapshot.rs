@@ -1,0 +1,342 @@
+//! Snapshots, for a follower that is behind the leader's log and for a replica that does not exist.
+//!
+//! The sender offers only the region's state. The receiver then pulls the data that is newer than its
+//! own, chunk by chunk, and installs the state last. Versions are committed and immutable, so the
+//! sender keeps nothing between chunks, the receiver deletes nothing, and a crash or a read at any
+//! point finds every key that it found before. A follower that missed only an election pulls nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_proto::message::{DataChunk, QueryId, RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::raft::LogPosition;
+use torpor_proto::region::Peer;
+use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, codec};
+use torpor_raft::{HardState, RaftGroup};
+
+use crate::Counter;
+use crate::engine::WriteBatch;
+use crate::feed::RecentWrites;
+use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
+use crate::replica::{Replica, get_configuration};
+use crate::task::{Export, Job};
+use crate::worker::{Context, Worker};
+
+/// The most chunks that one worker has requested at once, one per region.
+const MAX_CHUNKS_IN_FLIGHT: usize = 8;
+/// A chunk is requested again after this many rounds.
+const CHUNK_TIMEOUT_ROUNDS: u32 = 20;
+
+pub(crate) struct Offer {
+    pub source: Peer,
+    pub recipient: ReplicaId,
+    /// `None` if the source does not lead. Such an offer can only create a replica.
+    pub leader_term: Option<Term>,
+    pub applied: LogPosition,
+    pub state: RegionState,
+}
+
+struct Pull {
+    offer: Offer,
+    /// `None` if the pull creates the replica, and holds its range meanwhile.
+    since: Option<Timestamp>,
+    cursor: Bytes,
+    started_at: MonotonicTime,
+    /// `None` while the pull waits for its turn.
+    request: Option<ChunkRequest>,
+}
+
+struct ChunkRequest {
+    id: QueryId,
+    sent_at: MonotonicTime,
+    collection_point: CollectionPoint,
+}
+
+#[derive(Default)]
+pub(crate) struct Pulls {
+    pulls: BTreeMap<RegionId, Pull>,
+    waiting: VecDeque<RegionId>,
+    in_flight_count: usize,
+    /// The bytes received beyond the rate limit. No chunk is requested while it is positive.
+    byte_debt: i64,
+}
+
+impl Pulls {
+    pub fn contains(&self, region: RegionId) -> bool {
+        self.pulls.contains_key(&region)
+    }
+}
+
+pub(super) fn refuse_pull(pull: &SnapshotPull) -> RegionBody {
+    RegionBody::SnapshotChunk { id: pull.id, chunk: None, collection_point: pull.collection_point }
+}
+
+impl Replica {
+    pub(crate) fn make_snapshot_offer(&self) -> RegionBody {
+        let leader_term = self.is_leader().then(|| self.get_term());
+        let state = codec::encode(&self.state).into();
+        RegionBody::SnapshotOffer { leader_term, applied: self.get_applied(), state }
+    }
+
+    /// A replica that does not lead offers too: it may need the missing replica's vote.
+    pub(crate) fn handle_replica_missing(&self, from: Peer, context: &mut Context) {
+        if self.state.descriptor.find_store(from.replica).is_some() {
+            context.counters.increment(Counter::RegionMessages);
+            context.send(from.store, self.address_message(from, self.make_snapshot_offer()));
+        }
+    }
+
+    pub(crate) fn handle_snapshot_pull(&self, to: Peer, pull: SnapshotPull, context: &mut Context) {
+        context.counters.increment(Counter::RegionMessages);
+        // A restart can put this replica behind its offer, and a split can take a part of it away.
+        if self.get_applied().index < pull.applied_index
+            || !self.state.descriptor.range.contains_range(&pull.range)
+        {
+            return context.send(to.store, self.address_message(to, refuse_pull(&pull)));
+        }
+        let (region, byte_limit) =
+            (self.get_region_id(), context.config.tuning.snapshot_chunk_bytes);
+        context.run_task(Job::Export(Export { region, from: self.id, to, pull, byte_limit }));
+    }
+
+    /// Raft acknowledges the snapshot only after the log write, which follows those of the data.
+    fn install_snapshot(&mut self, offer: Offer, context: &mut Context) {
+        let Offer { source, leader_term: Some(term), applied, state, .. } = offer else { return };
+        let (region, index) = (self.get_region_id(), self.get_applied().index);
+        let configuration = get_configuration(&state.descriptor);
+        let install = |group: &mut RaftGroup| {
+            group.install_snapshot(source.replica, term, applied, configuration)
+        };
+        if !self.update_group(context, install) {
+            return;
+        }
+        context.counters.increment(Counter::Snapshots);
+        let awake = self.wake(context);
+        awake.recent_writes = RecentWrites::new(state.summary.newest_commit_ts);
+        awake.last_active_at = context.now;
+        let previous = std::mem::replace(&mut self.state, state).get_shape();
+        context.log.items.push(LogItem::Applied { region, index });
+        context.log.items.push(LogItem::Snapshot(Box::new(self.get_record())));
+        context.log.after_sync.persisted.push((region, applied));
+        self.handle_new_shape(previous, context);
+    }
+}
+
+impl Worker {
+    /// The sender repeats its offer until the receiver has installed one.
+    pub(crate) fn handle_snapshot_offer(&mut self, offer: Offer) {
+        let region = offer.state.descriptor.id;
+        if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.config.store) {
+            return;
+        }
+        if let Some(pull) = self.context.pulls.pulls.get(&region) {
+            let is_current = pull.since.is_none() || pull.offer.leader_term >= offer.leader_term;
+            if is_current && pull.offer.recipient >= offer.recipient {
+                return;
+            }
+            self.abandon_pull(region);
+        }
+        let Some(replica) = self.replicas.get_mut(&region) else {
+            return self.start_creation(offer);
+        };
+        let Some(term) = offer.leader_term.filter(|term| *term >= replica.get_term()) else {
+            return;
+        };
+        replica.update_group(&mut self.context, |group| group.observe_term(term));
+        let since = replica.state.get_complete_ts();
+        let is_ahead = offer.applied.index > replica.get_applied().index;
+        if is_ahead && !replica.state.descriptor.range.contains_range(&offer.state.descriptor.range)
+        {
+            // The replica missed a merge, and `since` says nothing about the absorbed range.
+            self.discard_replica(&offer);
+        } else if is_ahead && offer.state.summary.newest_commit_ts > since {
+            self.start_pull(offer, Some(since));
+        } else {
+            replica.install_snapshot(offer, &mut self.context);
+        }
+    }
+
+    fn start_creation(&mut self, offer: Offer) {
+        let (context, descriptor) = (&mut self.context, &offer.state.descriptor);
+        let tombstone = self.tombstones.get(&descriptor.id);
+        if tombstone.is_some_and(|tombstone| !tombstone.admits(offer.recipient, offer.applied))
+            || context.liveness.is_disk_full
+        {
+            return;
+        }
+        if context.coverage.try_add_exclusive(&descriptor.range) {
+            if !context.engine.has_data(&descriptor.range) {
+                return self.start_pull(offer, None);
+            }
+            // A crash interrupted an earlier pull or deletion.
+            context.release(&descriptor.range);
+        }
+        context.counters.increment(Counter::SnapshotsBlocked);
+        context.needs_vacancy = true;
+    }
+
+    /// Drops a replica that `offer` cannot update in place. A later offer creates it again.
+    fn discard_replica(&mut self, offer: &Offer) {
+        let region = offer.state.descriptor.id;
+        let Some(replica) = self.replicas.get_mut(&region) else { return };
+        // It may have reported the source as frozen, and must then keep that data for the merge.
+        if replica.state.merge.is_some()
+            && offer.state.descriptor.epoch == replica.state.descriptor.epoch
+        {
+            return self.abandon_pull(region);
+        }
+        let last = replica.wake(&mut self.context).group.get_last_position();
+        let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
+        let (replica, hard_state) = (replica.id, replica.get_hard_state());
+        self.context.counters.increment(Counter::ReplicasDiscarded);
+        self.context.needs_vacancy = true;
+        self.replace_with_tombstone(region, Tombstone::Discarded { replica, hard_state, floor });
+    }
+
+    fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
+        let (region, started_at) = (offer.state.descriptor.id, self.context.now);
+        let pull = Pull { offer, since, cursor: Bytes::new(), started_at, request: None };
+        self.context.pulls.pulls.insert(region, pull);
+        self.context.pulls.waiting.push_back(region);
+    }
+
+    /// A request waits for the log, so a slow disk slows the transfer instead of filling memory.
+    pub(crate) fn request_chunks(&mut self) {
+        let context = &mut self.context;
+        while context.pulls.in_flight_count < MAX_CHUNKS_IN_FLIGHT
+            && context.pulls.byte_debt <= 0
+            && let Some(region) = context.pulls.waiting.pop_front()
+        {
+            let (id, collection_point) =
+                (context.take_query_id(), context.engine.get_collection_point());
+            let pull = context.pulls.pulls.get_mut(&region).filter(|pull| pull.request.is_none());
+            let Some(Pull { offer, since, cursor, request, .. }) = pull else { continue };
+            *request = Some(ChunkRequest { id, sent_at: context.now, collection_point });
+            context.pulls.in_flight_count += 1;
+            let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
+                id,
+                applied_index: offer.applied.index,
+                range: offer.state.descriptor.range.clone(),
+                since: since.unwrap_or_default(),
+                cursor: cursor.clone(),
+                collection_point,
+            }));
+            let Peer { replica: to, store } = offer.source;
+            let message = RegionMessage { region, from: offer.recipient, to, body };
+            context.counters.increment(Counter::RegionMessages);
+            context.send_after_sync(store, message);
+        }
+    }
+
+    pub(crate) fn handle_snapshot_chunk(
+        &mut self,
+        region: RegionId,
+        id: QueryId,
+        chunk: Option<Box<DataChunk>>,
+        collection_point: CollectionPoint,
+    ) {
+        let context = &mut self.context;
+        let Some(pull) = context.pulls.pulls.get_mut(&region) else { return };
+        let Some(request) = pull.request.take_if(|request| request.id == id) else { return };
+        context.pulls.in_flight_count -= 1;
+        let Some(mut chunk) = chunk else { return self.abandon_pull(region) };
+        // The sender may have collected a deletion, and this replica may hold the deleted version.
+        let newest_delete_ts = pull.offer.state.summary.newest_delete_ts;
+        if pull.since.is_some_and(|since| since < collection_point.history_ts.min(newest_delete_ts))
+        {
+            let pull = context.pulls.pulls.remove(&region).expect("the pull was just found");
+            return self.discard_replica(&pull.offer);
+        }
+        // Likewise this engine may have collected a deletion whose older version is in the chunk.
+        if context.engine.get_collection_point().history_ts > request.collection_point.history_ts {
+            return context.pulls.waiting.push_front(region);
+        }
+        context.counters.increment(Counter::SnapshotChunks);
+        context.pulls.byte_debt +=
+            chunk.writes.iter().map(|it| it.count_bytes() as i64).sum::<i64>();
+        let next_cursor = chunk.next_cursor.take();
+        context.engine.raise_collection_point(collection_point);
+        context.engine.write(WriteBatch::from_chunk((*chunk).clone()));
+        context.log.items.push(LogItem::Import { chunk, collection_point });
+        if let Some(cursor) = next_cursor {
+            pull.cursor = cursor;
+            context.pulls.waiting.push_front(region);
+        } else if let Some(pull) = context.pulls.pulls.remove(&region) {
+            self.finish_pull(pull);
+        }
+    }
+
+    fn finish_pull(&mut self, pull: Pull) {
+        let Pull { offer, since, .. } = pull;
+        let region = offer.state.descriptor.id;
+        if since.is_some() {
+            return self.with_replica(region, |replica, context| {
+                if replica.state.descriptor.range.contains_range(&offer.state.descriptor.range) {
+                    replica.install_snapshot(offer, context);
+                }
+            });
+        }
+        let Offer { source, recipient, applied, state, .. } = offer;
+        let mut hard_state = HardState { term: applied.term, vote: None };
+        if let Some(&Tombstone::Discarded { replica, hard_state: kept, .. }) =
+            self.tombstones.get(&region)
+            && replica == recipient
+        {
+            hard_state = hard_state.max(kept);
+        }
+        self.context.coverage.add(&state.get_covered_range());
+        self.context.coverage.remove(&state.descriptor.range);
+        let record = RegionRecord {
+            replica: recipient,
+            hard_state,
+            applied,
+            state,
+            reported_epoch: Epoch(0),
+        };
+        self.create_replica(record, Some(source), false);
+    }
+
+    pub(crate) fn abandon_pull(&mut self, region: RegionId) {
+        let context = &mut self.context;
+        let Some(pull) = context.pulls.pulls.remove(&region) else { return };
+        context.pulls.in_flight_count -= usize::from(pull.request.is_some());
+        match pull.since {
+            None if pull.cursor.is_empty() => {
+                context.coverage.remove(&pull.offer.state.descriptor.range)
+            }
+            None => context.release(&pull.offer.state.descriptor.range),
+            Some(_) => {}
+        }
+    }
+
+    /// Once a round: pays off the rate limit, repeats lost requests, and gives up on silent sources.
+    pub(crate) fn check_pulls(&mut self, elapsed: Duration) {
+        let context = &mut self.context;
+        let (tuning, pulls) = (&context.config.tuning, &mut context.pulls);
+        let rate = tuning.snapshot_bytes_per_second as f64 / context.config.worker_count as f64;
+        let burst_bytes = (rate * tuning.round_interval.as_secs_f64()) as i64;
+        pulls.byte_debt =
+            (pulls.byte_debt - (rate * elapsed.as_secs_f64()) as i64).max(-burst_bytes);
+        let mut abandoned = Vec::new();
+        for (&region, pull) in &mut pulls.pulls {
+            let is_late = |request: &mut ChunkRequest| {
+                context.now - request.sent_at >= CHUNK_TIMEOUT_ROUNDS * tuning.round_interval
+            };
+            if pull.request.take_if(is_late).is_some() {
+                pulls.in_flight_count -= 1;
+                pulls.waiting.push_back(region);
+            }
+            // A new source becomes a neighbor only with its first check message.
+            if context.now - pull.started_at >= tuning.leader_timeout
+                && !context.liveness.is_answering(pull.offer.source.store)
+            {
+                abandoned.push(region);
+            }
+        }
+        for region in abandoned {
+            self.abandon_pull(region);
+        }
+    }
+}

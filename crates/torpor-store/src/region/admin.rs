@@ -1,0 +1,155 @@
+//! The commands that change a region's range or membership.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use torpor_proto::message::DataSummary;
+use torpor_proto::region::{Peer, RegionDescriptor, ReplicaMove};
+use torpor_proto::{Epoch, Key, KeyRange, RegionId};
+
+use super::RegionState;
+
+/// A leader appends nothing after one of these until it has applied it. So every entry is applied in
+/// the epoch in which it was proposed.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum AdminCommand {
+    Split {
+        key: Key,
+        child: RegionId,
+    },
+    SetPeers {
+        voters: SmallVec<[Peer; 3]>,
+        replica_move: Option<Box<ReplicaMove>>,
+    },
+    /// In the target's log. It bars the target's other changes until the merge has ended.
+    PrepareMerge(MergeSource),
+    CommitMerge(DataSummary),
+    RollBackMerge,
+    /// Ends a merge that was rolled back, once the source is known to be released.
+    FinishMerge,
+    /// In the source's log.
+    Freeze {
+        target: RegionId,
+    },
+    /// Also raises the epoch of a source that never froze, so that a late request cannot freeze it.
+    Unfreeze,
+}
+
+/// The source's epoch identifies the merge: either outcome ends that epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MergeSource {
+    pub id: RegionId,
+    pub epoch: Epoch,
+    pub voters: SmallVec<[Peer; 3]>,
+    pub end_key: Key,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MergeState {
+    Prepared(MergeSource),
+    RolledBack(MergeSource),
+    Frozen { target: RegionId },
+}
+
+/// What an [`AdminCommand`] did.
+pub(crate) struct Change {
+    pub previous: Shape,
+    pub child: Option<RegionState>,
+    pub absorbed_region: Option<RegionId>,
+}
+
+/// The parts of a region's state that its store keeps indexes of.
+pub(crate) struct Shape {
+    pub descriptor: RegionDescriptor,
+    pub covered_range: KeyRange,
+}
+
+impl RegionState {
+    /// Returns the range whose data this replica's store must keep. A prepared merge adds the source's
+    /// range, because the source replica can be removed before this one applies the merge.
+    pub fn get_covered_range(&self) -> KeyRange {
+        match self.merge.as_deref() {
+            Some(MergeState::Prepared(source)) => {
+                KeyRange::new(self.descriptor.range.start.clone(), source.end_key.clone())
+            }
+            _ => self.descriptor.range.clone(),
+        }
+    }
+
+    pub fn get_shape(&self) -> Shape {
+        Shape { descriptor: self.descriptor.clone(), covered_range: self.get_covered_range() }
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.merge.as_deref(), Some(MergeState::Frozen { .. }))
+    }
+
+    /// Returns whether the region had its current range in `epoch`.
+    pub fn has_range_of(&self, epoch: Epoch) -> bool {
+        (self.range_epoch..=self.descriptor.epoch).contains(&epoch)
+    }
+
+    pub(super) fn apply_admin(&mut self, command: AdminCommand) -> Change {
+        let mut change = Change { previous: self.get_shape(), child: None, absorbed_region: None };
+        let merge = self.merge.take().map(|merge| *merge);
+        let next_merge = match (command, merge) {
+            (AdminCommand::Split { key, child }, None) => {
+                change.child = Some(self.split(key, child));
+                None
+            }
+            (AdminCommand::SetPeers { voters, replica_move }, None) => {
+                self.descriptor.epoch.0 += 1;
+                (self.descriptor.voters, self.descriptor.replica_move) = (voters, replica_move);
+                None
+            }
+            (AdminCommand::PrepareMerge(source), None) => Some(MergeState::Prepared(source)),
+            (AdminCommand::CommitMerge(summary), Some(MergeState::Prepared(source))) => {
+                change.absorbed_region = Some(source.id);
+                self.absorb(source, summary);
+                None
+            }
+            (AdminCommand::RollBackMerge, Some(MergeState::Prepared(source))) => {
+                Some(MergeState::RolledBack(source))
+            }
+            (AdminCommand::FinishMerge, Some(MergeState::RolledBack(_))) => None,
+            (AdminCommand::Freeze { target }, None) => Some(MergeState::Frozen { target }),
+            (AdminCommand::Unfreeze, merge) => {
+                self.descriptor.epoch.0 += 1;
+                merge.filter(|merge| !matches!(merge, MergeState::Frozen { .. }))
+            }
+            (command, merge) => {
+                panic!("region {} cannot apply {command:?} in {merge:?}", self.descriptor.id)
+            }
+        };
+        self.merge = next_merge.map(Box::new);
+        change
+    }
+
+    /// Each side gets its part of every lock, and the newest timestamps of the whole.
+    fn split(&mut self, key: Key, child_id: RegionId) -> RegionState {
+        self.descriptor.epoch.0 += 1;
+        self.range_epoch = self.descriptor.epoch;
+        self.summary.written_bytes = self.get_estimated_bytes() / 2;
+        self.summary.measured_bytes = 0;
+        let mut child = self.clone();
+        child.descriptor.id = child_id;
+        child.descriptor.range.start = key.clone();
+        self.descriptor.range.end = key;
+        for side in [self, &mut child] {
+            let range = &side.descriptor.range;
+            side.locks = side.locks.iter().filter_map(|lock| lock.narrow(range)).collect();
+        }
+        child
+    }
+
+    fn absorb(&mut self, source: MergeSource, summary: DataSummary) {
+        self.descriptor.epoch = Epoch(self.descriptor.epoch.max(source.epoch).0 + 1);
+        self.range_epoch = self.descriptor.epoch;
+        self.descriptor.range.end = source.end_key;
+        let own = &mut self.summary;
+        own.newest_commit_ts = own.newest_commit_ts.max(summary.newest_commit_ts);
+        own.newest_delete_ts = own.newest_delete_ts.max(summary.newest_delete_ts);
+        own.measured_bytes += summary.measured_bytes;
+        own.written_bytes += summary.written_bytes;
+        own.deleted_key_count += summary.deleted_key_count;
+    }
+}

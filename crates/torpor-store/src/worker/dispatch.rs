@@ -1,0 +1,175 @@
+//! Passes each input of a worker to the replica and the module that it concerns.
+
+use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::region::Peer;
+use torpor_proto::request::{RegionOperation, RegionRequest, Response};
+use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
+
+use super::{Context, TicketHolder, Worker};
+use crate::Counter;
+use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
+use crate::io::Token;
+use crate::lifecycle::Offer;
+use crate::replica::Replica;
+use crate::task::JobResult;
+use crate::txn::Proposal;
+
+impl Worker {
+    pub(super) fn handle_request(&mut self, token: Token, request: RegionRequest) {
+        let context = &mut self.context;
+        context.pending_request_count += 1;
+        let Some(replica) = self.replicas.get_mut(&request.region) else {
+            return context.reply(token, Err(Error::StaleRoute(request.region)));
+        };
+        // Resolving a lock frees capacity, so it is never refused.
+        if context.pending_request_count > context.config.tuning.max_pending_requests
+            && !matches!(request.operation, RegionOperation::Resolve { .. })
+        {
+            context.counters.increment(Counter::Overloads);
+            let message = format!("store {} has too many pending requests", context.config.store);
+            return context.reply(token, Err(Error::Overloaded(message)));
+        }
+        match request.operation {
+            RegionOperation::Read(read) => replica.start_read(token, read, context),
+            RegionOperation::GetReplicaStatus => {
+                let status = replica.get_status(context);
+                context.reply(token, Ok(Response::Replica(Box::new(status))));
+            }
+            RegionOperation::Commit(txn) => replica.submit(token, Proposal::Commit(txn), context),
+            RegionOperation::Lock(lock) => replica.submit(token, Proposal::Lock(lock), context),
+            RegionOperation::RecordOutcome { key, outcome } => {
+                replica.submit(token, Proposal::RecordOutcome { key, outcome }, context);
+            }
+            RegionOperation::Resolve { attempt, epoch, commit_ts } => {
+                replica.resolve_lock(token, attempt, epoch, commit_ts, context);
+            }
+        }
+    }
+
+    pub(super) fn handle_message(&mut self, from_store: NodeId, message: RegionMessage) {
+        let (region, from) = (message.region, Peer { replica: message.from, store: from_store });
+        let context = &mut self.context;
+        match self.replicas.get_mut(&region) {
+            Some(replica) if replica.id > message.to => return,
+            // A store gets a new replica of a region only after its old one has been removed.
+            Some(replica) if replica.id < message.to => self.remove_replica(region),
+            Some(replica) if !message.body.is_snapshot_data() => {
+                return replica.handle_message(from, message.body, context);
+            }
+            _ => {}
+        }
+        match message.body {
+            RegionBody::SnapshotOffer { leader_term, applied, state } => {
+                if let Ok(state) = codec::decode(&state) {
+                    let offer =
+                        Offer { source: from, recipient: message.to, leader_term, applied, state };
+                    self.handle_snapshot_offer(offer);
+                }
+            }
+            RegionBody::SnapshotChunk { id, chunk, collection_point } => {
+                self.handle_snapshot_chunk(region, id, chunk, collection_point);
+            }
+            _ => self.handle_message_without_replica(from, message),
+        }
+    }
+
+    pub(super) fn handle_control_event(&mut self, event: WorkerEvent) {
+        match event {
+            WorkerEvent::Round(round) => self.run_round(round),
+            WorkerEvent::Timestamps { first, count } => self.handle_timestamps(first, count),
+            WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
+            WorkerEvent::Command(command) => {
+                self.with_replica(command.region, |replica, context| {
+                    replica.handle_command(*command, context)
+                });
+            }
+            WorkerEvent::ReportAnswers(answers) => {
+                answers.into_iter().for_each(|answer| self.handle_report_answer(answer));
+            }
+            WorkerEvent::Local { region, message } => self.handle_local_message(region, message),
+        }
+    }
+
+    fn handle_local_message(&mut self, region: RegionId, message: LocalMessage) {
+        match message {
+            LocalMessage::Handoff(handoff) => self.accept_handoff(*handoff),
+            LocalMessage::HandoffDurable => self.context.checkpoints.handoff_count -= 1,
+            LocalMessage::MergeQuery(query) => self.handle_merge_query(region, query),
+            LocalMessage::SourceFrozen => self.with_replica(region, Replica::query_merge_source),
+            LocalMessage::SourceStatus { merge, status } => {
+                self.with_replica(region, |replica, context| {
+                    replica.relay_source_status(merge, status, context)
+                });
+            }
+            LocalMessage::Absorbed => self.remove_replica(region),
+        }
+    }
+
+    pub(super) fn handle_job_result(&mut self, result: JobResult) {
+        match result {
+            JobResult::CatchUp(result) => self.handle_catch_up_result(result),
+            JobResult::Measure(result) => {
+                self.with_replica(result.region, |replica, context| {
+                    replica.handle_measurement(result, context)
+                });
+            }
+            JobResult::Deleted => {}
+        }
+    }
+
+    fn handle_timestamps(&mut self, first: Timestamp, count: u32) {
+        for timestamp in (first.0..first.0 + u64::from(count)).map(Timestamp) {
+            self.context.newest_ts = self.context.newest_ts.max(timestamp);
+            match self.context.tickets.take_oldest() {
+                (ticket, TicketHolder::Leader(region)) => {
+                    self.with_replica(region, |replica, context| {
+                        replica.handle_commit_timestamp(ticket, timestamp, context);
+                    });
+                }
+                (_, TicketHolder::Read(id)) => self.handle_read_timestamp(id, timestamp),
+            }
+        }
+    }
+
+    fn handle_decisions(&mut self, answers: Vec<DecisionAnswer>) {
+        for DecisionAnswer { asker, attempt, decision } in answers {
+            match (asker, decision) {
+                (Asker::Read(id), _) => self.handle_read_decision(id, attempt, decision),
+                (Asker::Leader(region), Some(decision)) => {
+                    self.with_replica(region, |replica, context| {
+                        replica.handle_lock_decision(attempt, decision, context);
+                    });
+                }
+                // The leader asks again in a later round.
+                (Asker::Leader(_), None) => {}
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn handle_message(&mut self, from: Peer, body: RegionBody, context: &mut Context) {
+        match body {
+            RegionBody::Raft(message) => self.handle_raft_message(from, message, context),
+            RegionBody::CommitNotice(commit) => self.observe_commit(commit, context),
+            RegionBody::ReadIndexRequest { id, term, scope } => {
+                self.handle_read_index_request(from, id, term, scope, context);
+            }
+            RegionBody::ReadIndexReply { id, commit } => {
+                self.handle_read_index_reply(id, commit, context)
+            }
+            RegionBody::TermRequest { id } => self.handle_term_request(from, id, context),
+            RegionBody::TermReply { id, term } => self.handle_term_reply(from, id, term, context),
+            RegionBody::SnapshotPull(pull) => self.handle_snapshot_pull(from, *pull, context),
+            RegionBody::ReplicaMissing => self.handle_replica_missing(from, context),
+            RegionBody::ReplicaCreated => self.handle_replica_created(from, context),
+            RegionBody::MergeReport { source, source_epoch, status } => {
+                self.handle_merge_report(from.replica, (source, source_epoch), status, context);
+            }
+            RegionBody::Unfreeze { epoch } => self.unfreeze(epoch, context),
+            RegionBody::SnapshotOffer { .. } | RegionBody::SnapshotChunk { .. } => {
+                unreachable!("the worker handles snapshot data, which can create a replica")
+            }
+        }
+    }
+}
