@@ -187,7 +187,13 @@ impl<H: Host> Coordinator<'_, H> {
         let build_operation = || {
             let anchor_key = anchor_key.cloned();
             RegionOperation::Lock(
-                LockRequest { attempt, part: part.txn.clone(), anchor_key }.into(),
+                LockRequest {
+                    attempt,
+                    epoch: part.route.epoch,
+                    part: part.txn.clone(),
+                    anchor_key,
+                }
+                .into(),
             )
         };
         let mut retry = Retry::new(deadline);
@@ -237,18 +243,18 @@ impl<H: Host> Coordinator<'_, H> {
         timeout: Duration,
     ) -> bool {
         let deadline = self.gateway.get_host().now() + timeout;
-        let operation = RegionOperation::Resolve { attempt, commit_ts };
         stream::iter(0..parts.len())
-            .map(|index| self.resolve_part(&operation, &parts[index], deadline))
+            .map(|index| self.resolve_part(attempt, commit_ts, &parts[index], deadline))
             .buffer_unordered(MAX_PARALLEL_PARTS)
             .fold(true, |is_resolved, result| std::future::ready(is_resolved && result.is_ok()))
             .await
     }
 
-    /// Sends `operation` to every region that holds a key of `part`, by the latest routes.
+    /// Resolves the lock in every region that holds a key of `part`, by the latest routes.
     async fn resolve_part(
         &self,
-        operation: &RegionOperation,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
         part: &Part,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
@@ -259,7 +265,9 @@ impl<H: Host> Coordinator<'_, H> {
                 for current in split_txn(self.gateway.get_router(), &part.txn, deadline).await? {
                     let (key, route) = (&current.range.start, current.route);
                     if !resolved_routes.contains(&(route.region, route.epoch)) {
-                        self.call_leader(key, route, &mut retry, || operation.clone()).await?;
+                        let build_operation =
+                            || RegionOperation::Resolve { attempt, epoch: route.epoch, commit_ts };
+                        self.call_leader(key, route, &mut retry, build_operation).await?;
                         resolved_routes.insert((route.region, route.epoch));
                     }
                 }
