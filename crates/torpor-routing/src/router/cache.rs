@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use torpor_proto::{Key, KeyRange, NodeId, RegionId};
+use smallvec::SmallVec;
+use torpor_proto::{KeyRange, NodeId, RegionId};
 
 use crate::route_page::{Position, RoutePage};
 
 #[derive(Default)]
 pub(super) struct RouteCache {
-    /// By start key.
-    pages: BTreeMap<Key, RoutePage>,
+    /// By start key. Short keys are inline, so that a search does not follow a pointer for each.
+    pages: BTreeMap<SmallVec<[u8; 24]>, RoutePage>,
 }
 
 impl RouteCache {
@@ -23,15 +24,16 @@ impl RouteCache {
     /// Returns the gap around `position`, which is not cached.
     pub fn find_gap(&self, position: Position) -> KeyRange {
         let start = self.find_preceding_page(position).map(RoutePage::get_end).unwrap_or_default();
-        let next_page = self.pages.range::<Key, _>(&start..).next();
-        let end = next_page.map(|(key, _)| key.clone()).unwrap_or_default();
+        let bounds = (Bound::Included(&start[..]), Bound::Unbounded);
+        let next_page = self.pages.range::<[u8], _>(bounds).next();
+        let end = next_page.map(|(_, page)| page.get_start()).unwrap_or_default();
         KeyRange::new(start, end)
     }
 
     /// Adds `page` and removes every region that overlaps it.
     pub fn insert_page(&mut self, page: RoutePage) {
         self.remove_range(&KeyRange::new(page.get_start(), page.get_end()));
-        self.pages.insert(page.get_start(), page);
+        self.pages.insert(page.get_bound(0).into(), page);
     }
 
     /// Removes the region that holds `key`, if it is `region`.
@@ -72,9 +74,9 @@ impl RouteCache {
             }
             let kept_pages = [0..overlap.start, overlap.end..page.routes.len()]
                 .map(|indexes| page.copy_regions(indexes));
-            self.pages.remove(&page.get_start());
+            self.pages.remove(&page.get_start()[..]);
             let kept_pages = kept_pages.into_iter().flatten();
-            self.pages.extend(kept_pages.map(|page| (page.get_start(), page)));
+            self.pages.extend(kept_pages.map(|page| (page.get_bound(0).into(), page)));
         }
     }
 }

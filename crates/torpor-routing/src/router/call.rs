@@ -105,8 +105,7 @@ impl<N: Network> Router<N> {
         loop {
             let now = self.check_deadline(retry)?;
             let network = self.get_network();
-            let path =
-                retry.choose_path(network, &self.shared.nodes.read(), candidates, false, now);
+            let path = retry.choose_path(network, &self.shared.nodes, candidates, false, now);
             let Some(path) = path else {
                 self.back_off(retry).await?;
                 retry.start_pass();
@@ -157,7 +156,7 @@ impl<N: Network> Router<N> {
         retry: &Retry,
     ) -> Result<Option<(Path, MonotonicTime)>, Error> {
         let now = self.check_deadline(retry)?;
-        let nodes = self.shared.nodes.read();
+        let nodes = &self.shared.nodes;
         let mut stores = route.stores;
         let candidates = match &target {
             Target::Leader | Target::Coordinator => &stores[..],
@@ -168,7 +167,7 @@ impl<N: Network> Router<N> {
             Target::Store(store) => std::slice::from_ref(store),
         };
         let needs_first = target == Target::Leader;
-        let path = retry.choose_path(self.get_network(), &nodes, candidates, needs_first, now);
+        let path = retry.choose_path(self.get_network(), nodes, candidates, needs_first, now);
         Ok(path.map(|path| (path, now)))
     }
 
@@ -179,7 +178,7 @@ impl<N: Network> Router<N> {
         request: Request,
         retry: &mut Retry,
     ) -> TryResult {
-        let base_timeout = self.shared.nodes.read().get_health(path.node).get_try_timeout();
+        let base_timeout = self.shared.nodes.get_health(path.node).get_try_timeout();
         let try_deadline = send_time + retry.scale_timeout(path, base_timeout);
         let result = self.call_path(path, request, try_deadline.min(retry.deadline)).await;
         let now = self.get_network().now();
@@ -202,7 +201,7 @@ impl<N: Network> Router<N> {
             retry.record_timeout(path);
         }
         let is_node_slow =
-            self.shared.nodes.read().get_health(path.node).record_failure(path, send_time, now);
+            self.shared.nodes.get_health(path.node).record_failure(path, send_time, now);
         if !is_node_slow {
             Box::pin(self.refresh_addresses(retry.deadline)).await;
         }
@@ -218,7 +217,7 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
     ) -> TryResult {
         let is_unavailable = matches!(reply, Err(Error::Unavailable(_)));
-        let nodes = self.shared.nodes.read();
+        let nodes = &self.shared.nodes;
         // A proxy also answers `Unavailable` when it cannot reach the node.
         if is_unavailable && path.proxy.is_some() {
             nodes.get_health(path.node).record_failure(path, send_time, now);

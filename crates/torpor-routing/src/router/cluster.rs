@@ -5,15 +5,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 use torpor_proto::limits::check_range;
-use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::placement::{
+    ClusterStatus, NodeRole, PlacementRequest, PlacementResponse, Topology,
+};
 use torpor_proto::read::{Consistency, ReadTarget};
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
-use super::health::{NodeTable, SILENCE_TIMEOUT, rotate_nodes};
+use super::health::SILENCE_TIMEOUT;
 use super::{Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
@@ -41,7 +43,7 @@ impl<N: Network> Router<N> {
     /// Returns a timestamp that is issued after this call began.
     pub async fn get_timestamp(&self, timeout: Duration) -> Result<Timestamp, Error> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
-        let stores = self.list_nearest(|nodes| &nodes.stores);
+        let stores = self.list_nearest(NodeRole::Store);
         let response = self.call_any_node(&stores, &mut retry, || Request::GetTimestamp).await?;
         expect_response!(response, Response::Timestamp)
     }
@@ -91,7 +93,7 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        let members = self.list_nearest(|nodes| &nodes.members);
+        let members = self.list_nearest(NodeRole::Placement);
         let build_request = || Request::Placement(Box::new(request.clone()));
         let response = self.call_any_node(&members, retry, build_request).await?;
         expect_response!(response, Response::Placement).map(|response| *response)
@@ -106,7 +108,7 @@ impl<N: Network> Router<N> {
         if self.shared.address_refresh_time.fetch_update(Relaxed, Relaxed, claim_refresh).is_err() {
             return;
         }
-        let member = rotate_nodes(&self.shared.nodes.read().members, network.get_random()).next();
+        let member = self.shared.nodes.list_nodes(NodeRole::Placement, network.get_random()).pop();
         let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
         if let Some(member) = member
             && let Ok(Ok(Response::Placement(response))) =
@@ -128,18 +130,14 @@ impl<N: Network> Router<N> {
     fn set_topology(&self, topology: Topology) -> Arc<Topology> {
         self.get_network().learn_topology(&topology);
         let topology = Arc::new(topology);
-        self.shared.nodes.write().set_topology(topology.clone(), &self.shared.location);
+        self.shared.nodes.set_topology(topology.clone());
         topology
     }
 
-    /// Returns a few of the selected nodes, the nearest first, preferring those not suspected.
-    fn list_nearest(
-        &self,
-        select_nodes: impl Fn(&NodeTable) -> &Vec<NodeId>,
-    ) -> SmallVec<[NodeId; MAX_CANDIDATES]> {
-        let nodes = self.shared.nodes.read();
-        let mut candidates: SmallVec<_> =
-            rotate_nodes(select_nodes(&nodes), self.get_network().get_random()).collect();
+    /// Returns a few nodes with `role`, the nearest first, preferring those not suspected.
+    fn list_nearest(&self, role: NodeRole) -> Vec<NodeId> {
+        let nodes = &self.shared.nodes;
+        let mut candidates = nodes.list_nodes(role, self.get_network().get_random());
         if candidates.len() > MAX_CANDIDATES {
             candidates.sort_by_cached_key(|node| {
                 (nodes.get_health(*node).direct.is_suspected(), nodes.get_distance(*node))

@@ -1,12 +1,9 @@
-//! What a router has observed about each node, and the choice of a path that follows from it.
+//! What a router has observed about one node.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::{MonotonicTime, NodeId};
 
 /// A node that leaves a call unanswered for this long, and answers no other, is suspected.
@@ -23,13 +20,6 @@ pub(crate) struct Path {
     pub node: NodeId,
     /// The store that forwards the request.
     pub proxy: Option<NodeId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Distance {
-    SameProcess,
-    SameZone,
-    OtherZone,
 }
 
 /// A circuit breaker for one path.
@@ -122,84 +112,4 @@ impl NodeHealth {
             self.latency_sum.store(new_sum, Relaxed);
         }
     }
-}
-
-/// Where the router runs.
-#[derive(Default)]
-pub(crate) struct Location {
-    pub zone: Option<String>,
-    pub store: Option<NodeId>,
-}
-
-pub(super) struct NodeTable {
-    pub topology: Arc<Topology>,
-    pub stores: Vec<NodeId>,
-    pub members: Vec<NodeId>,
-    nodes: FxHashMap<NodeId, (Distance, NodeHealth)>,
-    /// Shared by the nodes that the topology does not list yet.
-    unknown_node: (Distance, NodeHealth),
-}
-
-impl NodeTable {
-    pub fn new(topology: Topology, location: &Location) -> Self {
-        let mut table = Self {
-            topology: Arc::new(topology),
-            stores: Vec::new(),
-            members: Vec::new(),
-            nodes: FxHashMap::default(),
-            unknown_node: (Distance::OtherZone, NodeHealth::default()),
-        };
-        table.set_topology(table.topology.clone(), location);
-        table
-    }
-
-    pub fn set_topology(&mut self, topology: Arc<Topology>, location: &Location) {
-        self.stores.clear();
-        self.members.clear();
-        for node in &topology.nodes {
-            let distance = if Some(node.id) == location.store {
-                Distance::SameProcess
-            } else if Some(&node.zone) == location.zone.as_ref() {
-                Distance::SameZone
-            } else {
-                Distance::OtherZone
-            };
-            self.nodes.entry(node.id).or_insert_with(|| (distance, NodeHealth::default()));
-            match node.role {
-                NodeRole::Store => self.stores.push(node.id),
-                NodeRole::Placement => self.members.push(node.id),
-            }
-        }
-        self.topology = topology;
-    }
-
-    pub fn contains_node(&self, node: NodeId) -> bool {
-        self.nodes.contains_key(&node)
-    }
-
-    pub fn get_distance(&self, node: NodeId) -> Distance {
-        self.nodes.get(&node).unwrap_or(&self.unknown_node).0
-    }
-
-    pub fn get_health(&self, node: NodeId) -> &NodeHealth {
-        &self.nodes.get(&node).unwrap_or(&self.unknown_node).1
-    }
-
-    /// Returns a store that can forward to `node`: the one that did so last, or else one of
-    /// `neighbors`, or else any store.
-    pub fn choose_proxy(&self, node: NodeId, neighbors: &[NodeId], random: u64) -> Option<NodeId> {
-        let candidates = self.get_health(node).get_proxy().into_iter();
-        let neighbors = rotate_nodes(neighbors, random).filter(|id| !self.members.contains(id));
-        candidates.chain(neighbors).chain(rotate_nodes(&self.stores, random)).find(|proxy| {
-            *proxy != node
-                && self.get_distance(*proxy) != Distance::SameProcess
-                && !self.get_health(*proxy).direct.is_suspected()
-        })
-    }
-}
-
-/// Yields each of `nodes` once, starting at an index derived from `random`.
-pub(super) fn rotate_nodes(nodes: &[NodeId], random: u64) -> impl Iterator<Item = NodeId> {
-    let (head, tail) = nodes.split_at((random % nodes.len().max(1) as u64) as usize);
-    tail.iter().chain(head).copied()
 }

@@ -64,11 +64,8 @@ impl<N: Network> Router<N> {
             }
             self.back_off(&mut retry).await?;
         };
-        let has_unknown_store = {
-            let nodes = self.shared.nodes.read();
-            page.routes.iter().flat_map(|route| route.stores).any(|id| !nodes.contains_node(id))
-        };
-        if has_unknown_store {
+        let mut stores = page.routes.iter().flat_map(|route| route.stores);
+        if stores.any(|store| !self.shared.nodes.contains_node(store)) {
             self.refresh_topology(deadline - self.get_network().now()).await?;
         }
         Ok(page)

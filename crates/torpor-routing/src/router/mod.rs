@@ -6,6 +6,7 @@ mod cluster;
 mod commit;
 mod health;
 mod locate;
+mod nodes;
 mod read;
 mod retry;
 mod scan;
@@ -22,8 +23,9 @@ use self::cache::RouteCache;
 pub(crate) use self::call::Target;
 pub use self::cluster::RegionInfo;
 pub use self::commit::CommitRequest;
-use self::health::NodeTable;
-pub(crate) use self::health::{Location, Path};
+pub(crate) use self::health::Path;
+pub(crate) use self::nodes::Location;
+use self::nodes::NodeTable;
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::retry::Retry;
 pub use self::scan::{Scan, ScanPage, ScanRow};
@@ -42,8 +44,7 @@ pub struct Router<N> {
 
 struct Shared<N> {
     network: N,
-    location: Location,
-    nodes: RwLock<NodeTable>,
+    nodes: NodeTable,
     routes: RwLock<RouteCache>,
     /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
@@ -66,13 +67,12 @@ impl<N: Network> Router<N> {
     pub(crate) fn with_location(network: N, location: Location, topology: Topology) -> Self {
         network.learn_topology(&topology);
         let shared = Shared {
-            nodes: RwLock::new(NodeTable::new(topology, &location)),
+            nodes: NodeTable::new(topology, location),
             routes: RwLock::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),
             backoff_request_count: AtomicU32::new(0),
             network,
-            location,
         };
         Self { shared: Arc::new(shared) }
     }
@@ -82,12 +82,12 @@ impl<N: Network> Router<N> {
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {
-        self.shared.nodes.read().topology.clone()
+        self.shared.nodes.get_topology()
     }
 
     /// Puts the nearest store of each route first.
     pub(crate) fn sort_by_distance(&self, routes: &mut [Route]) {
-        let nodes = self.shared.nodes.read();
+        let nodes = &self.shared.nodes;
         for route in routes {
             route.stores.sort_by_key(|store| nodes.get_distance(*store));
         }
@@ -95,7 +95,7 @@ impl<N: Network> Router<N> {
 
     /// Returns a store that may be able to forward a request to `node`.
     pub(crate) fn choose_proxy(&self, node: NodeId) -> Option<NodeId> {
-        self.shared.nodes.read().choose_proxy(node, &[], self.get_network().get_random())
+        self.shared.nodes.choose_proxy(node, &[], self.get_network().get_random())
     }
 
     pub(crate) fn compute_deadline(&self, timeout: Duration) -> MonotonicTime {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
-use super::health::{NodeTable, PROBE_INTERVAL, Path, SILENCE_TIMEOUT};
+use super::health::{PROBE_INTERVAL, Path, SILENCE_TIMEOUT};
+use super::nodes::NodeTable;
 use crate::Network;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
