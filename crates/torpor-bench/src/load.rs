@@ -20,8 +20,6 @@ pub const MAX_IN_FLIGHT_COUNT: u32 = 1 << 16;
 /// The shortest time between two timer wake-ups, which cost several microseconds each. The delay
 /// counts as latency.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(100);
-/// A shard that is behind its schedule still handles replies after this many arrivals.
-const MAX_ARRIVALS_PER_WAKE: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Load {
@@ -88,10 +86,9 @@ async fn start_arrivals<S: Store>(
         timer.sleep_until(start_time + arrival.max(wake_offset + MIN_WAKE_INTERVAL)).await?;
         wake_offset = start_time.elapsed();
         let rng = &mut *shard.operation_rng.borrow_mut();
-        for _ in 0..MAX_ARRIVALS_PER_WAKE {
-            if arrival >= wake_offset.min(duration) {
-                break;
-            }
+        // Every due arrival starts or is refused now. With a limit per wake-up, a saturated thread
+        // would fall behind its schedule and offer less than `rate`.
+        while arrival < wake_offset.min(duration) {
             let operation = shard.context.generator.draw_operation(arrival, rng);
             let scheduled_time = start_time + arrival;
             spawn_with_slot(shard, slots, move |shard| async move {

@@ -15,7 +15,7 @@ const BUILT_IN_WORKLOADS: [(&str, &str); 2] = [
 ];
 
 /// The highest `rate`, in operations per second.
-pub const MAX_RATE: f64 = 1e8;
+pub const MAX_RATE: f64 = 1e7;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
