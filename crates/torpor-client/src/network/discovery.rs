@@ -23,6 +23,8 @@ pub struct Discovery {
     pub address: String,
     pub node: Option<NodeId>,
     pub connection: Connection,
+    /// The endpoints that were tried before that one, and failed or stayed silent.
+    pub skipped_addresses: Vec<String>,
 }
 
 /// Tries the endpoints in turn. The next attempt starts when one fails or has been silent for
@@ -50,7 +52,10 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
         loop {
             tokio::select! {
                 Some((attempt_index, result)) = attempts.next() => match result {
-                    Ok(discovery) => return Ok(discovery),
+                    Ok(discovery) => {
+                        let skipped = addresses[..attempt_index].iter().map(ToString::to_string);
+                        return Ok(Discovery { skipped_addresses: skipped.collect(), ..discovery });
+                    }
                     Err(failure) => {
                         failures[attempt_index] = Some(failure);
                         if attempt_index == index && !is_last {
@@ -97,6 +102,7 @@ async fn fetch_topology(address: &str) -> Result<Discovery, DialError> {
             address: target.address,
             node: identity.node,
             connection,
+            skipped_addresses: Vec::new(),
         });
     }
     Err(DialError::new("the answer is not a topology"))

@@ -33,7 +33,7 @@ struct Shared {
     demand: Notify,
 }
 
-enum LinkState {
+pub enum LinkState {
     /// Calls start a dial, and wait for it.
     Disconnected,
     /// A dial has failed or is unanswered. Calls fail at once, so the router tries another node.
@@ -44,8 +44,7 @@ enum LinkState {
 type Submission = Result<oneshot::Receiver<Reply>, CallError>;
 
 impl Link {
-    pub fn new(runtime: &Handle, target: Target, connection: Option<Connection>) -> Self {
-        let state = connection.map_or(LinkState::Disconnected, LinkState::Connected);
+    pub fn new(runtime: &Handle, target: Target, state: LinkState) -> Self {
         let shared =
             Arc::new(Shared { target, state: watch::Sender::new(state), demand: Notify::new() });
         let task = runtime.spawn(shared.clone().maintain_connection());

@@ -19,14 +19,13 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use torpor_api::direct::Handshake;
-use torpor_proto::placement::Topology;
+use torpor_proto::placement::{NodeInfo, Topology};
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 use torpor_routing::{CallError, Network};
 
-use self::connection::Connection;
 use self::dial::Target;
-use self::link::Link;
+use self::link::{Link, LinkState};
 use crate::ClientConfig;
 
 /// A node that has sent nothing for this long is skipped, and dialed again at this interval.
@@ -58,33 +57,30 @@ impl DirectNetwork {
             runtime: Handle::current(),
             nodes: RwLock::default(),
         };
+        let mut nodes = network.nodes.write();
+        // The first request does not wait for a skipped endpoint a second time.
+        for node in &topology.nodes {
+            let address = &node.addresses.client;
+            if discovery.skipped_addresses.contains(address) {
+                nodes.insert(node.id, network.create_links(node, address, LinkState::Unreachable));
+            }
+        }
         // The endpoint is known to work from here, whatever address its node advertises.
         if let Some(node) = topology.nodes.iter().find(|node| Some(node.id) == discovery.node) {
-            let connection = Some(discovery.connection);
-            let links = network.create_links(
-                node.id,
-                &node.addresses.client,
-                &discovery.address,
-                connection,
-            );
-            network.nodes.write().insert(node.id, links);
+            let state = LinkState::Connected(discovery.connection);
+            nodes.insert(node.id, network.create_links(node, &discovery.address, state));
         }
+        drop(nodes);
         Ok((network, topology))
     }
 
-    fn create_links(
-        &self,
-        node: NodeId,
-        advertised_address: &str,
-        address: &str,
-        connection: Option<Connection>,
-    ) -> Arc<NodeLinks> {
-        let expected = Handshake { cluster: Some(self.cluster), node: Some(node) };
+    fn create_links(&self, node: &NodeInfo, address: &str, state: LinkState) -> Arc<NodeLinks> {
+        let expected = Handshake { cluster: Some(self.cluster), node: Some(node.id) };
         let target = Target { address: address.to_owned(), expected };
         Arc::new(NodeLinks {
-            advertised_address: advertised_address.to_owned(),
-            requests: Link::new(&self.runtime, target.clone(), connection),
-            feed_polls: Link::new(&self.runtime, target, None),
+            advertised_address: node.addresses.client.clone(),
+            requests: Link::new(&self.runtime, target.clone(), state),
+            feed_polls: Link::new(&self.runtime, target, LinkState::Disconnected),
         })
     }
 
@@ -135,7 +131,7 @@ impl Network for DirectNetwork {
         for node in &topology.nodes {
             let address = &node.addresses.client;
             if nodes.get(&node.id).is_none_or(|links| links.advertised_address != *address) {
-                nodes.insert(node.id, self.create_links(node.id, address, address, None));
+                nodes.insert(node.id, self.create_links(node, address, LinkState::Disconnected));
             }
         }
     }

@@ -8,7 +8,7 @@ use tonic::transport::server::TcpIncoming;
 use tonic::{Status, Streaming};
 use torpor_api::direct::direct_server::{Direct, DirectServer};
 use torpor_api::direct::{Envelope, accept_handshake, append_entry, decode_batch};
-use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, PlacementResponse};
+use torpor_proto::placement::{NodeAddresses, NodeRole, PlacementResponse};
 use torpor_proto::request::Response;
 use torpor_proto::{ErrorCode, Timestamp};
 
