@@ -1,9 +1,10 @@
 //! Finds and checks loopback ports.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow};
+use tokio::net::TcpSocket;
 
 /// A node listens for clients, peers and HTTP on consecutive ports.
 pub const PORTS_PER_NODE: usize = 3;
@@ -36,7 +37,7 @@ impl PortReservation {
         let block_locks = (ports.clone().step_by(BLOCK_LENGTH))
             .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok())
             .collect::<Option<_>>()?;
-        let is_free = ports.all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+        let is_free = ports.all(|port| probe_address((Ipv4Addr::LOCALHOST, port).into()).is_ok());
         is_free.then_some(Self { base_port: base_port as u16, _block_locks: block_locks })
     }
 
@@ -45,8 +46,17 @@ impl PortReservation {
     }
 }
 
+/// Fails if a process listens at `address`. The probe itself does not listen: a child that another
+/// thread forks holds a copy of the socket until its exec, and would block the port meanwhile.
+fn probe_address(address: SocketAddr) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
+}
+
 pub(crate) fn check_address_is_free(address: &str) -> Result<()> {
-    TcpListener::bind(address).map(drop).map_err(|error| {
+    let socket_address = address.parse().with_context(|| format!("{address:?} is not ip:port"))?;
+    probe_address(socket_address).map_err(|error| {
         anyhow!(
             "cannot listen on {address}: {error}; stop the process that uses the port, or create \
              a cluster with another --base-port"
@@ -65,7 +75,7 @@ mod tests {
         assert!(PortReservation::try_reserve(base_port + BLOCK_LENGTH, 1).is_none());
 
         let address = format!("127.0.0.1:{base_port}");
-        let _listener = TcpListener::bind(&address).unwrap();
+        let _listener = std::net::TcpListener::bind(&address).unwrap();
         assert!(check_address_is_free(&address).unwrap_err().to_string().contains(&address));
     }
 }

@@ -159,16 +159,8 @@ impl Drop for Connection {
 
 impl Shared {
     fn stream_batches(self: Arc<Self>) -> impl futures::Stream<Item = Envelope> {
-        let mut was_waiting = false;
         futures::stream::poll_fn(move |context| {
-            // Tokio runs a woken task ahead of all others, which would give batches of one request.
-            // Going to the back of the run queue once lets the ready tasks add their requests.
-            if std::mem::take(&mut was_waiting) {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
             let batch = self.state.lock().outbox.poll_batch(context);
-            was_waiting = batch.is_pending();
             batch.map(|payload| Some(Envelope { payload }))
         })
     }

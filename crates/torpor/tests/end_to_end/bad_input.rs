@@ -199,3 +199,13 @@ async fn malformed_frame_closes_only_its_connection() {
         assert!(cluster.local.is_node_running(&node.name).unwrap(), "{} has exited", node.name);
     }
 }
+
+#[tokio::test]
+async fn unknown_workload_field_is_refused() {
+    let cluster = TestCluster::start().await;
+    let path = cluster.directory.path().join("workload.toml");
+    std::fs::write(&path, "warp_factor = 9\n").unwrap();
+    let mut bench = cluster.build_command("bench --duration 1s");
+    run_command(bench.arg("--workload").arg(path), b"").await.assert_error(&["warp_factor"]);
+    assert_eq!(cluster.run("scan").await.assert_success(), "");
+}
