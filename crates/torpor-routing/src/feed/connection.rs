@@ -6,12 +6,15 @@ use torpor_proto::feed::{FeedFrame, FeedPoll, SubscriptionId};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use super::frontier::Frontier;
+use crate::Network;
 use crate::router::Path;
-use crate::{Network, Router};
 
 /// The first poll of a subscription is empty, so its timeout never needs to grow.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a timeout every region is subscribed again, which would keep a slow store slow. So a poll
+/// waits a few times as long as that takes. Stalled regions are hedged in the meantime.
+const POLL_TIMEOUT_PER_REGION: Duration = Duration::from_micros(5);
 /// A poll's timeout doubles when polls time out repeatedly, since a frame can be large.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +31,10 @@ pub(super) struct Connection {
     /// No handshake starts before this time.
     reconnect_time: MonotonicTime,
     timeout_count: u32,
+    /// Counts the failures, so that each one leads to another proxy.
+    failure_count: usize,
+    /// Whether a probe has succeeded since the latest poll was sent.
+    is_direct_path_confirmed: bool,
     /// Of the latest poll.
     ceiling: Timestamp,
     /// Of the latest frame.
@@ -43,6 +50,8 @@ impl Connection {
             send_time: None,
             reconnect_time: MonotonicTime::default(),
             timeout_count: 0,
+            failure_count: 0,
+            is_direct_path_confirmed: false,
             ceiling: Timestamp::MAX,
             has_more: false,
         }
@@ -85,10 +94,13 @@ impl Connection {
             let has_more_changes = frontier.fill_poll(self.path.node, &mut poll);
             poll.is_immediate =
                 self.has_more || is_catching_up || has_more_changes || !poll.added.is_empty();
-            POLL_TIMEOUT * (1 << self.timeout_count.saturating_sub(1).min(MAX_TIMEOUT_DOUBLINGS))
+            let doubling_count = self.timeout_count.saturating_sub(1).min(MAX_TIMEOUT_DOUBLINGS);
+            let region_count = frontier.count_active_slots(self.path.node) as u32;
+            POLL_TIMEOUT * (1 << doubling_count) + POLL_TIMEOUT_PER_REGION * region_count
         };
         self.ceiling = ceiling;
         self.send_time = Some(now);
+        self.is_direct_path_confirmed = false;
         (self.path, poll, now + timeout)
     }
 
@@ -104,26 +116,29 @@ impl Connection {
 
     /// Returns whether a probe of the direct path should accompany the poll in progress.
     pub fn is_probe_due(&self) -> bool {
-        self.path.proxy.is_some() && self.sequence % POLLS_PER_PROBE == 1
+        self.path.proxy.is_some() && self.sequence.is_multiple_of(POLLS_PER_PROBE)
     }
 
     /// The subscription lives in the store, so it continues on any path.
     pub fn use_direct_path(&mut self) {
         self.path.proxy = None;
+        self.is_direct_path_confirmed = true;
     }
 
-    /// Abandons the subscription, since a frame may have been lost.
-    pub fn handle_failure(&mut self, router: &Router<impl Network>, is_store_down: bool) {
-        let is_timeout = self.finish_poll(router.get_network().now()) >= POLL_TIMEOUT;
-        if self.sequence > 0 {
-            self.timeout_count += u32::from(is_timeout);
-        } else if is_store_down {
-            // Failed handshakes alternate between the direct path and a proxy.
-            self.path.proxy = match self.path.proxy {
-                None => router.choose_proxy(self.path.node),
-                Some(_) => None,
-            };
+    /// Returns whether the store answers on the direct path, so that it can serve as a proxy.
+    pub fn is_direct(&self) -> bool {
+        self.sequence > 0 && self.path.proxy.is_none()
+    }
+
+    /// Abandons the subscription, since a frame may have been lost. The next handshake goes through
+    /// one of `proxies`, if there are any, while a probe tests the direct path.
+    pub fn handle_failure(&mut self, now: MonotonicTime, proxies: &[NodeId]) {
+        if self.finish_poll(now) >= POLL_TIMEOUT && self.sequence > 0 {
+            self.timeout_count += 1;
         }
+        self.failure_count = if self.is_established() { 0 } else { self.failure_count + 1 };
+        let proxy = proxies.get(self.failure_count % proxies.len().max(1));
+        self.path.proxy = proxy.copied().filter(|_| !self.is_direct_path_confirmed);
         self.sequence = 0;
         self.has_more = false;
     }

@@ -234,14 +234,29 @@ impl<N: Network> Feed<N> {
         };
         // An established subscription is refused when it has expired. The store itself is healthy.
         let is_store_down = !(is_refused && connection.is_established());
-        connection.handle_failure(&self.router, is_store_down);
         self.frontier.reset_stream(store, is_store_down);
+        let proxies = if is_store_down { self.list_proxies(store) } else { Vec::new() };
+        let now = self.router.get_network().now();
+        self.connections.entry(store).and_modify(|it| it.handle_failure(now, &proxies));
         let router = self.router.clone();
         self.calls.push(Box::pin(async move {
             router.refresh_addresses(router.compute_deadline(ROUTE_LOAD_TIMEOUT)).await;
             Completion::AddressRefresh
         }));
         Ok(())
+    }
+
+    /// Lists the stores to try, in order, as proxies for `store`: its neighbors that answer polls,
+    /// another store that does, and then any store.
+    fn list_proxies(&self, store: NodeId) -> Vec<NodeId> {
+        let is_usable = |proxy: &NodeId| {
+            *proxy != store && self.connections.get(proxy).is_some_and(Connection::is_direct)
+        };
+        let mut proxies = Vec::from_iter(self.frontier.list_neighbors(store).filter(is_usable));
+        let mut others = self.connections.keys().copied().filter(is_usable);
+        proxies.extend(others.find(|other| !proxies.contains(other)));
+        proxies.extend(self.router.choose_proxy(store));
+        proxies
     }
 
     fn collect_events(&mut self) {

@@ -149,32 +149,61 @@ impl<H: Host> Coordinator<'_, H> {
     }
 
     /// Returns `None` if every part is locked. Keeps in `parts` those that may hold a lock.
+    ///
+    /// An error ends the attempt at once, because its other locks may be what blocks the region. A
+    /// refusal waits for the other parts, one of which may fail a condition with a lower index.
     async fn lock_parts(&self, attempt: AttemptId, parts: &mut Vec<Part>) -> Option<Verdict> {
         let deadline = self.gateway.get_host().now() + LOCK_TIMEOUT;
-        let results: Vec<_> = stream::iter(0..parts.len())
-            .map(|index| self.lock_part(attempt, &parts[index], deadline))
-            .buffered(MAX_PARALLEL_PARTS)
-            .collect()
-            .await;
-        let (mut finished, mut refusals, mut errors) = (None, Vec::new(), Vec::new());
-        for (part, result) in std::mem::take(parts).into_iter().zip(results) {
+        let mut results = stream::iter(0..parts.len())
+            .map(|i| self.lock_part(attempt, &parts[i], deadline).map(move |result| (i, result)))
+            .buffer_unordered(MAX_PARALLEL_PARTS);
+        let (mut verdict, mut refusals) = (None, Vec::new());
+        let (mut unlocked_indexes, mut answer_count) = (BTreeSet::new(), 0);
+        while verdict.is_none()
+            && let Some((index, result)) = results.next().await
+        {
+            answer_count += 1;
             match result {
-                Ok(LockResponse::Finished(outcome)) => finished = Some(outcome),
-                Ok(LockResponse::Refused(outcome)) => refusals.push(part.map_refusal(outcome)),
-                Ok(LockResponse::Locked) => parts.push(part),
-                Err(error) => {
-                    errors.push(error);
-                    parts.push(part);
+                Ok(LockResponse::Locked) => {}
+                Ok(LockResponse::Refused(outcome)) => {
+                    unlocked_indexes.insert(index);
+                    refusals.push(parts[index].map_refusal(outcome));
                 }
+                Ok(LockResponse::Finished(outcome)) => {
+                    unlocked_indexes.insert(index);
+                    verdict = Some(Verdict::Finished(outcome));
+                }
+                Err(error) => verdict = Some(Verdict::Abandoned(error)),
             }
         }
+        drop(results);
+        if answer_count < parts.len() {
+            self.abort_in_background(attempt);
+        }
+        let started_parts =
+            std::mem::take(parts).into_iter().take(answer_count + MAX_PARALLEL_PARTS);
+        let locked_parts = started_parts.enumerate().filter(|(i, _)| !unlocked_indexes.contains(i));
+        parts.extend(locked_parts.map(|(_, part)| part));
         let refusal = refusals.into_iter().min_by_key(|outcome| match outcome {
             Outcome::ConditionFailed { condition_index, .. } => *condition_index,
             Outcome::Conflict | Outcome::Committed(_) => u32::MAX,
         });
-        let error = errors.into_iter().min_by_key(Error::is_retryable);
-        let verdict = finished.map(Verdict::Finished).or(refusal.map(Verdict::Refused));
-        verdict.or(error.map(Verdict::Abandoned))
+        match verdict {
+            Some(Verdict::Finished(_)) => verdict,
+            _ => refusal.map(Verdict::Refused).or(verdict),
+        }
+    }
+
+    /// A request for a lock that is still in flight can arrive after its release. With an abort
+    /// decision, the leader removes that lock at its first query instead of at the lock timeout.
+    fn abort_in_background(&self, attempt: AttemptId) {
+        let gateway = self.gateway.clone();
+        self.gateway.get_host().spawn(Box::pin(async move {
+            gateway
+                .get_host()
+                .decide(DecisionRequest { attempt, intent: DecisionIntent::Abort })
+                .await;
+        }));
     }
 
     async fn lock_part(
@@ -191,6 +220,7 @@ impl<H: Host> Coordinator<'_, H> {
             )
         };
         let mut retry = Retry::new(deadline);
+        retry.is_overload_final = true;
         let reply = self.call_leader(&part.range.start, part.route, &mut retry, build_operation);
         expect_response!(reply.await?, Response::Lock)
     }

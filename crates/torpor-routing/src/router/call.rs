@@ -79,6 +79,9 @@ impl<N: Network> Router<N> {
                 TryResult::Refused(Error::StaleRoute(_)) => {
                     return self.invalidate_route(key, route, retry).await;
                 }
+                TryResult::Refused(error @ Error::Overloaded(_)) if retry.is_overload_final => {
+                    return Err(error);
+                }
                 TryResult::Refused(Error::Overloaded(_)) => {
                     self.back_off(retry).await?;
                     if target != Target::Nearest {

@@ -22,6 +22,8 @@ pub(crate) struct Retry {
     pub deadline: MonotonicTime,
     /// Whether a try has ended in a way that does not rule out an effect.
     pub may_have_effect: bool,
+    /// Makes `Overloaded` a final error, for a caller that holds locks and so must not wait.
+    pub is_overload_final: bool,
     backoff_count: u32,
     failed_paths: SmallVec<[PathKind; 2]>,
     /// One element for each timeout, in all passes.
@@ -34,6 +36,7 @@ impl Retry {
         Self {
             deadline,
             may_have_effect: false,
+            is_overload_final: false,
             backoff_count: 0,
             failed_paths: SmallVec::new(),
             timed_out_paths: SmallVec::new(),

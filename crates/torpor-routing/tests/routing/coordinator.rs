@@ -105,6 +105,26 @@ fn coordination_outlasts_its_caller_and_a_leader_change() {
 }
 
 #[test]
+fn locks_are_released_while_another_region_is_overloaded() {
+    run_test(0, 4, async |cluster| {
+        cluster.lock().model.overloaded_store = Some(NodeId(4));
+        let router = cluster.create_router("a");
+        let observation = async {
+            let mut locked_count = 0;
+            for _ in 0..100 {
+                cluster.sleep(Duration::from_millis(10)).await;
+                locked_count += usize::from(!cluster.lock().model.locks.is_empty());
+            }
+            assert!(locked_count < 30, "locks were held in {locked_count} of 100 samples");
+            cluster.lock().model.overloaded_store = None;
+        };
+        let (outcome, ()) =
+            join(router.commit(make_commit(&KEY_INDEXES, "v"), TIMEOUT), observation).await;
+        assert_eq!(outcome, Ok(Outcome::Committed(assert_committed_once(&cluster).await)));
+    });
+}
+
+#[test]
 fn concurrent_retry_joins_the_coordination_in_progress() {
     run_test(0, 4, async |cluster| {
         let txn = cluster.create_router("a").prepare_txn(make_commit(&KEY_INDEXES, "v")).unwrap();

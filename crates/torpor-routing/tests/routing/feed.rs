@@ -248,6 +248,19 @@ fn feed_continues_through_a_proxy_when_every_replica_is_cut_from_the_consumer() 
 }
 
 #[test]
+fn only_reachable_store_is_the_first_proxy() {
+    for seed in 0..20 {
+        run_test(seed, REGION_COUNT, async |cluster| {
+            let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+            consumer.read_events(SECOND).await;
+            cluster.lock().faults.cut_from_client.extend([1, 2, 3, 5, 6].map(NodeId));
+            let lag = consumer.read_events(5 * SECOND).await;
+            assert!(lag < Duration::from_millis(1400), "{lag:?}");
+        });
+    }
+}
+
+#[test]
 fn stalled_region_holds_back_no_other_in_per_region_delivery() {
     run_test(0, REGION_COUNT, async |cluster| {
         start_writer(&cluster);

@@ -13,6 +13,10 @@ use crate::route_page::REPLICA_COUNT;
 
 /// 500 ms without progress is a stall.
 const STALL_TICKS: u32 = 20;
+/// Hedging a region takes about a microsecond, and loads the other stores. So the groups of a large
+/// subscription wait about as long as hedging all of it would take, up to 2 s in total.
+const SLOTS_PER_STALL_TICK: usize = 32_768;
+const MAX_GROUP_STALL_TICKS: u32 = 80;
 /// While its store's frames are full, a span waits up to 5 s for its turn.
 const BACKLOG_STALL_TICKS: u32 = 200;
 /// A store has had 250 ms to use a ceiling that is this old.
@@ -174,8 +178,11 @@ impl Frontier {
     fn hedge_stalled_groups(&mut self) {
         let mut stalled_groups = Vec::new();
         for (store, stream) in &self.streams {
-            let groups = stream.groups.iter();
-            let stalled = groups.filter(|(_, g)| !g.is_stalled && self.is_overdue(g.progress_tick));
+            let extra_ticks = (stream.count_active_slots() / SLOTS_PER_STALL_TICK) as u32;
+            let stall_ticks = (STALL_TICKS + extra_ticks).min(MAX_GROUP_STALL_TICKS);
+            let stalled = stream.groups.iter().filter(|(_, group)| {
+                !group.is_stalled && self.tick.count_since(group.progress_tick) >= stall_ticks
+            });
             stalled_groups.extend(stalled.map(|(group_id, _)| (*store, *group_id)));
         }
         for (store, group_id) in stalled_groups {

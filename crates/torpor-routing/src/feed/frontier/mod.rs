@@ -15,6 +15,8 @@ mod failover;
 mod frame;
 mod routes;
 mod state;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -118,6 +120,17 @@ impl Frontier {
     /// Returns true if nothing is subscribed at `store`, whose subscription must then be abandoned.
     pub fn remove_unused_stream(&mut self, store: NodeId) -> bool {
         self.streams[&store].slot_count == 0 && self.streams.remove(&store).is_some()
+    }
+
+    /// Returns the number of regions that the subscription at `store` holds.
+    pub fn count_active_slots(&self, store: NodeId) -> usize {
+        self.streams[&store].count_active_slots()
+    }
+
+    /// Yields the stores of one region that waits to be subscribed at `store`.
+    pub fn list_neighbors(&self, store: NodeId) -> impl Iterator<Item = NodeId> {
+        let span = self.streams[&store].queued.first().map(|id| &self.spans[*id]);
+        span.into_iter().flat_map(|span| span.get_route().stores)
     }
 
     /// Moves queued changes of the subscription at `store` into `poll`. Returns whether any remain.

@@ -261,6 +261,10 @@ impl Stream {
         }
     }
 
+    pub fn count_active_slots(&self) -> usize {
+        self.slot_count - self.queued.len()
+    }
+
     pub fn list_active_spans(&self) -> Vec<SpanId> {
         let members = self.groups.values().flat_map(|group| &group.members);
         members.chain(&self.solo).copied().collect()

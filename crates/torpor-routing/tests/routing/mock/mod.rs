@@ -149,6 +149,7 @@ impl Cluster {
         loop {
             self.sleep(ROUND_INTERVAL).await;
             let state = &mut *self.lock();
+            state.model.remove_aborted_locks();
             state.model.run_round(&(&state.faults.frozen | &state.faults.killed));
         }
     }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use torpor_proto::placement::{
-    Decision, DecisionRequest, NodeInfo, NodeRole, PlacementRequest, PlacementResponse, Topology,
+    Decision, DecisionIntent, DecisionRequest, NodeInfo, NodeRole, PlacementRequest,
+    PlacementResponse, Topology,
 };
 use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
 use torpor_proto::region::{Peer, RegionDescriptor, ReplicaStatus};
@@ -46,6 +47,8 @@ pub struct Model {
     pub writes: Vec<CommittedWrite>,
     /// The most rows in one read response.
     pub max_response_rows: usize,
+    /// This store refuses every request for a lock.
+    pub overloaded_store: Option<NodeId>,
     pub locks: Vec<(RegionId, LockRequest)>,
     pub retry_records: BTreeMap<TxnId, Outcome>,
     pub decision_faults: VecDeque<DecisionFault>,
@@ -79,6 +82,7 @@ impl Model {
             last_ts: Timestamp::ZERO,
             writes: Vec::new(),
             max_response_rows: usize::MAX,
+            overloaded_store: None,
             locks: Vec::new(),
             retry_records: BTreeMap::new(),
             decision_faults: VecDeque::new(),
@@ -190,6 +194,9 @@ impl Model {
             _ if store != leader => Err(Error::NotLeader { region, leader: Some(leader) }),
             RegionOperation::Commit(txn) if txn.is_within(range) => {
                 Ok(Response::Outcome(self.commit_txn(*txn)))
+            }
+            RegionOperation::Lock(_) if self.overloaded_store == Some(store) => {
+                Err(Error::Overloaded("too many pending requests".into()))
             }
             RegionOperation::Lock(lock) if lock.part.is_within(range) => {
                 Ok(Response::Lock(self.lock_part(region, *lock)))
@@ -316,7 +323,13 @@ impl Model {
         }
     }
 
-    pub fn decide(&mut self, DecisionRequest { attempt, .. }: DecisionRequest) -> Option<Decision> {
+    pub fn decide(
+        &mut self,
+        DecisionRequest { attempt, intent }: DecisionRequest,
+    ) -> Option<Decision> {
+        if intent == DecisionIntent::Abort {
+            return Some(*self.decisions.entry(attempt).or_insert(Decision::Aborted));
+        }
         let fault = self.decision_faults.pop_front();
         let decision = match fault {
             Some(DecisionFault::LoseRequest) => return None,
@@ -329,6 +342,12 @@ impl Model {
         };
         let decision = *self.decisions.entry(attempt).or_insert(decision);
         Some(decision).filter(|_| !matches!(fault, Some(DecisionFault::LoseReply)))
+    }
+
+    /// Removes the locks of aborted attempts, as a leader does when it queries an old lock.
+    pub fn remove_aborted_locks(&mut self) {
+        let decisions = &self.decisions;
+        self.locks.retain(|(_, lock)| decisions.get(&lock.attempt) != Some(&Decision::Aborted));
     }
 
     pub fn finalize(&mut self, attempt: AttemptId) {
