@@ -77,6 +77,7 @@ fn main() {
         token,
         zone: format!("zone-{}", token % 3),
         addresses: Default::default(),
+        replaces: None,
     });
     send_requests(cluster, "join 1,000 stores", joins);
     cluster.crash_member(MEMBER_IDS[2]);

@@ -62,3 +62,7 @@ pub(crate) fn get_peer_ids(member: NodeId) -> [NodeId; 2] {
 pub(crate) fn to_replica_id(member: NodeId) -> ReplicaId {
     ReplicaId(member.0)
 }
+
+pub(crate) fn get_configuration() -> torpor_raft::Configuration {
+    torpor_raft::Configuration::from_voters(MEMBER_IDS.map(to_replica_id))
+}

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::check::Health;
+use crate::operator::{OperatorRequest, OperatorResponse};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
@@ -152,11 +153,15 @@ pub enum PlacementRequest {
     },
     GetStatus,
     /// Registers a store, or updates its addresses. `token` is random and kept in the store's data
-    /// directory, so a repeated request returns the same ID.
+    /// directory, so a repeated request returns the same ID. Gives `Joined` or `Removed`.
+    ///
+    /// A new store removes the store that it `replaces`, whose replicas are then rebuilt at once. It
+    /// also replaces a store with the same zone and peer address.
     Join {
         token: u64,
         zone: String,
         addresses: NodeAddresses,
+        replaces: Option<NodeId>,
     },
     /// Returns up to `limit` of the regions that were created on `store`, after the first `offset`.
     /// Gives `Unavailable` until the regions have been created.
@@ -179,6 +184,15 @@ pub enum PlacementRequest {
         range: KeyRange,
         limit: u32,
     },
+    /// Registers a blank process as the successor of a placement member: of `replaces`, or else of
+    /// the one with the same zone and peer address. Gives `JoinedMember` or `Removed`.
+    JoinMember {
+        token: u64,
+        zone: String,
+        addresses: NodeAddresses,
+        replaces: Option<NodeId>,
+    },
+    Operate(OperatorRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,8 +200,19 @@ pub enum PlacementResponse {
     Topology(Topology),
     Regions(Vec<RegionDescriptor>),
     Status(ClusterStatus),
-    Joined { cluster: ClusterId, store: NodeId },
+    Joined {
+        cluster: ClusterId,
+        store: NodeId,
+    },
     Done,
+    /// The joining node has been removed for good. Its process needs a new token and no data.
+    Removed(NodeId),
+    JoinedMember {
+        member: NodeId,
+        founders: Box<[NodeInfo; 3]>,
+        topology: Topology,
+    },
+    Operator(OperatorResponse),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -216,7 +241,7 @@ pub struct NodeInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {
     pub cluster: ClusterId,
-    /// Ascending by ID.
+    /// Ascending by ID. An ID is never reused, so one that is missing below the highest was removed.
     pub nodes: Vec<NodeInfo>,
     /// Zero until the regions have been created.
     pub region_count: u64,

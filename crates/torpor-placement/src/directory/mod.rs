@@ -179,6 +179,7 @@ impl Directory {
             epoch: Epoch(1),
             range: KeyRange::new(get_boundary(index), get_boundary(index + 1)),
             voters: voters.map(|(id, store)| Peer { replica: ReplicaId(id), store }).collect(),
+            replica_move: None,
         }
     }
 }

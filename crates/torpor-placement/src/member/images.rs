@@ -7,7 +7,7 @@ use torpor_proto::NodeId;
 
 use super::Member;
 use crate::clock::RunningTime;
-use crate::config::to_replica_id;
+use crate::config::{get_configuration, to_replica_id};
 use crate::counters::Counter;
 use crate::io::Action;
 use crate::leader::SNAPSHOT_TIMEOUT;
@@ -100,8 +100,12 @@ impl Member {
         let SnapshotChunk { transfer, applied, index, data } = chunk;
         if applied.index <= self.raft.get_commit().index {
             // Raft refuses the snapshot, and tells the leader how far this log is.
-            let is_installed =
-                self.raft.install_snapshot(to_replica_id(leader), transfer.term, applied);
+            let is_installed = self.raft.install_snapshot(
+                to_replica_id(leader),
+                transfer.term,
+                applied,
+                get_configuration(),
+            );
             return assert!(!is_installed, "committed snapshot at {applied:?} replaced the log");
         }
         if index == 0 {
@@ -115,7 +119,12 @@ impl Member {
             let Some(data) = data else {
                 let state = std::mem::take(&mut snapshot.state);
                 self.images.phase = Phase::Idle;
-                if self.raft.install_snapshot(to_replica_id(leader), transfer.term, applied) {
+                if self.raft.install_snapshot(
+                    to_replica_id(leader),
+                    transfer.term,
+                    applied,
+                    get_configuration(),
+                ) {
                     self.replace_state(state);
                 }
                 return;

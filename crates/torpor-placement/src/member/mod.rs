@@ -13,7 +13,7 @@ use torpor_raft::RaftGroup;
 use self::images::Images;
 use crate::batcher::Batcher;
 use crate::clock::{Clock, PeerSamples, RunningTime};
-use crate::config::{MEMBER_IDS, MemberConfig, to_replica_id};
+use crate::config::{MemberConfig, to_replica_id};
 use crate::counters::{Counter, Counters};
 use crate::election::ElectionTimer;
 use crate::io::{Action, Input};
@@ -63,7 +63,7 @@ impl Member {
         log_bytes: usize,
     ) -> Self {
         let discarded_index = recovered.raft.applied.index;
-        let voters = MEMBER_IDS.map(to_replica_id);
+        let voters = crate::config::get_configuration();
         let mut member = Self {
             clock,
             raft: RaftGroup::new(to_replica_id(config.id), voters, recovered.raft),

@@ -62,13 +62,16 @@ impl Member {
             PlacementRequest::GetInitialRegions { store, offset, limit } => {
                 directory.get_initial_regions(store, offset, limit).map(PlacementResponse::Regions)
             }
-            PlacementRequest::Join { token: store_token, zone, addresses } => {
+            PlacementRequest::Join { token: store_token, zone, addresses, .. } => {
                 let request = DirectoryRequest::new_join(store_token, zone, addresses);
                 return self.add_directory_request(token, request);
             }
             PlacementRequest::StageSplitKeys { offset, keys } => {
                 let request = DirectoryRequest::new_stage_split_keys(offset, &keys);
                 return self.add_directory_request(token, request);
+            }
+            PlacementRequest::JoinMember { .. } | PlacementRequest::Operate(_) => {
+                Err(Error::InvalidArgument("this member does not support the request".into()))
             }
             PlacementRequest::CreateRegions { split_key_count } => {
                 let request = DirectoryRequest::CreateRegions { split_key_count };

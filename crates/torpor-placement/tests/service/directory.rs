@@ -12,9 +12,10 @@ const MEMBER: NodeId = MEMBER_IDS[1];
 
 fn join_store(cluster: &mut Cluster, token: u64, zone: &str, peer: &str) -> Result<NodeId, Error> {
     let addresses = NodeAddresses { peer: peer.into(), ..Default::default() };
-    match cluster
-        .send_request(MEMBER, PlacementRequest::Join { token, zone: zone.into(), addresses })?
-    {
+    match cluster.send_request(
+        MEMBER,
+        PlacementRequest::Join { token, zone: zone.into(), addresses, replaces: None },
+    )? {
         PlacementResponse::Joined { store, .. } => Ok(store),
         other => panic!("unexpected response {other:?}"),
     }

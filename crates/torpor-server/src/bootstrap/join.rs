@@ -17,7 +17,7 @@ const CLUSTER_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub fn create_join_request(process: &Process) -> PlacementRequest {
     let (identity, addresses) = (process.get_identity(), process.addresses.clone());
-    PlacementRequest::Join { token: identity.token, zone: identity.zone, addresses }
+    PlacementRequest::Join { token: identity.token, zone: identity.zone, addresses, replaces: None }
 }
 
 /// Returns the store's membership. A new store waits for a cluster at `endpoints` and joins it.

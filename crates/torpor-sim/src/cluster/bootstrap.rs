@@ -43,6 +43,7 @@ impl Cluster {
                 token: store.0.into(),
                 zone,
                 addresses,
+                replaces: None,
             });
             assert_eq!(response, PlacementResponse::Joined { cluster: ClusterId(1), store });
         }

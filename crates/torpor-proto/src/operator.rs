@@ -1,0 +1,127 @@
+//! What an operator asks of the placement service.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::placement::{NodeInfo, StoreReport};
+use crate::region::RegionDescriptor;
+use crate::{Key, NodeId};
+
+/// Every request is idempotent and answered at once by the leader. A client follows a change by
+/// repeating its request until the [`Progress`] is complete, which also resumes it after a failover.
+/// An unsafe request gives `InvalidArgument` with the reason.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorRequest {
+    /// Gives `Nodes`.
+    ListNodes,
+    /// Moves every replica off a store, and keeps it empty. Gives `Progress`.
+    Drain(NodeId),
+    /// Gives `Progress`, which is complete.
+    UndoDrain(NodeId),
+    /// Asks whether these nodes can stop together. Gives `StopCheck`.
+    CheckStop(Vec<NodeId>),
+    /// Removes a store for good, and rebuilds its replicas in its zone. Gives `Progress`.
+    Remove(NodeId),
+    /// Makes the key a boundary that no automatic merge removes. Gives `Progress`.
+    Split(Key),
+    /// Merges the region that starts at the key into its left neighbor. Gives `Progress`.
+    Merge(Key),
+    /// Moves the replica that the key's region has in the zone of `to`. Gives `Progress`.
+    Move { key: Key, to: NodeId },
+    /// Makes `to` the preferred leader of the key's region. Gives `Progress`.
+    TransferLeader { key: Key, to: NodeId },
+    /// Applies the changes, of which there may be none, and gives `Settings`.
+    UpdateSettings(Vec<Setting>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorResponse {
+    Nodes(NodeList),
+    Progress(Progress),
+    /// The reasons not to stop the nodes. Without any, every Raft group keeps its majority.
+    StopCheck(Vec<String>),
+    Settings(ClusterSettings),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The replicas left on a store, or the steps left for a region. Zero means complete.
+    pub remaining_count: u64,
+    pub remaining_bytes: u64,
+    /// Why nothing can advance at the moment.
+    pub blocker: Option<String>,
+    /// For a request about a key: the region that holds it now.
+    pub region: Option<RegionDescriptor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeList {
+    pub placement_leader: NodeId,
+    /// Ascending by ID. A removed store is listed while a region still names it.
+    pub nodes: Vec<NodeSummary>,
+    /// The splits, merges, moves and leader changes in progress.
+    pub operation_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSummary {
+    pub info: NodeInfo,
+    pub state: NodeState,
+    /// `None` while the node is up. Otherwise, for how long this leader has not heard it.
+    pub down_duration: Option<Duration>,
+    /// A store's latest report.
+    pub report: Option<StoreReport>,
+    pub replica_count: u64,
+    pub preferred_leader_count: u64,
+    pub size_bytes: u64,
+    /// Log entries per second, over all its replicas.
+    pub write_rate: u64,
+    pub neighbor_count: u32,
+    pub incoming_move_count: u32,
+    pub outgoing_move_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    Draining,
+    Removed,
+    /// A placement member that is catching up to replace another.
+    Joining,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// The replicas of a store that has been down for this long are rebuilt in its zone.
+    pub store_down_timeout: Duration,
+    /// How far back past reads and feeds can start.
+    pub history_retention: Duration,
+    /// For how long a transaction can be retried with the same ID.
+    pub retry_window: Duration,
+    pub is_balancing_enabled: bool,
+    pub is_merging_enabled: bool,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self {
+            store_down_timeout: Duration::from_secs(30 * 60),
+            history_retention: Duration::from_secs(60 * 60),
+            retry_window: Duration::from_secs(10 * 60),
+            is_balancing_enabled: true,
+            is_merging_enabled: true,
+        }
+    }
+}
+
+/// A new value for one field of [`ClusterSettings`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    StoreDownTimeout(Duration),
+    HistoryRetention(Duration),
+    RetryWindow(Duration),
+    Balancing(bool),
+    Merging(bool),
+}
