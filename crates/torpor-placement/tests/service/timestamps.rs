@@ -76,17 +76,59 @@ fn repeated_restarts_do_not_push_timestamps_further_ahead() {
     }
 }
 
-#[test]
-fn deposed_leader_issues_nothing() {
-    let mut cluster = Cluster::start(1, Tuning::default());
+fn assert_deposed_leader_issues_nothing(cluster: &mut Cluster) {
     let [leader, follower, _] = cluster.get_roles();
     cluster.pause_member(leader);
     cluster.isolate_member(leader);
-    get_timestamp(&mut cluster, follower);
+    get_timestamp(cluster, follower);
     cluster.resume_member(leader);
     assert!(cluster.get_node(leader).member.as_ref().unwrap().is_leader());
     let reply = cluster.call(leader, |token| Input::GetTimestamp { token });
     assert_eq!(reply.unwrap_err().get_code(), ErrorCode::Unavailable);
+}
+
+#[test]
+fn deposed_leader_issues_nothing() {
+    assert_deposed_leader_issues_nothing(&mut Cluster::start(1, Tuning::default()));
+}
+
+#[test]
+fn acknowledgement_from_an_earlier_term_confirms_nothing() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    cluster.run_for_ms(60_000);
+    let first_leader = cluster.get_roles()[0];
+    // Delays one heartbeat, with a high sequence, until its sender leads again.
+    let usual_delay_us = std::mem::replace(&mut cluster.delay_us, 5_000_000..5_000_001);
+    cluster.run_for_ms(60);
+    cluster.delay_us = usual_delay_us;
+    for _ in MEMBER_IDS {
+        cluster.run_for_ms(500);
+        let leader = cluster.get_roles()[0];
+        cluster.pause_member(leader);
+        cluster.run_for_ms(500);
+        cluster.resume_member(leader);
+    }
+    cluster.run_for_ms(3000);
+    assert_eq!(cluster.get_roles()[0], first_leader);
+    assert_deposed_leader_issues_nothing(&mut cluster);
+}
+
+#[test]
+fn successor_starts_above_a_bound_that_it_did_not_know_to_be_committed() {
+    // The followers learn the commit index from the next heartbeat, so its phase matters.
+    for phase_ms in (0..50).step_by(10) {
+        let mut cluster = Cluster::start(1, Tuning::default());
+        cluster.run_for_ms(phase_ms);
+        let [leader, follower, _] = cluster.get_roles();
+        MEMBER_IDS
+            .into_iter()
+            .for_each(|member| cluster.get_node(member).clock_offset_ms = HOUR_MS);
+        while measure_lead_ms(&mut cluster, follower) < HOUR_MS / 2 {}
+        let before = get_timestamp(&mut cluster, follower);
+        cluster.crash_member(leader);
+        MEMBER_IDS.into_iter().for_each(|member| cluster.get_node(member).clock_offset_ms = 0);
+        assert!(get_timestamp(&mut cluster, follower) > before);
+    }
 }
 
 #[test]

@@ -1,0 +1,36 @@
+# Timestamp service: batching, the bound and elections
+
+**Problem.** Stores suspect themselves after 750 ms without a timestamp, so the service must fail over in
+about half that, without elections on a busy machine, and a timestamp may cost one round trip. All times
+below are simulated (1 ms round trip, 1 ms syncs). Options without numbers were rejected by reasoning.
+
+## Choices
+
+- **4 batches in flight.** With 1, a request that just misses a batch waits two round trips. Without a
+  limit, the leader's message rate follows the store count. 1,000 simultaneous requests make 5 batches.
+- **Confirm through one follower**, the one that answered the last heartbeat first: 2 messages per batch
+  instead of 4. If it dies, the next broadcast confirms within 50 ms.
+- **Renew the bound even when idle.** Stores ask every 100 ms anyway, and an idle mode would make the first
+  request wait for a sync. The whole idle service costs 116 messages/s and 544 log bytes/s.
+- **The bound leads the clock, not the last timestamp.** Otherwise each quick leader change adds 250 ms of
+  lead. After 50 restarts in a row the lead is still at most 250 ms.
+- **Issue just below the bound when a renewal is late.** If only the present clock could be issued, syncs
+  slower than 250 ms would make every bound expire before it commits, and the service would stop for good.
+- **Timeouts run on a clock that counts at most 80 ms per call**, and the member asks for a call every
+  60 ms. Comparing the wake-up with the deadline would miss a pause that ends just at the deadline.
+- **Resign for a slow disk only if both followers are 4 times faster.** An absolute threshold would cause
+  elections, which need syncs, just when a shared disk stalls. With 400 ms syncs everywhere there is none.
+- **Extend election retries by the measured sync latency**, not by exponential backoff, which would still
+  be long when a partition heals.
+
+Failover takes at most 356 ms over 20 heartbeat phases, and 566 ms if the leader can send but not receive.
+
+## Failures
+
+- Random retry delays had nanosecond fractions, and `MonotonicTime` has microseconds. `poll_timeout` rounded
+  down, so a simulated driver spun forever just before the deadline. It now rounds up.
+- Seven safety rules were removed one at a time to test the checker. 100 random seeds caught five: no
+  confirmation, no bound, no wait for an appended decision, no sync before an acknowledgement, and dropping
+  unfinalized commits. They missed two: answering before an entry of the own term is applied, and accepting
+  an acknowledgement from an earlier term. Each of those now has a scripted test that fails without the rule.
+  3,000 seeds pass with all rules.
