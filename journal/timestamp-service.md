@@ -33,4 +33,16 @@ Failover takes at most 356 ms over 20 heartbeat phases, and 566 ms if the leader
   confirmation, no bound, no wait for an appended decision, no sync before an acknowledgement, and dropping
   unfinalized commits. They missed two: answering before an entry of the own term is applied, and accepting
   an acknowledgement from an earlier term. Each of those now has a scripted test that fails without the rule.
-  3,000 seeds pass with all rules.
+  3,000 seeds passed with all rules, and 1,000 after the changes below.
+- The cluster simulator found that a leader whose links lose 60% or delay by 0 to 1.7 s kept its leadership: enough
+  heartbeats arrived to prevent elections, but timestamps took seconds. Longest time to another leader over 50 seeds:
+
+  | Change, cumulative | Delay | Loss |
+  | --- | --- | --- |
+  | Resign unless a follower acknowledged 4 of the last second's 20 heartbeats; ignore heartbeats after a resignation | over 2 s | not run |
+  | Followers relay the resignation to each other | 1.57 s | the same leader in one seed |
+  | Require 8 of 20 | 1.95 s | the same leader in one seed |
+  | The old leader waits 900 ms before it campaigns (it had been winning again) | 1.93 s | 1.24 s |
+  | It repeats the resignation on a timer, not in reply to late acknowledgements | 1.27 s | 1.22 s |
+
+  The price is that no leader is stable if every round trip between members exceeds about 500 ms.

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use torpor_proto::NodeId;
+use torpor_proto::{NodeId, Term};
 
 use crate::clock::RunningTime;
 use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
 
 /// Lets a resignation reach both followers before one of them asks the other for a pre-vote.
 const RESIGNATION_DELAY: Duration = Duration::from_millis(10);
+const RESIGNATION_REPEAT_INTERVAL: Duration = Duration::from_millis(25);
 
 /// How long log syncs currently take.
 #[derive(Clone, Copy)]
@@ -25,8 +26,12 @@ pub(crate) struct ElectionTimer {
     /// The other member that leads the current term, and when it was last heard.
     leader: Option<(NodeId, RunningTime)>,
     deadline: RunningTime,
-    /// This member has campaigned or supported a candidate since it last had a leader.
+    /// This member has campaigned, resigned or supported a candidate since it last had a leader.
     is_election_running: bool,
+    /// The latest term whose leader has resigned. Its late heartbeats must not delay the election.
+    resigned_term: Term,
+    /// When this member next announces its own resignation, until an election starts.
+    announce_resignation_at: Option<RunningTime>,
     rng: SmallRng,
 }
 
@@ -39,6 +44,8 @@ impl ElectionTimer {
             leader: None,
             deadline: RunningTime::ZERO,
             is_election_running: false,
+            resigned_term: Term::default(),
+            announce_resignation_at: None,
             rng: SmallRng::seed_from_u64(config.seed ^ u64::from(config.id.0)),
         };
         timer.deadline = timer.tuning.rank_delay + timer.get_rank_delay(MEMBER_IDS[2]);
@@ -51,6 +58,10 @@ impl ElectionTimer {
 
     pub fn is_election_running(&self) -> bool {
         self.is_election_running
+    }
+
+    pub fn has_leader_resigned(&self, term: Term) -> bool {
+        term <= self.resigned_term
     }
 
     /// A member with a live leader ignores pre-votes, so one cut link deposes nobody. The limit is
@@ -78,16 +89,32 @@ impl ElectionTimer {
         self.deadline = now + self.tuning.election_timeout + self.get_rank_delay(leader);
     }
 
-    /// `leader` can be this member, which then ranks last.
-    pub fn handle_resignation(&mut self, now: RunningTime, leader: NodeId) {
+    /// If `leader` is this member, it leaves the election to the others for long enough that they
+    /// also win it if they miss the resignation.
+    pub fn handle_resignation(&mut self, now: RunningTime, leader: NodeId, term: Term) {
+        self.resigned_term = term;
+        self.announce_resignation_at = (leader == self.id).then_some(now);
         self.leader = None;
-        self.is_election_running = false;
-        self.deadline = now + RESIGNATION_DELAY + self.get_rank_delay(leader);
+        self.is_election_running = leader == self.id;
+        let delay =
+            if leader == self.id { 2 * self.tuning.election_timeout } else { RESIGNATION_DELAY };
+        self.deadline = now + delay + self.get_rank_delay(leader);
+    }
+
+    /// Returns whether to announce the own resignation now. It is repeated, because slow or lossy
+    /// links are one reason to resign.
+    pub fn take_resignation_announcement(&mut self, now: RunningTime) -> bool {
+        let is_due = self.announce_resignation_at.is_some_and(|time| now >= time);
+        if is_due {
+            self.announce_resignation_at = Some(now + RESIGNATION_REPEAT_INTERVAL);
+        }
+        is_due
     }
 
     /// This member campaigns, or has seen a new term whose leader it does not know.
     pub fn restart_election(&mut self, now: RunningTime) {
         self.leader = None;
+        self.announce_resignation_at = None;
         self.is_election_running = true;
         self.deadline = now + self.tuning.rank_delay.mul_f64(self.rng.random_range(1.5..3.0));
     }

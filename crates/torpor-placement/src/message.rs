@@ -10,6 +10,7 @@ use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, NodeId, Term, Timestamp};
 
+use crate::clock::RunningTime;
 use crate::directory::DirectoryRequest;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,17 +33,21 @@ pub(crate) struct LeaderSequence {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Raft(RaftMessage),
+    /// `broadcast_at` is the leader's time if the heartbeat goes to both followers.
     Heartbeat {
         id: LeaderSequence,
         commit: LogPosition,
+        broadcast_at: Option<RunningTime>,
     },
     HeartbeatAck {
         id: LeaderSequence,
+        broadcast_at: Option<RunningTime>,
     },
     /// Carries only the envelope, between members that have nothing else to say.
     Presence,
-    /// The leader of `term` has stepped down.
+    /// The leader of `term` has stepped down. Followers relay this, as its links may be slow.
     Resignation {
+        leader: NodeId,
         term: Term,
     },
     Batch {

@@ -14,11 +14,17 @@ use crate::state::Image;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A follower that has acknowledged no heartbeat for this long is unreachable.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A follower is responsive while it has acknowledged this many of the broadcasts that were sent
+/// within [`RESPONSIVENESS_WINDOW`]. Heavy loss or a long delay fails this test, but not the timeout.
+const MIN_ACKNOWLEDGED_BROADCASTS: usize = 8;
+const RESPONSIVENESS_WINDOW: Duration = Duration::from_secs(1);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Follower {
     id: NodeId,
     acknowledged_at: RunningTime,
+    /// When the newest acknowledged broadcasts were sent, in ascending order.
+    broadcast_times: [RunningTime; MIN_ACKNOWLEDGED_BROADCASTS],
     matched_index: LogIndex,
     /// When to assume that the appends in flight are lost, if the follower is behind.
     retransmit_at: Option<RunningTime>,
@@ -74,6 +80,7 @@ impl Followers {
         let followers = get_peer_ids(leader).map(|id| Follower {
             id,
             acknowledged_at: now,
+            broadcast_times: [now; MIN_ACKNOWLEDGED_BROADCASTS],
             matched_index: LogIndex::default(),
             retransmit_at: None,
             snapshot: None,
@@ -91,6 +98,12 @@ impl Followers {
 
     pub fn count_reachable(&self, now: RunningTime) -> usize {
         self.followers.iter().filter(|follower| follower.is_reachable(now)).count()
+    }
+
+    pub fn has_responsive_majority(&self, now: RunningTime) -> bool {
+        self.followers.iter().any(|follower| {
+            follower.is_reachable(now) && now < follower.broadcast_times[0] + RESPONSIVENESS_WINDOW
+        })
     }
 
     pub fn get_deadline(&self) -> RunningTime {
@@ -122,18 +135,30 @@ impl Followers {
             self.broadcast_at = now + HEARTBEAT_INTERVAL;
         }
         let (id, commit) = (self.allocate_sequence(), raft.get_commit());
+        let broadcast_at = is_broadcast.then_some(now);
         for follower in &self.followers {
             if is_broadcast || follower.id == self.fastest_follower {
-                outbox.push((follower.id, Body::Heartbeat { id, commit }));
+                outbox.push((follower.id, Body::Heartbeat { id, commit, broadcast_at }));
             }
         }
     }
 
-    pub fn handle_heartbeat_ack(&mut self, now: RunningTime, from: NodeId, id: LeaderSequence) {
+    pub fn handle_heartbeat_ack(
+        &mut self,
+        now: RunningTime,
+        from: NodeId,
+        id: LeaderSequence,
+        broadcast_at: Option<RunningTime>,
+    ) {
         if id.term != self.term {
             return;
         }
-        self.get_follower(from).acknowledged_at = now;
+        let follower = self.get_follower(from);
+        follower.acknowledged_at = now;
+        if let Some(time) = broadcast_at.filter(|time| *time > follower.broadcast_times[0]) {
+            follower.broadcast_times[0] = time;
+            follower.broadcast_times.sort_unstable();
+        }
         if id.sequence > self.confirmed_sequence {
             (self.confirmed_sequence, self.fastest_follower) = (id.sequence, from);
         }

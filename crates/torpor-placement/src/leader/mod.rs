@@ -8,7 +8,7 @@ mod timestamps;
 use std::collections::VecDeque;
 
 use torpor_proto::placement::BatchId;
-use torpor_proto::{LogIndex, NodeId, Term};
+use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
 use self::decisions::DecisionPipeline;
@@ -58,7 +58,6 @@ impl<Job> JobQueue<Job> {
 }
 
 pub(crate) struct Leadership {
-    pub term: Term,
     pub followers: Followers,
     id: NodeId,
     /// The entry that opened this term. Nothing is answered before it is applied, because only then
@@ -80,7 +79,6 @@ impl Leadership {
     /// `raft` has just won its election.
     pub fn new(now: RunningTime, id: NodeId, raft: &RaftGroup) -> Self {
         Self {
-            term: raft.get_term(),
             followers: Followers::new(now, id, raft.get_term()),
             id,
             first_index: raft.get_last_index(),

@@ -40,16 +40,14 @@ impl Member {
         let now = self.clock.running;
         match (body, &mut self.leadership) {
             (Body::Raft(message), _) => self.handle_raft_message(from, message),
-            (Body::Heartbeat { id, commit }, _) => {
+            (Body::Heartbeat { id, commit, broadcast_at }, _) => {
                 if self.accept_leader(from, id.term) {
                     self.raft.observe_commit(commit);
                 }
                 // A deposed leader learns the newer term from the envelope.
-                self.outbox.push((from, Body::HeartbeatAck { id }));
+                self.outbox.push((from, Body::HeartbeatAck { id, broadcast_at }));
             }
-            (Body::Resignation { term }, None) if term == self.raft.get_term() => {
-                self.election.handle_resignation(now, from);
-            }
+            (Body::Resignation { leader, term }, None) => self.handle_resignation(leader, term),
             (Body::BatchResult { id, result }, _) => {
                 self.batcher.handle_result(id, result, &mut self.actions);
             }
@@ -58,8 +56,8 @@ impl Member {
                     self.handle_snapshot_chunk(from, chunk);
                 }
             }
-            (Body::HeartbeatAck { id }, Some(leadership)) => {
-                leadership.followers.handle_heartbeat_ack(now, from, id);
+            (Body::HeartbeatAck { id, broadcast_at }, Some(leadership)) => {
+                leadership.followers.handle_heartbeat_ack(now, from, id, broadcast_at);
             }
             (Body::Batch { id, request }, Some(leadership)) => {
                 leadership.add_batch(from, id, request);
@@ -69,15 +67,16 @@ impl Member {
                     snapshot.handle_ack(now, transfer, chunk_index);
                 }
             }
-            (Body::Presence | Body::Resignation { .. }, _)
+            (Body::Presence, _)
+            | (Body::Resignation { .. }, Some(_))
             | (Body::HeartbeatAck { .. } | Body::Batch { .. } | Body::SnapshotAck { .. }, None) => {
             }
         }
     }
 
-    /// Follows `leader` if `term` is the current one, and returns whether it is.
+    /// Follows `leader`, unless `term` is over, and returns whether it did.
     fn accept_leader(&mut self, leader: NodeId, term: Term) -> bool {
-        if term != self.get_term() {
+        if term != self.get_term() || self.election.has_leader_resigned(term) {
             return false;
         }
         assert!(!self.is_leader(), "members {leader} and {} lead term {term}", self.config.id);
@@ -114,26 +113,36 @@ impl Member {
 
     /// Campaigns or resigns when that is due.
     pub(super) fn check_leadership(&mut self) {
-        let now = self.clock.running;
-        let Some(leadership) = &self.leadership else {
-            if now >= self.election.get_deadline(self.get_sync_latencies()) {
-                self.election.restart_election(now);
-                self.raft.campaign();
-                self.counters.add(Counter::Campaigns, 1);
+        let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
+        if let Some(Leadership { followers, .. }) = &self.leadership {
+            if !followers.has_responsive_majority(now)
+                || (followers.count_reachable(now) == 2 && self.is_only_slow_disk())
+            {
+                self.raft.step_down();
+                self.leadership = None;
+                self.election.handle_resignation(now, id, term);
+                self.counters.add(Counter::Resignations, 1);
             }
-            return;
-        };
-        let reachable_count = leadership.followers.count_reachable(now);
-        if reachable_count == 0 || (reachable_count == 2 && self.is_only_slow_disk()) {
-            let term = leadership.term;
-            let resignations =
-                get_peer_ids(self.config.id).map(|to| (to, Body::Resignation { term }));
-            self.outbox.extend(resignations);
-            self.raft.step_down();
-            self.leadership = None;
-            self.election.handle_resignation(now, self.config.id);
-            self.counters.add(Counter::Resignations, 1);
+        } else if now >= self.election.get_deadline(self.get_sync_latencies()) {
+            self.election.restart_election(now);
+            self.raft.campaign();
+            self.counters.add(Counter::Campaigns, 1);
         }
+        if self.election.take_resignation_announcement(now) {
+            self.announce_resignation(id, term);
+        }
+    }
+
+    fn handle_resignation(&mut self, leader: NodeId, term: Term) {
+        if term == self.get_term() && !self.election.has_leader_resigned(term) {
+            self.election.handle_resignation(self.clock.running, leader, term);
+            self.announce_resignation(leader, term);
+        }
+    }
+
+    fn announce_resignation(&mut self, leader: NodeId, term: Term) {
+        let followers = get_peer_ids(self.config.id).into_iter().filter(|peer| *peer != leader);
+        self.outbox.extend(followers.map(|to| (to, Body::Resignation { leader, term })));
     }
 
     /// Resigning helps only if the other two members form a majority with much faster disks.

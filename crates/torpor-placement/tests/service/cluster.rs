@@ -20,6 +20,7 @@ use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 const STORE: NodeId = NodeId(4);
 pub const ONE_WAY_DELAY_US: u64 = 500;
+const USUAL_DELAY_US: Range<u64> = ONE_WAY_DELAY_US..ONE_WAY_DELAY_US + 1;
 
 #[derive(Default)]
 pub struct Node {
@@ -44,6 +45,8 @@ pub struct Cluster {
     pub rng: SmallRng,
     pub loss_probability: f64,
     pub delay_us: Range<u64>,
+    /// Limits `loss_probability` and `delay_us` to the links of this member.
+    pub degraded_member: Option<NodeId>,
     /// Each is a sender and a receiver.
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
     /// The answers to stores, by the sequence of their batch ID.
@@ -62,7 +65,8 @@ impl Cluster {
             now: MonotonicTime(0),
             rng: SmallRng::seed_from_u64(seed),
             loss_probability: 0.0,
-            delay_us: ONE_WAY_DELAY_US..ONE_WAY_DELAY_US + 1,
+            delay_us: USUAL_DELAY_US,
+            degraded_member: None,
             cut_links: BTreeSet::new(),
             answers: BTreeMap::new(),
             replies: BTreeMap::new(),
@@ -256,10 +260,14 @@ impl Cluster {
         let node = self.get_node(from);
         match action {
             Action::Send { to, message: NodeMessage::Member(payload), .. } => {
-                if !self.cut_links.contains(&(from, to))
-                    && !self.rng.random_bool(self.loss_probability)
+                let is_affected = self.degraded_member.is_none_or(|id| id == from || id == to);
+                let (loss_probability, delay_us) = match is_affected {
+                    true => (self.loss_probability, self.delay_us.clone()),
+                    false => (0.0, USUAL_DELAY_US),
+                };
+                if !self.cut_links.contains(&(from, to)) && !self.rng.random_bool(loss_probability)
                 {
-                    let delay = Duration::from_micros(self.rng.random_range(self.delay_us.clone()));
+                    let delay = Duration::from_micros(self.rng.random_range(delay_us));
                     let key = (self.now + delay, self.allocate_id());
                     self.in_transit.insert(key, (to, Input::FromMember { from, payload }));
                 }

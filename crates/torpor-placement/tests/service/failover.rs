@@ -42,6 +42,24 @@ fn leader_that_hears_nobody_resigns() {
 }
 
 #[test]
+fn leader_with_slow_or_lossy_links_gives_way() {
+    for (delay_us, loss_probability, timeout_ms) in
+        [(0..1_700_000, 0.0, 2000), (0..1000, 0.6, 4000)]
+    {
+        let durations = (0..50).map(|seed| {
+            let mut cluster = Cluster::start(seed, Tuning::default());
+            let (leader, started_at) = (cluster.get_roles()[0], cluster.now);
+            cluster.degraded_member = Some(leader);
+            (cluster.delay_us, cluster.loss_probability) = (delay_us.clone(), loss_probability);
+            cluster.run_until(timeout_ms, |cluster| cluster.sum_counter(Counter::ElectionsWon) > 1);
+            assert_ne!(cluster.get_roles()[0], leader, "seed {seed}");
+            cluster.now - started_at
+        });
+        println!("loss {loss_probability}: longest failover {:?}", durations.max().unwrap());
+    }
+}
+
+#[test]
 fn follower_with_the_longer_log_campaigns_at_once() {
     for lagging_index in [1, 2] {
         let mut cluster = Cluster::start(1, Tuning::default());
