@@ -11,7 +11,7 @@ use torpor_store::{ControlInput, WorkerInput};
 
 use super::host::StoreHost;
 use super::worker::WorkerItem;
-use super::{Admission, Store};
+use super::{Admission, REQUEST_BACKLOG_LIMIT, Store};
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
@@ -31,7 +31,7 @@ pub struct StoreCore {
 /// One worker's share of a received batch.
 #[derive(Default)]
 struct WorkerBatch {
-    /// Evaluated at the first item, and valid for the whole batch.
+    /// The worker's queues are examined once, at the first item.
     admission: Option<Admission>,
     items: Vec<WorkerItem>,
     bytes: usize,
@@ -49,6 +49,9 @@ impl Dispatch<'_> {
         let batch = &mut self.batches[worker_index];
         let admission =
             batch.admission.get_or_insert_with(|| self.store.get_admission(worker_index));
+        if batch.items.len() >= REQUEST_BACKLOG_LIMIT.item_count {
+            *admission = Admission::Internal.min(*admission);
+        }
         (*admission >= required).then_some(batch)
     }
 

@@ -8,7 +8,7 @@ mod startup;
 mod worker;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::AtomicUsize;
 
 use tokio::runtime::Handle;
 use torpor_proto::request::RegionOperation;
@@ -27,8 +27,6 @@ use crate::node::Node;
 const REQUEST_BACKLOG_LIMIT: Backlog = Backlog { item_count: 8192, bytes: 64 << 20 };
 /// A queue of this size also drops messages, and refuses the requests that complete earlier work.
 const MESSAGE_BACKLOG_LIMIT: Backlog = Backlog { item_count: 131_072, bytes: 256 << 20 };
-/// The number of unfinished blocking tasks at which clients' requests are refused.
-const TASK_BACKLOG_LIMIT: usize = 4096;
 
 /// What a worker accepts from outside the store. The inputs from the control, the log and the
 /// tasks are always accepted, so the leader checks continue under any load.
@@ -55,6 +53,7 @@ struct Store {
     checkpointer: Checkpointer,
     /// Runs the gateway, and the workers' tasks on its blocking pool.
     client_runtime: Handle,
+    /// The tasks that are queued or running there.
     task_count: AtomicUsize,
 }
 
@@ -65,9 +64,7 @@ impl Store {
         let reaches = |limit| backlogs.iter().any(|backlog| backlog.reaches(limit));
         if reaches(MESSAGE_BACKLOG_LIMIT) {
             Admission::Nothing
-        } else if reaches(REQUEST_BACKLOG_LIMIT)
-            || self.task_count.load(Ordering::Relaxed) >= TASK_BACKLOG_LIMIT
-        {
+        } else if reaches(REQUEST_BACKLOG_LIMIT) {
             Admission::Internal
         } else {
             Admission::Everything

@@ -18,6 +18,11 @@ use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 
+/// The number of unfinished blocking tasks at which reads that need one are refused.
+const TASK_BACKLOG_LIMIT: usize = 4096;
+/// This many tasks of one batch share a thread wake-up. More would serialize too many disk reads.
+const TASKS_PER_THREAD: usize = 8;
+
 pub enum WorkerItem {
     Request { target: ReplyTarget, request: RegionRequest },
     PollFeed { target: ReplyTarget, poll: Box<FeedPoll> },
@@ -102,6 +107,8 @@ impl WorkerThread {
 
     fn perform_actions(&mut self, handle: &WorkerHandle) {
         let store = &self.store;
+        let is_pool_full = store.task_count.load(Ordering::Relaxed) >= TASK_BACKLOG_LIMIT;
+        let mut tasks = Vec::new();
         for action in self.worker.drain_actions() {
             match action {
                 WorkerAction::Send { to, message } => add_message(&mut self.outbox, to, message),
@@ -115,7 +122,14 @@ impl WorkerThread {
                     let position = AppendPosition { writer_index: self.index, sequence };
                     store.node.append_log(position, record);
                 }
-                WorkerAction::RunTask(task) => spawn_task(store.clone(), self.index, task),
+                WorkerAction::RunTask(task) if !is_pool_full => tasks.push(task),
+                WorkerAction::RunTask(task) => match task.refuse() {
+                    Ok((token, reply)) => {
+                        store.node.metrics.add(Metric::QueueFullRefusals, 1);
+                        self.outbox.add_reply(handle.take_target(token), reply);
+                    }
+                    Err(task) => tasks.push(*task),
+                },
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),
             }
         }
@@ -124,6 +138,10 @@ impl WorkerThread {
         if !self.control_inputs.is_empty() {
             store.run_control(self.control_inputs.drain(..));
         }
+        let mut tasks = tasks.into_iter();
+        while tasks.len() > 0 {
+            spawn_tasks(store.clone(), self.index, tasks.by_ref().take(TASKS_PER_THREAD).collect());
+        }
     }
 }
 
@@ -131,19 +149,25 @@ fn add_message(outbox: &mut Outbox, to: NodeId, message: RegionMessage) {
     outbox.add_message(to, message.get_lane(), &NodeMessage::Region(message));
 }
 
-fn spawn_task(store: Arc<Store>, worker_index: usize, task: Task) {
-    store.task_count.fetch_add(1, Ordering::Relaxed);
-    store.node.metrics.add(Metric::BlockingTasks, 1);
+/// Runs `tasks` in order on one thread of the blocking pool.
+fn spawn_tasks(store: Arc<Store>, worker_index: usize, tasks: Vec<Task>) {
+    let task_count = tasks.len();
+    store.task_count.fetch_add(task_count, Ordering::Relaxed);
+    store.node.metrics.add(Metric::BlockingTasks, task_count as u64);
     store.client_runtime.clone().spawn_blocking(move || {
         let (handle, mut outbox) = (&store.workers[worker_index], store.node.create_outbox());
-        match task.run(&*store.engine) {
-            TaskOutput::Reply { token, reply } => {
-                outbox.add_reply(handle.take_target(token), reply)
+        for task in tasks {
+            match task.run(&*store.engine) {
+                TaskOutput::Reply { token, reply } => {
+                    outbox.add_reply(handle.take_target(token), reply);
+                }
+                TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
+                TaskOutput::ToWorker(result) => {
+                    handle.push_input(WorkerInput::TaskFinished(result))
+                }
             }
-            TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
-            TaskOutput::ToWorker(result) => handle.push_input(WorkerInput::TaskFinished(result)),
         }
         outbox.send_output();
-        store.task_count.fetch_sub(1, Ordering::Relaxed);
+        store.task_count.fetch_sub(task_count, Ordering::Relaxed);
     });
 }

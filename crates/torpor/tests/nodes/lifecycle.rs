@@ -5,11 +5,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use torpor_api::direct::direct_client::DirectClient;
-use torpor_api::direct::{self, Envelope, Handshake};
-use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
-use torpor_proto::txn::AttemptId;
-use torpor_proto::{Error, RegionId, Timestamp};
 
 use crate::harness::{
     MEMBERS, SPARE, STORES, TestCluster, TestNode, assert_contains, run_command, wait_until,
@@ -146,35 +141,4 @@ async fn invalid_settings_are_refused_before_the_data_directory_is_created() {
         assert_contains(&run_command(&arguments).await.unwrap_err(), expected);
         assert!(!data_path.exists(), "{flag}");
     }
-}
-
-#[tokio::test]
-async fn direct_stream_refuses_internal_operations_and_ends_at_a_malformed_batch() {
-    let cluster = TestCluster::create().await;
-    let url = format!("http://{}", cluster.nodes[STORES[0]].get_address());
-    let (sender, receiver) = futures::channel::mpsc::unbounded();
-    let mut request = tonic::Request::new(receiver);
-    Handshake::default().write(request.metadata_mut());
-    let mut client = DirectClient::connect(url).await.unwrap();
-    let mut replies = client.exchange(request).await.unwrap().into_inner();
-    let mut exchange = async |payload: Vec<u8>| {
-        sender.unbounded_send(Envelope { payload: payload.into() }).unwrap();
-        let payload = replies.message().await?.unwrap().payload;
-        Ok::<_, tonic::Status>(direct::decode_batch::<Reply>(&payload).next().map(Result::unwrap))
-    };
-    let encode_request = |id, operation| {
-        let mut payload = Vec::new();
-        let request = Request::Region(RegionRequest { region: RegionId(1), operation });
-        direct::append_entry(&mut payload, id, &request);
-        payload
-    };
-
-    assert_eq!(exchange(Vec::new()).await.unwrap(), None);
-    let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
-    let resolve = encode_request(7, RegionOperation::Resolve { attempt, commit_ts: None });
-    assert!(matches!(exchange(resolve).await, Ok(Some((7, Err(Error::InvalidArgument(_)))))));
-    let status = encode_request(8, RegionOperation::GetReplicaStatus);
-    assert!(matches!(exchange(status).await, Ok(Some((8, Ok(Response::Replica(_)))))));
-    assert_eq!(exchange(vec![9, 0x7f]).await.unwrap_err().code(), tonic::Code::InvalidArgument);
-    cluster.connect_client().await.put("key", "value").await.unwrap();
 }

@@ -1,5 +1,6 @@
 //! Tests of `torpor placement`, `torpor store` and `torpor init` as real processes on loopback.
 
+mod direct_stream;
 mod faults;
 mod harness;
 mod lifecycle;
