@@ -42,6 +42,8 @@ pub(super) enum FaultKind {
     ReorderMessages,
     BreakConnections,
     PauseProcess,
+    /// The target resumes with no news of what happened, and with its clients' requests queued.
+    PauseAndCutFromPeers,
     PauseWorker,
     Kill,
     PowerLoss,
@@ -103,6 +105,9 @@ pub(super) fn draw_faults(
             Fault::PauseWorker { store: node, worker_index: random.draw_usize(0, worker_count - 1) }
         }
         FaultKind::PauseProcess | FaultKind::PauseWorker => Fault::PauseProcess(node),
+        FaultKind::PauseAndCutFromPeers => {
+            return vec![Fault::CutLinks(Links::between(node, peers)), Fault::PauseProcess(node)];
+        }
         FaultKind::Kill => Fault::Crash { node, is_power_loss: false },
         FaultKind::PowerLoss => lose_power(node),
         FaultKind::ZonePowerLoss => return zone.iter().map(lose_power).collect(),
