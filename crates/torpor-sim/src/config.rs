@@ -89,7 +89,7 @@ impl ClusterConfig {
                 .map(|_| random.draw_usize(1, max_worker_count))
                 .collect(),
             region_count,
-            store_tuning: draw_store_tuning(random, region_count as usize),
+            store_tuning: draw_store_tuning(random, region_count as usize, latencies),
             member_tuning: draw_member_tuning(random),
             latencies,
             checkpoint_interval: random.draw_log_uniform_ms(1000, 64_000),
@@ -100,12 +100,19 @@ impl ClusterConfig {
 }
 
 /// Draws each bound as tiny, small or the default. The timeouts stay, since P4 is stated for them.
-fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::Tuning {
+fn draw_store_tuning(
+    random: &mut Random,
+    region_count: usize,
+    latencies: Latencies,
+) -> torpor_store::Tuning {
     let default = torpor_store::Tuning::default();
-    // These two keep at least the default's ratio to a full store of 20,000 replicas, or P4 would
-    // fail for the setting alone.
+    // A bound that limits throughput stays in proportion to the work, or P4 would fail for the
+    // setting alone. The defaults take 10 batches to elect a full store, 2 rounds to send its
+    // claims, and 20 chunks to send a full region.
     let tiny_campaign_count = region_count.div_ceil(10);
     let tiny_claim_count = region_count.div_ceil(8);
+    let chunk_round_trip = 3 * latencies.cross_zone + latencies.disk + latencies.scheduling;
+    let tiny_chunk_bytes = 100 * (1 + chunk_round_trip.as_millis() as usize);
     torpor_store::Tuning {
         hibernation_delay: random.choose(&[Duration::from_millis(50), default.hibernation_delay]),
         max_campaigns: random.choose(&[tiny_campaign_count, default.max_campaigns]),
@@ -113,7 +120,11 @@ fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::
         max_pending_requests: random.choose(&[16, 64, default.max_pending_requests]),
         max_log_tail_bytes: random.choose(&[1, 1000, default.max_log_tail_bytes]),
         recent_write_bytes: random.choose(&[1, 2000, default.recent_write_bytes]),
-        snapshot_chunk_bytes: random.choose(&[300, 3000, default.snapshot_chunk_bytes]),
+        snapshot_chunk_bytes: random.choose(&[
+            tiny_chunk_bytes,
+            10_000,
+            default.snapshot_chunk_bytes,
+        ]),
         feed_frame_bytes: random.choose(&[500, 3000, default.feed_frame_bytes]),
         ..default
     }

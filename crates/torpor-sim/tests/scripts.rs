@@ -175,3 +175,35 @@ fn outage_of_the_timestamp_service_causes_no_election() {
     assert_eq!(cluster.count_raft_messages(REGION, start), 0);
     cluster.verify();
 }
+
+#[test]
+fn clock_of_a_dead_member_still_outvotes_a_wrong_one() {
+    let Fixture { mut cluster, .. } = create_fixture();
+    let progress = start_consumer(&mut cluster);
+    let leader = cluster.get_placement_leader().unwrap();
+    let follower = (NodeSet::MEMBERS - leader).to_vec()[0];
+    cluster.inject(Fault::Crash { node: follower, is_power_loss: true });
+    cluster.inject(Fault::StepClock { node: leader, offset_ms: -3_600_000 });
+    cluster.advance(5 * SECOND);
+
+    assert!(get_lag(&cluster, &progress) < SECOND);
+    cluster.verify();
+}
+
+#[test]
+fn voter_with_a_hung_disk_does_not_prolong_an_election() {
+    let Fixture { mut cluster, leader, followers: [hung, lagging] } = create_fixture();
+    cluster.inject(Fault::HangDisk(hung));
+    cluster.put(&get_key(REGION, 0), "new").unwrap();
+    let cut = cluster.inject(Fault::CutLinks(Links::between(leader, [hung, lagging])));
+    cluster.spawn(cluster.get_clients()[0], async |session| {
+        session.put(get_key(REGION, 1), "uncommitted").await
+    });
+    cluster.advance(4 * SECOND);
+    cluster.repair(cut);
+
+    let start = cluster.get_time();
+    cluster.put(&get_key(REGION, 0), "newer").unwrap();
+    assert!(cluster.get_time() - start < SECOND);
+    cluster.verify();
+}

@@ -126,8 +126,12 @@ impl Stall<'_> {
 }
 
 fn is_reachable(connectivity: &Connectivity, region: &RegionDescriptor, consumer: NodeId) -> bool {
-    // The service takes the median of three clocks, so with two wrong ones it has no real time.
-    let has_real_time = (connectivity.correct_clocks & NodeSet::MEMBERS).count_nodes() >= 2;
+    // The service takes the median of three clocks, so a wrong one must be outvoted by the others.
+    let correct_members = connectivity.correct_clocks & NodeSet::MEMBERS;
+    let has_real_time = correct_members == NodeSet::MEMBERS
+        || connectivity
+            .find_majorities(NodeSet::MEMBERS)
+            .any(|pair| correct_members.contains_all(pair));
     has_real_time
         && connectivity.find_majorities(get_voter_stores(region)).any(|majority| {
             majority.iter().any(|store| connectivity.reaches_timestamp_service(store))

@@ -71,14 +71,16 @@ impl Replica {
     }
 
     /// Once a round. A leader that commits nothing although both followers are healthy has a fault
-    /// that the checks do not show. It steps down, and leaves the election to them.
+    /// that the checks do not show. So may one that hears neither follower, since they may still
+    /// hear it. It steps down, and leaves the election to them.
     pub(crate) fn check_commit_progress(&mut self, context: &mut Context) {
         let mut voters = self.state.descriptor.voters.iter();
         let is_healthy = voters.all(|voter| !context.liveness.is_suspected(voter.store));
-        let is_leader = self.is_leader();
+        let may_step_down =
+            self.is_leader() && (is_healthy || !self.has_answering_majority(context));
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_commit().index;
-        let is_waiting = is_leader && is_healthy && commit_index < awake.group.get_last_index();
+        let is_waiting = may_step_down && commit_index < awake.group.get_last_index();
         if !is_waiting || awake.commit_progress.0 != commit_index {
             awake.commit_progress = (commit_index, context.running_time);
         }
@@ -98,6 +100,10 @@ impl Replica {
             if self.is_leader() { Some(context.config.store) } else { self.get_claimant() };
         if leader.is_some_and(|store| !context.liveness.is_suspected(store)) {
             context.counters.increment(Counter::PreVotesIgnored);
+            return false;
+        }
+        // The vote itself needs a sync, so a granted pre-vote would only start a hopeless term.
+        if context.liveness.health == Health::DiskStalled {
             return false;
         }
         if self.is_leader() || context.campaigns.is_in_progress(self.get_region_id()) {
