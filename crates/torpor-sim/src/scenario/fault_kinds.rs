@@ -52,6 +52,8 @@ pub(super) enum FaultKind {
     SlowDisk,
     HangDisk,
     StepClock,
+    /// The timestamp service's time goes back, and its leader is replaced meanwhile.
+    StepMemberClocksAndKill,
 }
 
 /// Returns the faults to inject together. Broken connections need no repair, so they happen here.
@@ -116,6 +118,12 @@ pub(super) fn draw_faults(
             Fault::SlowDisk { node, max_latency: random.draw_log_uniform_ms(10, 2560) }
         }
         FaultKind::HangDisk => Fault::HangDisk(node),
+        FaultKind::StepMemberClocksAndKill => {
+            let steps = NodeSet::MEMBERS.iter().map(|node| Fault::StepClock { node, offset_ms: -2000 });
+            let leader = cluster.get_placement_leader();
+            let kill = leader.map(|node| Fault::Crash { node, is_power_loss: false });
+            return kill.into_iter().chain(steps).collect();
+        }
         FaultKind::StepClock => {
             let offset_ms =
                 random.choose(&[100, 2000, 20_000, 3_600_000]) * random.choose(&[-1, 1]);
