@@ -119,7 +119,8 @@ pub(super) fn draw_faults(
         }
         FaultKind::HangDisk => Fault::HangDisk(node),
         FaultKind::StepMemberClocksAndKill => {
-            let steps = NodeSet::MEMBERS.iter().map(|node| Fault::StepClock { node, offset_ms: -2000 });
+            let steps =
+                NodeSet::MEMBERS.iter().map(|node| Fault::StepClock { node, offset_ms: -2000 });
             let leader = cluster.get_placement_leader();
             let kill = leader.map(|node| Fault::Crash { node, is_power_loss: false });
             return kill.into_iter().chain(steps).collect();
