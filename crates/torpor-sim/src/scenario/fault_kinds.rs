@@ -42,6 +42,8 @@ pub(super) enum FaultKind {
     ReorderMessages,
     BreakConnections,
     PauseProcess,
+    /// The target resumes with no news of what happened, and with its clients' requests queued.
+    PauseAndCutFromPeers,
     PauseWorker,
     Kill,
     PowerLoss,
@@ -50,6 +52,8 @@ pub(super) enum FaultKind {
     SlowDisk,
     HangDisk,
     StepClock,
+    /// The timestamp service's time goes back, and its leader is replaced meanwhile.
+    StepMemberClocksAndKill,
 }
 
 /// Returns the faults to inject together. Broken connections need no repair, so they happen here.
@@ -103,6 +107,9 @@ pub(super) fn draw_faults(
             Fault::PauseWorker { store: node, worker_index: random.draw_usize(0, worker_count - 1) }
         }
         FaultKind::PauseProcess | FaultKind::PauseWorker => Fault::PauseProcess(node),
+        FaultKind::PauseAndCutFromPeers => {
+            return vec![Fault::CutLinks(Links::between(node, peers)), Fault::PauseProcess(node)];
+        }
         FaultKind::Kill => Fault::Crash { node, is_power_loss: false },
         FaultKind::PowerLoss => lose_power(node),
         FaultKind::ZonePowerLoss => return zone.iter().map(lose_power).collect(),
@@ -111,6 +118,13 @@ pub(super) fn draw_faults(
             Fault::SlowDisk { node, max_latency: random.draw_log_uniform_ms(10, 2560) }
         }
         FaultKind::HangDisk => Fault::HangDisk(node),
+        FaultKind::StepMemberClocksAndKill => {
+            let steps =
+                NodeSet::MEMBERS.iter().map(|node| Fault::StepClock { node, offset_ms: -2000 });
+            let leader = cluster.get_placement_leader();
+            let kill = leader.map(|node| Fault::Crash { node, is_power_loss: false });
+            return kill.into_iter().chain(steps).collect();
+        }
         FaultKind::StepClock => {
             let offset_ms =
                 random.choose(&[100, 2000, 20_000, 3_600_000]) * random.choose(&[-1, 1]);
