@@ -15,7 +15,7 @@ pub fn to_status(error: Error) -> Status {
         ErrorCode::Conflict => Code::Aborted,
         ErrorCode::OutcomeUnknown => Code::Unknown,
         ErrorCode::Unavailable => Code::Unavailable,
-        ErrorCode::Overloaded => Code::ResourceExhausted,
+        ErrorCode::Overloaded | ErrorCode::DiskFull => Code::ResourceExhausted,
         ErrorCode::TooOld => Code::OutOfRange,
         ErrorCode::TooLarge | ErrorCode::InvalidArgument => Code::InvalidArgument,
     };

@@ -74,6 +74,7 @@ impl SyntheticCluster {
         let indexes = parse_key(&range.start).unwrap_or(0)
             ..parse_key(&range.end).unwrap_or(self.region_count);
         let regions = indexes.take(limit as usize).map(|index| RegionDescriptor {
+            replica_move: None,
             id: RegionId(index + 1),
             epoch: Epoch(1),
             range: KeyRange::new(get_bound(index), get_bound(index + 1)),

@@ -69,12 +69,16 @@ impl LogWriter {
                 self.unsynced_positions.push(position);
             }
             LogCommand::AppendWitness { record } => self.append_record(Stream::Witness, &record),
-            LogCommand::StartSegment => self.newest_segment = Some(self.log.start_segment()?),
+            LogCommand::StartSegment => {
+                self.newest_segment = Some(self.log.start_segment()?);
+                self.node.get_core().inspect(|core| core.handle_segment_started());
+            }
             LogCommand::DeleteOldSegments => {
                 self.sync_log()?;
                 let segment = self.newest_segment.take().expect("a checkpoint starts a segment");
                 self.log.delete_segments_before(segment)?;
                 self.node.metrics.add(Metric::LogTruncations, 1);
+                self.node.get_core().inspect(|core| core.handle_segments_deleted());
             }
             LogCommand::Stop { reason } => {
                 self.log.sync()?;

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use torpor_log::{FileDisk, Log, ReplayError, Stream, SyncPosition};
@@ -46,6 +47,14 @@ pub trait Core: Send + Sync {
 
     /// `segment_bytes` is the log's growth since the last checkpoint, or 0 during a checkpoint.
     fn handle_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64);
+
+    /// Runs on the log thread, before the new segment takes its first record.
+    fn handle_segment_started(&self) {}
+
+    fn handle_segments_deleted(&self) {}
+
+    /// Hands over leadership. The future ends within a few seconds, also if that is impossible.
+    fn prepare_stop(&self) -> BoxFuture<'_, ()>;
 
     fn collect_samples(&self) -> Vec<Sample>;
 }

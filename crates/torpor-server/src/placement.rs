@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
 use torpor_proto::message::NodeMessage;
@@ -200,6 +201,10 @@ impl Core for MemberDriver {
                 state.member.handle_input(now, unix_ms, Input::LogSynced { sequence });
             });
         }
+    }
+
+    fn prepare_stop(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

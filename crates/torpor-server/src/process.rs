@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
@@ -68,10 +68,9 @@ pub fn run_node(
     let peer_runtime = create_runtime("peer", thread_count.div_ceil(4), 4)?;
     let client_runtime = create_runtime("client", thread_count, (2 * thread_count).max(4))?;
     let result = client_runtime.block_on(async {
-        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-            tokio::spawn(exit_on_signal(signal(kind)?));
-        }
+        let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let (process, peer_listener) = Process::open(options, role, peer_runtime.handle()).await?;
+        tokio::spawn(stop_on_signal(process.clone(), signals));
         start(&process, peer_listener).await?;
         process.health.set_service_status("", ServingStatus::Serving).await;
         tracing::info!(address = process.addresses.client, "serving");
@@ -88,10 +87,23 @@ fn create_runtime(name: &str, thread_count: usize, blocking_count: usize) -> Res
     Ok(builder.enable_all().build()?)
 }
 
-/// Everything acknowledged is already durable, so there is nothing to save.
-async fn exit_on_signal(mut signal: tokio::signal::unix::Signal) {
-    signal.recv().await;
+/// Everything acknowledged is already durable, so a second signal may skip the preparation.
+async fn stop_on_signal(process: Arc<Process>, [mut terminate, mut interrupt]: [Signal; 2]) {
+    let mut wait_for_signal = async || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    wait_for_signal().await;
     tracing::info!("stopping on a signal");
+    if let Ok(core) = process.get_core() {
+        process.health.set_service_status("", ServingStatus::NotServing).await;
+        tokio::select! {
+            () = core.prepare_stop() => {}
+            () = wait_for_signal() => {}
+        }
+    }
     fatal::exit_process(0)
 }
 

@@ -1,6 +1,7 @@
 //! The settings of `torpor placement` and `torpor store`, from flags and a configuration file.
 
 use std::io::IsTerminal;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 const MIN_MEMORY: ByteSize = ByteSize::mb(8);
+const MIN_SIZE_SETTING: ByteSize = ByteSize::kb(64);
 const DEFAULT_HOST: &str = "127.0.0.1";
 
 #[derive(clap::Args)]
@@ -76,7 +78,13 @@ struct TuningTable {
     election_duration: Option<Duration>,
     #[serde(with = "humantime_serde")]
     hibernation_delay: Option<Duration>,
+    #[serde(with = "humantime_serde")]
+    leader_return_delay: Option<Duration>,
+    leader_returns_per_second: Option<NonZeroU32>,
     checkpoint_bytes: Option<ByteSize>,
+    snapshot_bytes_per_second: Option<ByteSize>,
+    split_bytes: Option<ByteSize>,
+    split_write_rate: Option<NonZeroU32>,
 }
 
 impl NodeArgs {
@@ -119,8 +127,19 @@ impl ConfigFile {
             leader_timeout: table.leader_timeout.unwrap_or(defaults.leader_timeout),
             election_duration: table.election_duration.unwrap_or(defaults.election_duration),
             hibernation_delay: table.hibernation_delay.unwrap_or(defaults.hibernation_delay),
+            leader_return_delay: table.leader_return_delay.unwrap_or(defaults.leader_return_delay),
+            leader_returns_per_second: (table.leader_returns_per_second)
+                .map_or(defaults.leader_returns_per_second, u32::from),
+            snapshot_bytes_per_second: (table.snapshot_bytes_per_second)
+                .map_or(defaults.snapshot_bytes_per_second, |size| size.as_u64()),
+            split_bytes: table.split_bytes.map_or(defaults.split_bytes, |size| size.as_u64()),
+            split_write_rate: table.split_write_rate.map_or(defaults.split_write_rate, u32::from),
             ..defaults
         };
+        ensure!(
+            tuning.split_bytes.min(tuning.snapshot_bytes_per_second) >= MIN_SIZE_SETTING.as_u64(),
+            "tuning.split_bytes and tuning.snapshot_bytes_per_second must be at least 64KB"
+        );
         ensure!(
             tuning.round_interval.min(tuning.election_duration) >= Duration::from_millis(1),
             "tuning.round_interval and tuning.election_duration must be at least 1ms"

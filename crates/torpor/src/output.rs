@@ -63,6 +63,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::Unavailable => {
             "check --endpoints and `torpor status`, or start a local cluster with `torpor cluster up`"
         }
+        ErrorCode::DiskFull => "nothing was written; `torpor node list` shows the full stores",
         ErrorCode::Overloaded => "nothing was written; lower the request rate and try again",
         ErrorCode::TooOld => "history is kept for 1 hour; use a later timestamp",
         ErrorCode::TooLarge => {

@@ -73,7 +73,7 @@ pub async fn create_initial_replicas(
         if regions.is_empty() {
             break;
         }
-        torpor_store::create_replicas(engine, &regions);
+        torpor_store::create_replicas(engine, store, &regions);
         offset += regions.len() as u64;
     }
     engine.flush();

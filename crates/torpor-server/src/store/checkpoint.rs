@@ -1,61 +1,131 @@
-//! Truncates the log when it has grown by `checkpoint_bytes`.
+//! Truncates the log, in the steps that [`WorkerInput::Checkpoint`] lists.
+
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
 use torpor_store::WorkerInput;
 
 use super::Store;
+use crate::log_writer::AppendPosition;
 
-#[derive(Default)]
+/// A log of this age is truncated below `checkpoint_bytes` too, so that a restart replays little.
+const MAX_LOG_AGE: Duration = Duration::from_secs(60);
+/// A smaller log replays in milliseconds, so an idle store does not flush its engine for it.
+const MIN_OLD_LOG_BYTES: u64 = 1 << 20;
+
 struct CheckpointState {
+    /// A request during a checkpoint starts another one after it.
+    is_requested: bool,
     is_running: bool,
+    started_count: u64,
+    last_start_time: Instant,
     ready_worker_count: usize,
+    are_segments_deleted: bool,
+    /// Each worker's last append that the log thread has written.
+    synced_sequences: Vec<u64>,
 }
 
 pub struct Checkpointer {
     checkpoint_bytes: u64,
     state: Mutex<CheckpointState>,
     changed: Condvar,
+    finished_count: watch::Sender<u64>,
 }
 
 impl Checkpointer {
-    pub fn new(checkpoint_bytes: usize) -> Self {
-        let checkpoint_bytes = checkpoint_bytes as u64;
-        Self { checkpoint_bytes, state: Mutex::default(), changed: Condvar::new() }
+    pub fn new(checkpoint_bytes: usize, worker_count: usize) -> Self {
+        let state = CheckpointState {
+            is_requested: false,
+            is_running: false,
+            started_count: 0,
+            last_start_time: Instant::now(),
+            ready_worker_count: 0,
+            are_segments_deleted: false,
+            synced_sequences: vec![0; worker_count],
+        };
+        Self {
+            checkpoint_bytes: checkpoint_bytes as u64,
+            state: Mutex::new(state),
+            changed: Condvar::new(),
+            finished_count: watch::Sender::new(0),
+        }
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut CheckpointState)) {
+        update(&mut self.state.lock());
+        self.changed.notify_one();
+    }
+
+    pub fn request_checkpoint(&self) {
+        self.update_state(|state| state.is_requested = true);
+    }
+
+    /// Returns once a checkpoint that started after this call has finished.
+    pub async fn complete_checkpoint(&self) {
+        let started_count = self.state.lock().started_count;
+        self.request_checkpoint();
+        let mut finished_count = self.finished_count.subscribe();
+        let _ = finished_count.wait_for(|&count| count > started_count).await;
     }
 
     /// The worker has already queued the appends that replace its old records.
     pub fn report_worker_ready(&self) {
-        self.state.lock().ready_worker_count += 1;
-        self.changed.notify_one();
+        self.update_state(|state| state.ready_worker_count += 1);
+    }
+
+    pub fn report_segments_deleted(&self) {
+        self.update_state(|state| state.are_segments_deleted = true);
+    }
+
+    /// Runs on the log thread, after each sync.
+    pub fn report_log_synced(&self, positions: &[AppendPosition], segment_bytes: u64) {
+        let mut state = self.state.lock();
+        for position in positions {
+            state.synced_sequences[position.writer_index] = position.sequence;
+        }
+        let is_old =
+            segment_bytes >= MIN_OLD_LOG_BYTES && state.last_start_time.elapsed() >= MAX_LOG_AGE;
+        if !state.is_running && (is_old || segment_bytes >= self.checkpoint_bytes) {
+            state.is_requested = true;
+            self.changed.notify_one();
+        }
     }
 }
 
 impl Store {
-    /// Runs on the log thread, after each sync.
-    pub fn start_checkpoint_if_due(&self, segment_bytes: u64) {
-        if segment_bytes < self.checkpointer.checkpoint_bytes {
-            return;
-        }
-        let mut state = self.checkpointer.state.lock();
-        if !state.is_running {
-            *state = CheckpointState { is_running: true, ready_worker_count: 0 };
-            // The log's queue is in order, so whatever a worker appends for this checkpoint goes to
-            // the new segment.
-            self.node.start_log_segment();
-            self.workers.iter().for_each(|worker| worker.push_input(WorkerInput::Checkpoint));
+    /// Runs on the log thread, which writes records only when it syncs them: the old segments end
+    /// exactly at the synced sequences.
+    pub fn start_worker_checkpoints(&self) {
+        let sequences = self.checkpointer.state.lock().synced_sequences.clone();
+        for (worker, truncated_sequence) in self.workers.iter().zip(sequences) {
+            worker.push_input(WorkerInput::Checkpoint { truncated_sequence });
         }
     }
 
     /// The body of the checkpoint thread, which exists because an engine flush blocks.
-    pub fn finish_checkpoints(&self) {
-        let Checkpointer { state, changed, .. } = &self.checkpointer;
+    pub fn run_checkpoints(&self) {
+        let Checkpointer { state, changed, finished_count, .. } = &self.checkpointer;
         loop {
-            let is_pending =
-                |state: &mut CheckpointState| state.ready_worker_count < self.workers.len();
-            changed.wait_while(&mut state.lock(), is_pending);
+            let mut guard = state.lock();
+            changed.wait_while(&mut guard, |state| !state.is_requested);
+            (guard.is_requested, guard.is_running) = (false, true);
+            (guard.ready_worker_count, guard.are_segments_deleted) = (0, false);
+            guard.started_count += 1;
+            guard.last_start_time = Instant::now();
+            drop(guard);
+
+            self.node.start_log_segment();
+            let worker_count = self.workers.len();
+            changed.wait_while(&mut state.lock(), |state| state.ready_worker_count < worker_count);
             self.engine.flush();
             self.node.delete_old_log_segments();
-            *state.lock() = CheckpointState::default();
+            changed.wait_while(&mut state.lock(), |state| !state.are_segments_deleted);
+            for worker in &self.workers {
+                worker.push_input(WorkerInput::CheckpointFinished);
+            }
+            state.lock().is_running = false;
+            finished_count.send_modify(|count| *count += 1);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use torpor_proto::Timestamp;
 use torpor_proto::message::Lane;
 use torpor_proto::placement::{Decision, DecisionRequest};
@@ -28,13 +28,14 @@ struct ControlState {
 pub struct ControlDriver {
     state: Mutex<ControlState>,
     timer: Timer,
+    handed_over: Notify,
 }
 
 impl ControlDriver {
     pub fn new(control: Control, outbox: Outbox) -> Self {
         let (timestamp_waiters, decision_waiters) = (TokenTable::new(), TokenTable::new());
         let state = ControlState { control, outbox, timestamp_waiters, decision_waiters };
-        Self { state: Mutex::new(state), timer: Timer::new() }
+        Self { state: Mutex::new(state), timer: Timer::new(), handed_over: Notify::new() }
     }
 
     pub fn collect_samples(&self) -> Vec<Sample> {
@@ -52,6 +53,12 @@ impl Store {
             self.run_control([]);
             self.control.timer.wait_for_expiry().await;
         }
+    }
+
+    /// Returns once the store leads no region, which is never if a region has no other majority.
+    pub async fn hand_over_leadership(&self) {
+        self.run_control([ControlInput::HandOver]);
+        self.control.handed_over.notified().await;
     }
 
     pub fn request_timestamp(&self) -> oneshot::Receiver<Option<Timestamp>> {
@@ -101,6 +108,7 @@ impl Store {
                 ControlAction::Decision { token, decision } => {
                     let _ = state.decision_waiters.remove_waiter(token.0).send(decision);
                 }
+                ControlAction::HandedOver => self.control.handed_over.notify_one(),
             }
         }
         self.control.timer.schedule(state.control.poll_timeout());

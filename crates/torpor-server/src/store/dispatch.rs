@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 use torpor_proto::Error;
 use torpor_proto::message::NodeMessage;
@@ -161,7 +162,19 @@ impl Core for StoreCore {
         for &AppendPosition { writer_index, sequence } in positions {
             self.store.workers[writer_index].push_input(WorkerInput::LogSynced { sequence });
         }
-        self.store.start_checkpoint_if_due(segment_bytes);
+        self.store.checkpointer.report_log_synced(positions, segment_bytes);
+    }
+
+    fn handle_segment_started(&self) {
+        self.store.start_worker_checkpoints();
+    }
+
+    fn handle_segments_deleted(&self) {
+        self.store.checkpointer.report_segments_deleted();
+    }
+
+    fn prepare_stop(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.store.prepare_stop())
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::thread;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use super::checkpoint::Checkpointer;
 use super::control::{ControlDriver, MAX_WORKER_COUNT};
 use super::dispatch::StoreCore;
 use super::host::StoreHost;
+use super::tasks::TaskPools;
 use super::worker::{WorkerHandle, WorkerThread};
 use crate::bootstrap::client::Endpoints;
 use crate::bootstrap::join;
@@ -92,9 +92,9 @@ async fn start_store(
         engine,
         workers: workers.iter().map(|_| WorkerHandle::new()).collect(),
         control: ControlDriver::new(control, node.create_outbox()),
-        checkpointer: Checkpointer::new(options.get_checkpoint_bytes()),
+        checkpointer: Checkpointer::new(options.get_checkpoint_bytes(), workers.len()),
         client_runtime: process.client_runtime.clone(),
-        task_count: AtomicUsize::new(0),
+        task_pools: TaskPools::new(workers.len())?,
         node,
     });
     start_gateway(process, &store);
@@ -103,7 +103,7 @@ async fn start_store(
         thread::Builder::new().name(format!("worker-{index}")).spawn(|| worker_thread.run())?;
     }
     process.peer_runtime.spawn(store.clone().run_control_timer());
-    thread::Builder::new().name("checkpoint".into()).spawn(move || store.finish_checkpoints())?;
+    thread::Builder::new().name("checkpoint".into()).spawn(move || store.run_checkpoints())?;
     Ok(())
 }
 

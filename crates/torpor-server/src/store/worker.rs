@@ -2,14 +2,13 @@
 //! log, one for the control and one for each destination.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
 use torpor_proto::request::RegionRequest;
 use torpor_proto::{MonotonicTime, NodeId};
-use torpor_store::{ControlInput, Task, TaskOutput, Token, Worker, WorkerAction, WorkerInput};
+use torpor_store::{ControlInput, Token, Worker, WorkerAction, WorkerInput};
 
 use super::{Store, list_samples};
 use crate::clock;
@@ -17,11 +16,6 @@ use crate::inbox::Inbox;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
-
-/// The number of unfinished blocking tasks at which reads that need one are refused.
-const TASK_BACKLOG_LIMIT: usize = 4096;
-/// This many tasks of one batch share a thread wake-up. More would serialize too many disk reads.
-const TASKS_PER_THREAD: usize = 8;
 
 pub enum WorkerItem {
     Request { target: ReplyTarget, request: RegionRequest },
@@ -52,7 +46,7 @@ impl WorkerHandle {
         Token(self.targets.lock().insert_waiter(target))
     }
 
-    fn take_target(&self, token: Token) -> ReplyTarget {
+    pub fn take_target(&self, token: Token) -> ReplyTarget {
         self.targets.lock().remove_waiter(token.0)
     }
 }
@@ -107,7 +101,7 @@ impl WorkerThread {
 
     fn perform_actions(&mut self, handle: &WorkerHandle) {
         let store = &self.store;
-        let is_pool_full = store.task_count.load(Ordering::Relaxed) >= TASK_BACKLOG_LIMIT;
+        let is_pool_full = store.task_pools.is_read_queue_full();
         let mut tasks = Vec::new();
         for action in self.worker.drain_actions() {
             match action {
@@ -130,6 +124,7 @@ impl WorkerThread {
                     }
                     Err(task) => tasks.push(*task),
                 },
+                WorkerAction::RequestCheckpoint => store.checkpointer.request_checkpoint(),
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),
             }
         }
@@ -138,36 +133,12 @@ impl WorkerThread {
         if !self.control_inputs.is_empty() {
             store.run_control(self.control_inputs.drain(..));
         }
-        let mut tasks = tasks.into_iter();
-        while tasks.len() > 0 {
-            spawn_tasks(store.clone(), self.index, tasks.by_ref().take(TASKS_PER_THREAD).collect());
+        if !tasks.is_empty() {
+            store.spawn_tasks(self.index, tasks);
         }
     }
 }
 
-fn add_message(outbox: &mut Outbox, to: NodeId, message: RegionMessage) {
+pub fn add_message(outbox: &mut Outbox, to: NodeId, message: RegionMessage) {
     outbox.add_message(to, message.get_lane(), &NodeMessage::Region(message));
-}
-
-/// Runs `tasks` in order on one thread of the blocking pool.
-fn spawn_tasks(store: Arc<Store>, worker_index: usize, tasks: Vec<Task>) {
-    let task_count = tasks.len();
-    store.task_count.fetch_add(task_count, Ordering::Relaxed);
-    store.node.metrics.add(Metric::BlockingTasks, task_count as u64);
-    store.client_runtime.clone().spawn_blocking(move || {
-        let (handle, mut outbox) = (&store.workers[worker_index], store.node.create_outbox());
-        for task in tasks {
-            match task.run(&*store.engine) {
-                TaskOutput::Reply { token, reply } => {
-                    outbox.add_reply(handle.take_target(token), reply);
-                }
-                TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
-                TaskOutput::ToWorker(result) => {
-                    handle.push_input(WorkerInput::TaskFinished(result))
-                }
-            }
-        }
-        outbox.send_output();
-        store.task_count.fetch_sub(task_count, Ordering::Relaxed);
-    });
 }

@@ -16,7 +16,8 @@ fn create_frontier() -> Frontier {
     let (range, start_ts) = (KeyRange::default(), Timestamp(10));
     let mut frontier = Frontier::new(vec![range.clone()], start_ts, start_ts, Delivery::Ordered);
     let voters = (1..=3).map(|id| Peer { replica: ReplicaId(id), store: NodeId(id) }).collect();
-    let descriptor = RegionDescriptor { id: REGION, epoch: Epoch(1), range, voters };
+    let descriptor =
+        RegionDescriptor { id: REGION, epoch: Epoch(1), range, voters, replica_move: None };
     assert!(frontier.insert_page(RoutePage::from_descriptors(&[descriptor]).unwrap()));
     assert_eq!(build_poll(&mut frontier).added.len(), 1);
     frontier

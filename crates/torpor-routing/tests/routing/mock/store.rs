@@ -62,6 +62,7 @@ impl Model {
         let get_bound = |i| if i % region_count == 0 { Key::new() } else { make_key(10 * i) };
         let regions: Vec<_> = (0..region_count)
             .map(|index| RegionDescriptor {
+                replica_move: None,
                 id: RegionId(index as u64 + 1),
                 epoch: Epoch(1),
                 range: KeyRange::new(get_bound(index), get_bound(index + 1)),
@@ -202,7 +203,7 @@ impl Model {
                 Ok(Response::Lock(self.lock_part(region, *lock)))
             }
             RegionOperation::Commit(_) | RegionOperation::Lock(_) => Err(Error::StaleRoute(region)),
-            RegionOperation::Resolve { attempt, commit_ts } => {
+            RegionOperation::Resolve { attempt, commit_ts, .. } => {
                 self.resolve_locks(attempt, commit_ts, Some(region));
                 Ok(Response::Done)
             }
