@@ -17,6 +17,10 @@ use torpor_proto::{Key, KeyRange, Timestamp, TxnId, Value};
 use torpor_rocksdb::RocksEngine;
 use torpor_store::engine::{Engine, Version, WriteBatch};
 
+/// The allocator of the `torpor` binary.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const THREAD_COUNT: usize = 4;
 const RANGE_COUNT: usize = 2_000_000;
 const HOT_RANGE_COUNT: usize = 3000;
@@ -30,6 +34,7 @@ const CALL_NAMES: [&str; 6] = ["write", "get_outcome", "validate", "hot_get", "c
 struct Arguments {
     #[arg(long, default_value_t = 150_000)]
     txn_per_s: usize,
+    /// The run takes longer if the engine falls behind `txn_per_s`.
     #[arg(long, default_value_t = 60)]
     duration_s: u64,
     #[arg(long, default_value_t = 4096)]
@@ -236,17 +241,17 @@ impl Worker<'_> {
         self.measure_scan();
     }
 
-    /// Returns the CPU time of this thread.
-    fn run_mix(&mut self, arguments: &Arguments) -> Duration {
+    /// Returns the CPU time of this thread, and the elapsed time.
+    fn run_mix(&mut self, arguments: &Arguments) -> (Duration, Duration) {
         let interval =
             Duration::from_secs((TXNS_PER_STEP * THREAD_COUNT) as u64) / arguments.txn_per_s as u32;
         let (start, mut scheduled) = (Instant::now(), Duration::ZERO);
-        while start.elapsed().as_secs() < arguments.duration_s {
+        while scheduled.as_secs() < arguments.duration_s {
             self.run_step();
             scheduled += interval;
             thread::sleep(scheduled.saturating_sub(start.elapsed()));
         }
-        read_clock(ClockId::ThreadCPUTime)
+        (read_clock(ClockId::ThreadCPUTime), start.elapsed())
     }
 }
 
@@ -257,6 +262,7 @@ fn run_phase<T: Send>(
     run: impl Fn(&mut Worker) -> T + Sync,
 ) -> Vec<T> {
     let Worker { engine, unflushed_bytes, .. } = workers[0];
+    let mut slowest_flush = Duration::ZERO;
     let results = thread::scope(|scope| {
         let threads: Vec<_> =
             workers.iter_mut().map(|worker| scope.spawn(|| run(worker))).collect();
@@ -264,11 +270,14 @@ fn run_phase<T: Send>(
             thread::sleep(Duration::from_millis(10));
             if unflushed_bytes.load(Relaxed) >= flush_bytes {
                 unflushed_bytes.store(0, Relaxed);
+                let start = Instant::now();
                 engine.flush();
+                slowest_flush = slowest_flush.max(start.elapsed());
             }
         }
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
+    eprintln!("the slowest flush took {slowest_flush:.1?}");
     engine.flush();
     loop {
         let start_cpu = read_clock(ClockId::ProcessCPUTime);
@@ -285,7 +294,12 @@ fn read_process_counter(file_name: &str, label: &str) -> usize {
     words.nth(1).map_or(0, |number| number.parse().unwrap())
 }
 
-fn print_report(workers: &[Worker], background_time: Duration, written_bytes: usize, seconds: u64) {
+fn print_report(
+    workers: &[Worker],
+    background_time: Duration,
+    written_bytes: usize,
+    elapsed: Duration,
+) {
     let txn_count: usize = workers.iter().map(|worker| worker.statistics[0].count).sum();
     let divide_us = |time: Duration, count: usize| time.as_secs_f64() * 1e6 / count as f64;
     let mut total_time = background_time;
@@ -307,7 +321,7 @@ fn print_report(workers: &[Worker], background_time: Duration, written_bytes: us
     println!(
         "{:.2} µs/txn in total, {} txn/s, {} bytes/txn written, {} MiB peak memory",
         divide_us(total_time, txn_count),
-        txn_count / seconds as usize,
+        txn_count * 1000 / elapsed.as_millis() as usize,
         written_bytes / txn_count,
         read_process_counter("status", "VmHWM:") >> 10
     );
@@ -334,8 +348,10 @@ fn main() {
     let start_cpu = read_clock(ClockId::ProcessCPUTime);
     let start_bytes = read_process_counter("io", "wchar:");
     let worker_times = run_phase(&mut workers, flush_bytes, |worker| worker.run_mix(&arguments));
-    let background_time =
-        read_clock(ClockId::ProcessCPUTime) - start_cpu - worker_times.into_iter().sum();
+    let background_time = read_clock(ClockId::ProcessCPUTime)
+        - start_cpu
+        - worker_times.iter().map(|times| times.0).sum();
+    let elapsed = worker_times.iter().map(|times| times.1).max().unwrap();
     let written_bytes = read_process_counter("io", "wchar:") - start_bytes;
-    print_report(&workers, background_time, written_bytes, arguments.duration_s);
+    print_report(&workers, background_time, written_bytes, elapsed);
 }

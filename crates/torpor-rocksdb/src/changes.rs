@@ -1,75 +1,86 @@
-//! Reads of the change index, whose entries are ordered by time bucket and then by key.
+//! Reads of the changes to a key range, in timestamp order.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rocksdb::DB;
-use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{Key, KeyRange, Timestamp};
+use torpor_proto::txn::{CommittedWrite, Mutation};
+use torpor_proto::{KeyRange, Timestamp};
 use torpor_store::engine::ChangePage;
 
-use crate::cursor::Cursor;
+use crate::database::Family;
 use crate::error::OrAbort;
-use crate::format::{
-    FormatError, decode_change_key, decode_write, encode_bounds, encode_bucket_prefix,
-    encode_version_key, get_bucket,
-};
+use crate::first_entries::FirstEntries;
+use crate::format::{Bounds, FormatError, VERSION_SPACE, decode_write, get_commit_ts};
+use crate::pack::{PackReader, get_bucket};
+use crate::view::View;
 
-/// Costs one seek for each bucket in which the store has any change, and one get for each version.
-pub fn read_changes(
-    db: &DB,
-    range: &KeyRange,
-    from: Timestamp,
-    to: Timestamp,
-    byte_limit: usize,
-) -> ChangePage {
-    let bounds = (encode_bucket_prefix(get_bucket(from)), encode_bucket_prefix(get_bucket(to) + 1));
-    let mut cursor = Cursor::new(db, bounds);
-    cursor.iterator.seek_to_first();
-    let mut writes = Vec::new();
-    let mut page_bytes = 0;
-    while let Some((key, _)) = cursor.get_entry() {
-        let bucket = get_bucket(decode_change_key(key).or_abort(db.path()).1);
-        let mut changes = read_bucket(&mut cursor, bucket, range);
-        changes.retain(|(commit_ts, _)| from < *commit_ts && *commit_ts <= to);
-        changes.sort_unstable();
-        for txn_changes in changes.chunk_by(|left, right| left.0 == right.0) {
-            let write = read_write(db, txn_changes);
-            let commit_ts = write.commit_ts;
+/// The least that [`CommittedWrite::count_bytes`] returns.
+const MIN_WRITE_BYTES: usize = size_of::<CommittedWrite>() + size_of::<Mutation>();
+
+impl View<'_> {
+    /// Costs a step for each buffered version in `range`, two seeks for each group of the change
+    /// index in the page's interval, and a get for each version returned.
+    pub fn read_changes(
+        &self,
+        range: &KeyRange,
+        from: Timestamp,
+        to: Timestamp,
+        byte_limit: usize,
+    ) -> ChangePage {
+        let bounds = Bounds::from_range(VERSION_SPACE, range);
+        let mut txns =
+            FirstEntries::<Timestamp, BTreeSet<Vec<u8>>>::new(byte_limit, MIN_WRITE_BYTES);
+        let add_change = |txns: &mut FirstEntries<_, BTreeSet<_>>, version_key: &[u8]| {
+            let commit_ts = get_commit_ts(version_key);
+            if from < commit_ts
+                && commit_ts <= to
+                && let Some(keys) = txns.get_or_insert(commit_ts)
+            {
+                keys.insert(version_key.to_vec());
+            }
+        };
+        let to_bucket = |timestamp: &Timestamp| get_bucket(timestamp.physical_ms());
+        let mut reader =
+            PackReader::new(self.database, Family::Changes, to_bucket(&from)..=to_bucket(&to));
+        while let Some((bucket, _)) = reader.get_group()
+            && txns.get_ceiling().is_none_or(|ceiling| bucket <= to_bucket(ceiling))
+        {
+            reader.read_group(&bounds, |key, _| add_change(&mut txns, key));
+        }
+        for buffer in self.iterate_buffers() {
+            buffer.visit_versions(&bounds, |key, _| add_change(&mut txns, key));
+        }
+
+        let mut writes = Vec::new();
+        let mut page_bytes = 0;
+        for (commit_ts, version_keys) in txns.entries {
+            let write = self.read_write(&version_keys);
             page_bytes += write.count_bytes();
             writes.push(Arc::new(write));
             if page_bytes > byte_limit {
                 return ChangePage { writes, to: commit_ts };
             }
         }
-        cursor.advance_to(&encode_bucket_prefix(bucket + 1));
+        ChangePage { writes, to }
     }
-    ChangePage { writes, to }
-}
 
-fn read_bucket(cursor: &mut Cursor, bucket: u64, range: &KeyRange) -> Vec<(Timestamp, Key)> {
-    let (start, end) = encode_bounds(&encode_bucket_prefix(bucket), range);
-    cursor.advance_to(&start);
-    let mut changes = Vec::new();
-    while let Some((key, _)) = cursor.get_entry().filter(|(key, _)| **key < *end) {
-        let (user_key, commit_ts) = decode_change_key(key).or_abort(cursor.directory);
-        changes.push((commit_ts, user_key));
-        cursor.iterator.next();
+    /// Joins versions of one transaction.
+    fn read_write(&self, version_keys: &BTreeSet<Vec<u8>>) -> CommittedWrite {
+        let parts = version_keys.iter().map(|key| self.read_part(key));
+        let joined = parts.reduce(|mut write, part| {
+            write.mutations.extend(part.mutations);
+            write
+        });
+        joined.expect("version_keys is not empty")
     }
-    changes
-}
 
-/// Joins the versions that `changes` names, which are of one transaction and sorted by key.
-fn read_write(db: &DB, changes: &[(Timestamp, Key)]) -> CommittedWrite {
-    let parts = changes.iter().map(|(commit_ts, key)| {
-        let version = db.get_pinned(encode_version_key(key, *commit_ts)).or_abort(db.path());
-        let version = version.ok_or(FormatError("change index: an entry has no version"));
-        version
-            .and_then(|version| decode_write(key.clone(), *commit_ts, &version))
-            .or_abort(db.path())
-    });
-    let joined = parts.reduce(|mut write, part| {
-        write.mutations.extend(part.mutations);
-        write
-    });
-    joined.expect("changes is not empty")
+    fn read_part(&self, key: &[u8]) -> CommittedWrite {
+        let decode = |version: &[u8]| decode_write(key, version);
+        let decode_exact = |found: &[u8], version: &[u8]| (found == key).then(|| decode(version));
+        self.iterate_buffers()
+            .find_map(|buffer| buffer.find_version(key, decode_exact)?)
+            .or_else(|| self.database.read_value(Family::Versions, key, decode))
+            .unwrap_or(Err(FormatError("change index: an entry has no version")))
+            .or_abort(self.database.get_directory())
+    }
 }

@@ -1,10 +1,18 @@
-//! A bounded RocksDB iterator that never mistakes an error for the end of the data.
+//! A RocksDB iterator that never mistakes an error for the end of the data, and its walks over rows.
 
 use std::path::Path;
 
-use rocksdb::{DB, DBRawIterator, ReadOptions};
+use rocksdb::DBRawIterator;
+use torpor_proto::Timestamp;
+use torpor_store::engine::Version;
 
 use crate::error::OrAbort;
+use crate::format::{
+    EngineKey, append_timestamp, decode_version, get_commit_ts, get_row_end, get_row_prefix,
+};
+
+/// After this many steps within one row, a seek is cheaper than further steps.
+const MAX_STEPS: usize = 16;
 
 /// Sees the data as of its creation.
 pub struct Cursor<'a> {
@@ -12,14 +20,7 @@ pub struct Cursor<'a> {
     pub directory: &'a Path,
 }
 
-impl<'a> Cursor<'a> {
-    /// Returns an unpositioned cursor over `[start, end)`.
-    pub fn new(db: &'a DB, (start, end): (Vec<u8>, Vec<u8>)) -> Self {
-        let mut options = ReadOptions::default();
-        options.set_iterate_range(start..end);
-        Self { iterator: db.raw_iterator_opt(options), directory: db.path() }
-    }
-
+impl Cursor<'_> {
     /// Returns the current key and value, or `None` outside the bounds.
     pub fn get_entry(&self) -> Option<(&[u8], &[u8])> {
         let entry = self.iterator.item();
@@ -27,5 +28,60 @@ impl<'a> Cursor<'a> {
             self.iterator.status().or_abort(self.directory);
         }
         entry
+    }
+
+    /// Returns the current version, if it is of the row with `row_prefix`.
+    pub fn get_version(&self, row_prefix: &[u8]) -> Option<Version> {
+        let (key, version) = self.get_entry().filter(|(key, _)| key.starts_with(row_prefix))?;
+        Some(decode_version(key, version).or_abort(self.directory))
+    }
+
+    /// Moves forward to the first entry at or above `target`.
+    pub fn advance_to(&mut self, target: &[u8]) {
+        for _ in 0..MAX_STEPS {
+            if self.get_entry().is_none_or(|(key, _)| key >= target) {
+                return;
+            }
+            self.iterator.next();
+        }
+        self.iterator.seek(target);
+    }
+
+    /// Moves past the current row. Returns its prefix and its newest version at or below `read_ts`.
+    pub fn take_row(
+        &mut self,
+        read_ts: Timestamp,
+        is_reverse: bool,
+    ) -> Option<(EngineKey, Option<Version>)> {
+        let row_prefix = EngineKey::from_slice(get_row_prefix(self.get_entry()?.0));
+        let version = if is_reverse {
+            self.retreat_past(&row_prefix, read_ts)
+        } else {
+            self.advance_past(&row_prefix, read_ts)
+        };
+        Some((row_prefix, version))
+    }
+
+    fn advance_past(&mut self, row_prefix: &[u8], read_ts: Timestamp) -> Option<Version> {
+        self.advance_to(&append_timestamp(row_prefix, read_ts));
+        let newest = self.get_version(row_prefix);
+        self.advance_to(&get_row_end(row_prefix));
+        newest
+    }
+
+    fn retreat_past(&mut self, row_prefix: &[u8], read_ts: Timestamp) -> Option<Version> {
+        let mut newest = None;
+        for _ in 0..MAX_STEPS {
+            match self.get_entry().filter(|(key, _)| key.starts_with(row_prefix)) {
+                None => return newest,
+                Some((key, _)) if get_commit_ts(key) > read_ts => {}
+                Some(_) => newest = self.get_version(row_prefix),
+            }
+            self.iterator.prev();
+        }
+        self.iterator.seek(append_timestamp(row_prefix, read_ts));
+        newest = self.get_version(row_prefix);
+        self.iterator.seek_for_prev(row_prefix);
+        newest
     }
 }

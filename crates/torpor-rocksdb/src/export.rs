@@ -1,54 +1,159 @@
-//! The export of a key range for a snapshot. Its cursor is the first engine key not yet examined.
+//! The export of a key range for a snapshot: retry records by bucket and key, then versions by key.
+//!
+//! The position is the first engine key not yet returned. It does not depend on which layer holds
+//! the data, so it stays valid across flushes and restarts.
+
+use std::iter;
 
 use bytes::Bytes;
-use rocksdb::DB;
+use itertools::Itertools;
 use torpor_proto::message::DataChunk;
+use torpor_proto::txn::{CommittedWrite, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
+use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
+use crate::database::Family;
 use crate::error::OrAbort;
+use crate::first_entries::FirstEntries;
 use crate::format::{
-    RETRY_SPACE, VERSION_SPACE, decode_retry_record, decode_version_key, decode_write,
-    encode_bounds, encode_history_end,
+    Bounds, EngineKey, RETRY_SPACE, TIMESTAMP_BYTES, VERSION_SPACE, decode_retry_record,
+    decode_write, get_commit_ts, get_first_try_ms, get_row_end, get_row_prefix,
 };
+use crate::pack::{PackReader, get_bucket};
+use crate::view::View;
 
-pub fn export_chunk(
-    db: &DB,
-    range: &KeyRange,
+type KeyedWrite = (EngineKey, CommittedWrite);
+
+struct Export<'a> {
+    view: &'a View<'a>,
+    range: &'a KeyRange,
     since: Timestamp,
-    position: &[u8],
     byte_limit: usize,
-) -> Option<DataChunk> {
-    if !matches!(position, [] | [RETRY_SPACE | VERSION_SPACE, ..]) {
-        return None;
+    chunk: DataChunk,
+    chunk_bytes: usize,
+}
+
+impl View<'_> {
+    pub fn export_chunk(
+        &self,
+        range: &KeyRange,
+        since: Timestamp,
+        position: &[u8],
+        byte_limit: usize,
+    ) -> Option<DataChunk> {
+        let chunk = DataChunk::default();
+        let mut export = Export { view: self, range, since, byte_limit, chunk, chunk_bytes: 0 };
+        match position {
+            [] => export.add_retry_records((0, &[])),
+            [RETRY_SPACE, rest @ ..] if rest.len() > TIMESTAMP_BYTES => {
+                export.add_retry_records(get_retry_rank(position));
+            }
+            [VERSION_SPACE, ..] => {}
+            _ => return None,
+        }
+        if export.chunk.next_cursor.is_none() {
+            export.add_versions(position);
+        }
+        Some(export.chunk)
     }
-    let mut chunk = DataChunk::default();
-    let mut chunk_bytes = 0;
-    for space in [RETRY_SPACE, VERSION_SPACE] {
-        let mut cursor = Cursor::new(db, encode_bounds(&[space], range));
-        cursor.iterator.seek(position);
-        while let Some((key, value)) = cursor.get_entry() {
-            if chunk_bytes > byte_limit {
-                chunk.next_cursor = Some(Bytes::copy_from_slice(key));
-                return Some(chunk);
+}
+
+fn get_retry_rank(key: &[u8]) -> (u64, &[u8]) {
+    (get_bucket(get_first_try_ms(key)), key)
+}
+
+impl Export<'_> {
+    /// Counts an item of `item_bytes` if the chunk has room, and otherwise ends the chunk at `key`.
+    fn reserve_item(&mut self, key: &[u8], item_bytes: usize) -> bool {
+        if self.chunk_bytes > self.byte_limit {
+            self.chunk.next_cursor = Some(Bytes::copy_from_slice(key));
+            return false;
+        }
+        self.chunk_bytes += item_bytes;
+        true
+    }
+
+    fn add_retry_records(&mut self, start: (u64, &[u8])) {
+        let directory = self.view.database.get_directory();
+        let bounds = Bounds::from_range(RETRY_SPACE, self.range);
+        let mut records = FirstEntries::new(self.byte_limit, size_of::<RetryRecord>());
+        let add_record = |records: &mut FirstEntries<_, Vec<u8>>, key: &[u8], value: &[u8]| {
+            let rank = get_retry_rank(key);
+            if rank >= start
+                && decode_retry_record(key, value).or_abort(directory).recorded_ts > self.since
+                && let Some(slot) = records.get_or_insert((rank.0, key.to_vec()))
+            {
+                value.clone_into(slot);
             }
-            if space == RETRY_SPACE {
-                let record = decode_retry_record(key, value).or_abort(db.path());
-                if record.recorded_ts > since {
-                    chunk_bytes += key.len() + value.len();
-                    chunk.retry_records.push(record);
-                }
-            } else {
-                let (user_key, commit_ts) = decode_version_key(key).or_abort(db.path());
-                if commit_ts <= since {
-                    cursor.advance_to(&encode_history_end(&user_key));
-                    continue;
-                }
-                chunk_bytes += key.len() + value.len();
-                chunk.writes.push(decode_write(user_key, commit_ts, value).or_abort(db.path()));
+        };
+        let buckets = start.0..=get_bucket(u64::MAX);
+        let mut reader = PackReader::new(self.view.database, Family::RetryRecords, buckets);
+        while let Some((bucket, _)) = reader.get_group()
+            && records.get_ceiling().is_none_or(|ceiling: &(u64, _)| bucket <= ceiling.0)
+        {
+            reader.read_group(&bounds, |key, value| add_record(&mut records, key, value));
+        }
+        for buffer in self.view.iterate_buffers().rev() {
+            buffer.visit_retry_records(&bounds, |key, value| add_record(&mut records, key, value));
+        }
+        for ((_, key), value) in records.entries {
+            if !self.reserve_item(&key, size_of::<RetryRecord>() + key.len() + value.len()) {
+                return;
             }
-            cursor.iterator.next();
+            self.chunk.retry_records.push(decode_retry_record(&key, &value).or_abort(directory));
         }
     }
-    Some(chunk)
+
+    fn add_versions(&mut self, position: &[u8]) {
+        let (view, since) = (self.view, self.since);
+        let mut bounds = Bounds::from_range(VERSION_SPACE, self.range);
+        bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
+        let mut cursor = view.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        cursor.iterator.seek_to_first();
+        let mut layers: Vec<Box<dyn Iterator<Item = KeyedWrite>>> =
+            vec![Box::new(iter::from_fn(|| take_flushed_write(&mut cursor, since)))];
+        for buffer in view.iterate_buffers() {
+            let mut remaining = bounds.clone();
+            let take_write = move || take_buffered_write(view, buffer, &mut remaining, since);
+            layers.push(Box::new(iter::from_fn(take_write)));
+        }
+        let merged = layers.into_iter().kmerge_by(|left, right| left.0 < right.0);
+        for (key, write) in merged.dedup_by(|left, right| left.0 == right.0) {
+            if !self.reserve_item(&key, write.count_bytes()) {
+                return;
+            }
+            self.chunk.writes.push(write);
+        }
+    }
+}
+
+fn take_flushed_write(cursor: &mut Cursor, since: Timestamp) -> Option<KeyedWrite> {
+    loop {
+        let (key, version) = cursor.get_entry()?;
+        if get_commit_ts(key) > since {
+            let write = (key.into(), decode_write(key, version).or_abort(cursor.directory));
+            cursor.iterator.next();
+            return Some(write);
+        }
+        cursor.advance_to(&get_row_end(get_row_prefix(key)));
+    }
+}
+
+fn take_buffered_write(
+    view: &View,
+    buffer: &WriteBuffer,
+    remaining: &mut Bounds,
+    since: Timestamp,
+) -> Option<KeyedWrite> {
+    loop {
+        let key = buffer.find_edge(remaining, false)?;
+        if get_commit_ts(&key) > since {
+            remaining.start.clone_from(&key);
+            remaining.start.push(0);
+            let write = buffer.find_version(&key, decode_write).expect("a buffer only grows");
+            return Some((key, write.or_abort(view.database.get_directory())));
+        }
+        remaining.start = get_row_end(get_row_prefix(&key));
+    }
 }

@@ -2,51 +2,77 @@
 //!
 //! | Key | Value |
 //! | --- | --- |
-//! | `c`, time bucket, user key, commit timestamp | empty |
 //! | `m`, region ID | region record |
-//! | `r`, anchor key, transaction ID, first try | [`RetryRecord`] fields |
-//! | `v`, user key, inverted commit timestamp | version header, user value |
+//! | `r`, anchor key, transaction ID, first try | recorded timestamp, outcome |
+//! | `v`, user key, inverted commit timestamp | mutation kind, version header, user value |
 //!
 //! Integers are big-endian. A user key has each zero byte escaped as `00 ff` and ends with `00 01`,
 //! which preserves its order whatever follows it.
 
-use bytes::{Buf, BufMut, Bytes};
-use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord, TxnHeader};
+use bytes::{Buf, BufMut};
+use smallvec::SmallVec;
+use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
+use torpor_store::engine::Version;
 
 pub const REGION_SPACE: u8 = b'm';
 pub const RETRY_SPACE: u8 = b'r';
 pub const VERSION_SPACE: u8 = b'v';
-const CHANGE_SPACE: u8 = b'c';
+pub const TIMESTAMP_BYTES: usize = 8;
 
-/// A bucket of the change index spans 1,024 ms.
-const BUCKET_BITS: u32 = Timestamp::COUNTER_BITS + 10;
 const TERMINATOR: [u8; 2] = [0, 1];
 const DELETE_KIND: u8 = 0;
 const PUT_KIND: u8 = 1;
+
+/// An encoded key. Most are short enough to need no allocation.
+pub type EngineKey = SmallVec<[u8; 64]>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct FormatError(pub &'static str);
 
-fn join_key(prefix: &[u8], user_key: &[u8], suffix: &[u8]) -> Vec<u8> {
-    let capacity = prefix.len() + user_key.len() + TERMINATOR.len() + suffix.len();
-    let mut key = Vec::with_capacity(capacity);
-    key.put_slice(prefix);
-    for segment in user_key.split_inclusive(|byte| *byte == 0) {
-        key.put_slice(segment);
-        if segment.ends_with(&[0]) {
-            key.push(u8::MAX);
-        }
+/// The engine keys in `[start, end)`.
+#[derive(Clone)]
+pub struct Bounds {
+    pub start: EngineKey,
+    pub end: EngineKey,
+}
+
+impl Bounds {
+    /// Returns the bounds of the keys in `space` whose user key is in `range`.
+    pub fn from_range(space: u8, range: &KeyRange) -> Self {
+        let end = if range.end.is_empty() {
+            EngineKey::from_slice(&[space + 1])
+        } else {
+            join_key(space, (&range.end).max(&range.start), &[])
+        };
+        Self { start: join_key(space, &range.start, &[]), end }
     }
-    key.put_slice(&TERMINATOR);
-    key.put_slice(suffix);
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && *key < *self.end
+    }
+}
+
+fn join_key(space: u8, user_key: &[u8], suffix: &[u8]) -> EngineKey {
+    let mut key = EngineKey::with_capacity(1 + user_key.len() + TERMINATOR.len() + suffix.len());
+    key.push(space);
+    if user_key.contains(&0) {
+        for &byte in user_key {
+            key.push(byte);
+            key.extend((byte == 0).then_some(u8::MAX));
+        }
+    } else {
+        key.extend_from_slice(user_key);
+    }
+    key.extend_from_slice(&TERMINATOR);
+    key.extend_from_slice(suffix);
     key
 }
 
-/// Reverses [`join_key`] for a prefix of `prefix_bytes` and a suffix of `N` bytes.
-fn split_key<const N: usize>(key: &[u8], prefix_bytes: usize) -> Option<(Key, [u8; N])> {
-    let (escaped, suffix) = key.get(prefix_bytes..)?.split_last_chunk()?;
+/// Reverses [`join_key`] for a suffix of `N` bytes.
+fn split_key<const N: usize>(key: &[u8]) -> Option<(Key, [u8; N])> {
+    let (escaped, suffix) = key.get(1..)?.split_last_chunk()?;
     let mut segments = escaped.strip_suffix(&TERMINATOR)?.split_inclusive(|byte| *byte == 0);
     let mut user_key = segments.next()?.to_vec();
     for segment in segments {
@@ -55,43 +81,52 @@ fn split_key<const N: usize>(key: &[u8], prefix_bytes: usize) -> Option<(Key, [u
     Some((user_key.into(), *suffix))
 }
 
-/// Returns the bounds of the keys that consist of `prefix`, a user key in `range` and any suffix.
-pub fn encode_bounds(prefix: &[u8], range: &KeyRange) -> (Vec<u8>, Vec<u8>) {
-    let end = if range.end.is_empty() {
-        KeyRange::from_prefix(prefix).end.into()
-    } else {
-        join_key(prefix, (&range.end).max(&range.start), &[])
-    };
-    (join_key(prefix, &range.start, &[]), end)
+/// Returns the last 8 bytes of `key`, which every key has.
+fn get_last_integer(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("every engine key ends with an integer"))
 }
 
-pub fn encode_version_key(user_key: &[u8], commit_ts: Timestamp) -> Vec<u8> {
-    join_key(&[VERSION_SPACE], user_key, &(!commit_ts.0).to_be_bytes())
+pub fn encode_version_key(user_key: &[u8], commit_ts: Timestamp) -> EngineKey {
+    join_key(VERSION_SPACE, user_key, &(!commit_ts.0).to_be_bytes())
 }
 
-pub fn decode_version_key(key: &[u8]) -> Result<(Key, Timestamp), FormatError> {
-    let (user_key, suffix) = split_key(key, 1).ok_or(FormatError("version key"))?;
-    Ok((user_key, Timestamp(!u64::from_be_bytes(suffix))))
+pub fn decode_user_key(version_key: &[u8]) -> Result<Key, FormatError> {
+    Ok(split_key::<TIMESTAMP_BYTES>(version_key).ok_or(FormatError("version key"))?.0)
 }
 
-/// Returns a key above every version of `user_key`, and below every version of a later key.
-pub fn encode_history_end(user_key: &[u8]) -> Vec<u8> {
-    join_key(&[VERSION_SPACE], user_key, &[u8::MAX; 9])
+pub fn get_commit_ts(version_key: &[u8]) -> Timestamp {
+    Timestamp(!get_last_integer(version_key))
 }
 
-/// The header has its length in front, so that a later format can append fields to it.
-pub fn encode_version(header: &TxnHeader, value: Option<&Value>) -> Vec<u8> {
-    let header = codec::encode(header);
-    let mut version = Vec::with_capacity(3 + header.len() + value.map_or(0, Bytes::len));
-    version.put_u8(if value.is_some() { PUT_KIND } else { DELETE_KIND });
-    version.put_u16(header.len().try_into().expect("MAX_ORIGIN_BYTES bounds the header"));
-    version.put_slice(&header);
-    version.put_slice(value.map_or(&[], |value| value));
-    version
+/// Returns the prefix that the versions of one user key share, and no other key has.
+pub fn get_row_prefix(version_key: &[u8]) -> &[u8] {
+    &version_key[..version_key.len() - TIMESTAMP_BYTES]
+}
+
+/// Returns the key at which the row's versions at or below `read_ts` start.
+pub fn append_timestamp(row_prefix: &[u8], read_ts: Timestamp) -> EngineKey {
+    let mut key = EngineKey::from_slice(row_prefix);
+    key.extend_from_slice(&(!read_ts.0).to_be_bytes());
+    key
+}
+
+/// Returns a key above every version of the row, and below every later row.
+pub fn get_row_end(row_prefix: &[u8]) -> EngineKey {
+    let mut key = EngineKey::from_slice(row_prefix);
+    key[row_prefix.len() - 1] += 1;
+    key
+}
+
+/// Returns what precedes the encoded header and the user value in a version. It has the header's
+/// length, so that a later format can append fields to the header.
+pub fn encode_version_start(header: &[u8], value: Option<&Value>) -> [u8; 3] {
+    let size = u16::try_from(header.len()).expect("MAX_ORIGIN_BYTES bounds the header");
+    let [high, low] = size.to_be_bytes();
+    [if value.is_some() { PUT_KIND } else { DELETE_KIND }, high, low]
 }
 
 /// Returns the encoded header and the user value.
-pub fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<Value>), FormatError> {
+fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<Value>), FormatError> {
     let kind = version.try_get_u8();
     let parts = version.try_get_u16().ok().and_then(|size| version.split_at_checked(size.into()));
     match (kind, parts) {
@@ -101,50 +136,39 @@ pub fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<Value>), Forma
     }
 }
 
+pub fn decode_version(key: &[u8], version: &[u8]) -> Result<Version, FormatError> {
+    Ok(Version { commit_ts: get_commit_ts(key), value: split_version(version)?.1 })
+}
+
 /// Returns a version as a write of one mutation.
-pub fn decode_write(
-    key: Key,
-    commit_ts: Timestamp,
-    version: &[u8],
-) -> Result<CommittedWrite, FormatError> {
+pub fn decode_write(key: &[u8], version: &[u8]) -> Result<CommittedWrite, FormatError> {
     let (header, value) = split_version(version)?;
     // `from_bytes` ignores trailing fields.
     let header = postcard::from_bytes(header).map_err(|_| FormatError("version header"))?;
     let mutation = match value {
-        Some(value) => Mutation::Put { key, value },
-        None => Mutation::Delete { key },
+        Some(value) => Mutation::Put { key: decode_user_key(key)?, value },
+        None => Mutation::Delete { key: decode_user_key(key)? },
     };
-    Ok(CommittedWrite { commit_ts, header, mutations: vec![mutation] })
+    Ok(CommittedWrite { commit_ts: get_commit_ts(key), header, mutations: vec![mutation] })
 }
 
-pub fn get_bucket(timestamp: Timestamp) -> u64 {
-    timestamp.0 >> BUCKET_BITS
+pub fn encode_retry_key(key: &RetryKey) -> EngineKey {
+    let mut suffix = [0; 24];
+    suffix[..16].copy_from_slice(&key.id.0);
+    suffix[16..].copy_from_slice(&key.first_try_ms.to_be_bytes());
+    join_key(RETRY_SPACE, &key.anchor_key, &suffix)
 }
 
-pub fn encode_bucket_prefix(bucket: u64) -> Vec<u8> {
-    [&[CHANGE_SPACE], &bucket.to_be_bytes()[..]].concat()
+pub fn get_first_try_ms(retry_key: &[u8]) -> u64 {
+    get_last_integer(retry_key)
 }
 
-pub fn encode_change_key(user_key: &[u8], commit_ts: Timestamp) -> Vec<u8> {
-    join_key(&encode_bucket_prefix(get_bucket(commit_ts)), user_key, &commit_ts.0.to_be_bytes())
-}
-
-pub fn decode_change_key(key: &[u8]) -> Result<(Key, Timestamp), FormatError> {
-    let (user_key, suffix) = split_key(key, 9).ok_or(FormatError("change index key"))?;
-    Ok((user_key, Timestamp(u64::from_be_bytes(suffix))))
-}
-
-pub fn encode_retry_key(key: &RetryKey) -> Vec<u8> {
-    let suffix = [&key.id.0[..], &key.first_try_ms.to_be_bytes()].concat();
-    join_key(&[RETRY_SPACE], &key.anchor_key, &suffix)
-}
-
-pub fn encode_retry_value(record: &RetryRecord) -> Vec<u8> {
-    codec::encode(&(record.recorded_ts, &record.outcome))
+pub fn encode_retry_value(record: &RetryRecord, buffer: &mut Vec<u8>) {
+    codec::encode_into(&(record.recorded_ts, &record.outcome), buffer);
 }
 
 pub fn decode_retry_record(key: &[u8], value: &[u8]) -> Result<RetryRecord, FormatError> {
-    let (anchor_key, suffix) = split_key::<24>(key, 1).ok_or(FormatError("retry record key"))?;
+    let (anchor_key, suffix) = split_key::<24>(key).ok_or(FormatError("retry record key"))?;
     let mut suffix = &suffix[..];
     let id = TxnId(suffix.get_u128().to_be_bytes());
     let key = RetryKey { anchor_key, id, first_try_ms: suffix.get_u64() };
@@ -156,23 +180,25 @@ pub fn encode_region_key(region: RegionId) -> Vec<u8> {
     [&[REGION_SPACE], &region.0.to_be_bytes()[..]].concat()
 }
 
-pub fn decode_region_key(key: &[u8]) -> Result<RegionId, FormatError> {
-    let (_, id) = key.split_last_chunk().ok_or(FormatError("region record key"))?;
-    Ok(RegionId(u64::from_be_bytes(*id)))
+pub fn decode_region_key(key: &[u8]) -> RegionId {
+    RegionId(get_last_integer(key))
 }
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::txn::TxnHeader;
+
     use super::*;
 
     #[test]
     fn version_header_can_gain_fields() {
         let header = TxnHeader { id: TxnId([7; 16]), origin: "origin".into(), partition_hash: 9 };
         let extended = codec::encode(&(&header, "a later field"));
-        let version = [&[PUT_KIND, 0, extended.len() as u8], &extended[..], b"value"].concat();
-        let write = decode_write("key".into(), Timestamp(1), &version).unwrap();
+        let value = Value::from("value");
+        let version = [&encode_version_start(&extended, Some(&value)), &*extended, &value].concat();
+        let write = decode_write(&encode_version_key(b"key", Timestamp(1)), &version).unwrap();
         assert_eq!(write.header, header);
-        assert_eq!(write.mutations, [Mutation::Put { key: "key".into(), value: "value".into() }]);
+        assert_eq!(write.mutations, [Mutation::Put { key: "key".into(), value }]);
     }
 
     #[test]

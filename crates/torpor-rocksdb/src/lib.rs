@@ -1,63 +1,82 @@
-//! The production [`Engine`]: one RocksDB instance without a write-ahead log of its own.
+//! The production [`Engine`]: a row cache and a write buffer in front of RocksDB.
 //!
-//! The store's Raft log makes writes durable until the next flush. Memtables reach the disk in
-//! order, so a crash keeps a prefix of the batches.
+//! A write goes only to the buffer, since the store's Raft log makes it durable. A flush hands the
+//! buffer to RocksDB in key order, and derives the change index on the way.
 
+mod buffer;
 mod changes;
 mod cursor;
+mod database;
 mod error;
 mod export;
+mod first_entries;
 mod format;
 mod marker;
 mod options;
-mod scan;
+mod pack;
+mod row_cache;
+mod storage;
+mod view;
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier};
+use rocksdb::ReadTier;
 use torpor_proto::message::DataChunk;
 use torpor_proto::txn::{Outcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
 
-use crate::cursor::Cursor;
 pub use crate::error::OpenError;
-use crate::error::OrAbort;
-use crate::format::{REGION_SPACE, VERSION_SPACE};
-use crate::marker::{read_marker, write_marker};
+use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
+use crate::options::MemoryBudget;
+use crate::row_cache::RowCache;
+use crate::storage::Storage;
 
-/// Dropping it flushes nothing, and so has the effect of a crash.
+/// Dropping it discards the write buffer, and so has the effect of a crash.
 pub struct RocksEngine {
-    db: DB,
-    /// The RocksDB sequence number in the marker file.
-    flushed_sequence: Mutex<u64>,
+    storage: Arc<Storage>,
+    row_cache: RowCache,
+    buffer_bytes: usize,
+    /// The thread that flushes full buffers, and its wake-up channel. `None` only during the drop.
+    flusher: Option<(JoinHandle<()>, SyncSender<()>)>,
 }
 
 impl RocksEngine {
-    /// Opens or creates the engine in `directory`. Memtables and caches share `memory_bytes`.
+    /// Opens or creates the engine in `directory`. Buffers and caches share `memory_bytes`.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
-        let path = directory.to_owned();
-        let marker = read_marker(directory)?;
-        let flushed_sequence = marker.unwrap_or(0);
-        std::fs::create_dir_all(directory)
-            .map_err(|source| OpenError::Io { path: path.clone(), source })?;
-        let mut options = options::build_options(memory_bytes);
-        options.create_if_missing(marker.is_none());
-        let db = DB::open(&options, directory)
-            .map_err(|source| OpenError::RocksDb { path: path.clone(), source })?;
-        let sequence = db.latest_sequence_number();
-        if sequence < flushed_sequence {
-            let cause = format!(
-                "its MANIFEST ends at sequence {sequence}, but {flushed_sequence} was flushed"
-            );
-            return Err(OpenError::Corrupt { path, cause });
+        let budget @ MemoryBudget { buffer_bytes, .. } = MemoryBudget::new(memory_bytes);
+        let storage = Arc::new(Storage::open(directory, budget)?);
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let flushed_storage = storage.clone();
+        let thread = thread::Builder::new()
+            .name("engine-flush".into())
+            .spawn(move || {
+                receiver.iter().for_each(|()| flushed_storage.flush_buffer(buffer_bytes))
+            })
+            .map_err(|source| OpenError::Io { path: directory.to_owned(), source })?;
+        let row_cache = RowCache::new(budget.row_cache_bytes.max(1));
+        Ok(Self { storage, row_cache, buffer_bytes, flusher: Some((thread, sender)) })
+    }
+
+    /// Starts the flush of a full buffer, and blocks while the buffer is far over its limit.
+    fn limit_buffer(&self) {
+        let (thread, sender) = self.flusher.as_ref().expect("the engine is not being dropped");
+        while let active_bytes = self.storage.get_active_bytes()
+            && active_bytes >= self.buffer_bytes
+        {
+            assert!(!thread.is_finished(), "the flush thread has panicked");
+            // A full channel already holds a wake-up.
+            let _ = sender.try_send(());
+            if active_bytes < self.buffer_bytes * 3 / 2 {
+                return;
+            }
+            thread::sleep(Duration::from_millis(1));
         }
-        if marker.is_none() {
-            write_marker(directory, sequence)?;
-        }
-        Ok(Self { db, flushed_sequence: Mutex::new(flushed_sequence) })
     }
 
     fn read_version(
@@ -66,47 +85,44 @@ impl RocksEngine {
         read_ts: Timestamp,
         tier: ReadTier,
     ) -> Result<Option<Version>, CacheMiss> {
-        let mut options = ReadOptions::default();
-        options.set_read_tier(tier);
-        options.set_iterate_upper_bound(format::encode_history_end(key));
-        let mut iterator = self.db.raw_iterator_opt(options);
-        iterator.seek(format::encode_version_key(key, read_ts));
-        match iterator.status() {
-            Err(error) if tier != ReadTier::All && error.kind() == ErrorKind::Incomplete => {
-                Err(CacheMiss)
-            }
-            _ => Ok(Cursor { iterator, directory: self.db.path() }.get_version(key)),
+        let read_at = |timestamp| {
+            self.storage.open_view().find_version(&encode_version_key(key, timestamp), tier)
+        };
+        let newest = self.row_cache.get_newest(key).or_else(|permit| {
+            let newest = read_at(Timestamp::MAX)?;
+            self.row_cache.fill_row(permit, key, newest.as_ref());
+            Ok(newest)
+        })?;
+        match newest {
+            Some(version) if version.commit_ts > read_ts => read_at(read_ts),
+            newest => Ok(newest),
+        }
+    }
+}
+
+impl Drop for RocksEngine {
+    fn drop(&mut self) {
+        if let Some((thread, sender)) = self.flusher.take() {
+            drop(sender);
+            // The thread has reported its own panic, if any.
+            let _ = thread.join();
         }
     }
 }
 
 impl Engine for RocksEngine {
-    fn write(&self, batch: WriteBatch) {
-        let mut puts = rocksdb::WriteBatch::default();
+    fn write(&self, mut batch: WriteBatch) {
+        self.storage.insert_batch(&mut batch);
         for write in &batch.writes {
             for mutation in &write.mutations {
-                let version = format::encode_version(&write.header, mutation.value());
-                puts.put(format::encode_version_key(mutation.key(), write.commit_ts), version);
-                puts.put(format::encode_change_key(mutation.key(), write.commit_ts), []);
+                self.row_cache.record_write(mutation.key(), write.commit_ts, mutation.value());
             }
         }
-        for record in &batch.retry_records {
-            puts.put(format::encode_retry_key(&record.key), format::encode_retry_value(record));
-        }
-        for (region, record) in &batch.region_records {
-            puts.put(format::encode_region_key(*region), record);
-        }
-        self.db.write_without_wal(puts).or_abort(self.db.path());
+        self.limit_buffer();
     }
 
     fn flush(&self) {
-        let mut flushed_sequence = self.flushed_sequence.lock();
-        let sequence = self.db.latest_sequence_number();
-        if sequence > *flushed_sequence {
-            self.db.flush().or_abort(self.db.path());
-            write_marker(self.db.path(), sequence).or_abort(self.db.path());
-            *flushed_sequence = sequence;
-        }
+        self.storage.flush_buffer(1);
     }
 
     fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
@@ -124,12 +140,8 @@ impl Engine for RocksEngine {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
-        let mut cursor = Cursor::new(&self.db, format::encode_bounds(&[VERSION_SPACE], range));
-        if is_reverse {
-            cursor.scan_reverse(read_ts, visit);
-        } else {
-            cursor.scan_forward(read_ts, visit);
-        }
+        let bounds = Bounds::from_range(VERSION_SPACE, range);
+        self.storage.open_view().scan_rows(&bounds, read_ts, is_reverse, visit);
     }
 
     fn read_changes(
@@ -139,13 +151,11 @@ impl Engine for RocksEngine {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        changes::read_changes(&self.db, range, from, to, byte_limit)
+        self.storage.open_view().read_changes(range, from, to, byte_limit)
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {
-        let key = format::encode_retry_key(key);
-        let value = self.db.get_pinned(&key).or_abort(self.db.path())?;
-        Some(format::decode_retry_record(&key, &value).or_abort(self.db.path()).outcome)
+        Some(self.storage.open_view().find_retry_record(&encode_retry_key(key))?.outcome)
     }
 
     fn export_chunk(
@@ -155,15 +165,10 @@ impl Engine for RocksEngine {
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk> {
-        export::export_chunk(&self.db, range, since, cursor, byte_limit)
+        self.storage.open_view().export_chunk(range, since, cursor, byte_limit)
     }
 
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {
-        let mut cursor = Cursor::new(&self.db, (vec![REGION_SPACE], vec![REGION_SPACE + 1]));
-        cursor.iterator.seek_to_first();
-        while let Some((key, record)) = cursor.get_entry() {
-            visit(format::decode_region_key(key).or_abort(self.db.path()), record);
-            cursor.iterator.next();
-        }
+        self.storage.open_view().visit_region_records(visit);
     }
 }

@@ -12,7 +12,7 @@ use bytes::Buf;
 
 use crate::OpenError;
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 const FILE_NAME: &str = "TORPOR-ENGINE";
 
 /// Returns the position of the last flush, or `None` if `directory` has no marker.

@@ -1,0 +1,271 @@
+//! The write buffer, which holds the writes since the last flush.
+//!
+//! It is cut by user key into partitions with a lock each, so that workers rarely meet, and a scan
+//! still reads one sorted structure. The boundaries never change: they are quantiles of the previous
+//! buffer's keys. They affect only speed.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, RwLock};
+use torpor_proto::{KeyRange, RegionId, codec};
+use torpor_store::engine::WriteBatch;
+
+use crate::format::{
+    Bounds, EngineKey, RETRY_SPACE, encode_retry_key, encode_retry_value, encode_version_key,
+    encode_version_start, get_row_prefix,
+};
+
+const VERSIONS_PER_PARTITION: usize = 1024;
+const CACHE_LINE_BYTES: usize = 64;
+const CHUNK_BYTES: usize = 16 << 10;
+/// The memory of one index entry, whose node or table is about two thirds full.
+const VERSION_ENTRY_BYTES: usize = size_of::<(EngineKey, Location)>() * 3 / 2;
+const RETRY_ENTRY_BYTES: usize = size_of::<RetryEntry>() * 3 / 2;
+const REGION_ENTRY_BYTES: usize = size_of::<(RegionId, Vec<u8>)>() * 2;
+
+pub struct WriteBuffer {
+    /// The first row prefix of each partition but the first, without the space byte.
+    boundaries: Vec<EngineKey>,
+    partitions: Vec<RwLock<Partition>>,
+    region_records: Mutex<BTreeMap<RegionId, Vec<u8>>>,
+    hasher: RandomState,
+    memory_bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Partition {
+    arena: Arena,
+    versions: BTreeMap<EngineKey, Location>,
+    retry_records: HashTable<RetryEntry>,
+}
+
+struct RetryEntry {
+    hash: u64,
+    key: Location,
+    value: Location,
+}
+
+/// Copies of values, in few allocations that lie together when the flush reads them.
+#[derive(Default)]
+struct Arena {
+    chunks: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy)]
+struct Location {
+    chunk_index: u32,
+    start: u32,
+    end: u32,
+}
+
+impl Arena {
+    /// Stores the concatenation of `parts`, and adds any new allocation to `added_bytes`.
+    fn append_parts(&mut self, parts: &[&[u8]], added_bytes: &mut usize) -> Location {
+        let size = parts.iter().map(|part| part.len()).sum();
+        if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < size) {
+            let capacity = if size > CHUNK_BYTES / 4 { size } else { CHUNK_BYTES };
+            self.chunks.push(Vec::with_capacity(capacity));
+            *added_bytes += capacity;
+        }
+        let chunk_index = self.chunks.len() - 1;
+        let chunk = &mut self.chunks[chunk_index];
+        let start = chunk.len() as u32;
+        parts.iter().for_each(|part| chunk.extend_from_slice(part));
+        Location { chunk_index: chunk_index as u32, start, end: chunk.len() as u32 }
+    }
+
+    /// Loads the arena into the CPU cache. One sequential pass costs far less than the cache misses
+    /// of reading all its values in key order.
+    fn prefetch_chunks(&self) {
+        let first_bytes =
+            self.chunks.iter().flat_map(|chunk| chunk.iter().step_by(CACHE_LINE_BYTES));
+        std::hint::black_box(first_bytes.fold(0, |sum, byte| sum ^ byte));
+    }
+
+    fn get_bytes(&self, location: Location) -> &[u8] {
+        &self.chunks[location.chunk_index as usize][location.start as usize..location.end as usize]
+    }
+}
+
+impl Partition {
+    fn iterate_retry_records(&self, bounds: &Bounds) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let entries = self.retry_records.iter();
+        entries
+            .map(|entry| (self.arena.get_bytes(entry.key), self.arena.get_bytes(entry.value)))
+            .filter(|(key, _)| bounds.contains(key))
+    }
+}
+
+impl WriteBuffer {
+    pub fn new(boundaries: Vec<EngineKey>) -> Self {
+        Self {
+            partitions: (0..=boundaries.len()).map(|_| RwLock::default()).collect(),
+            boundaries,
+            region_records: Mutex::default(),
+            hasher: RandomState::default(),
+            memory_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    /// Returns an empty buffer whose partitions suit writes like those in this one.
+    pub fn create_successor(&self) -> Self {
+        let mut boundaries = Vec::new();
+        let mut version_count = 0;
+        for partition in &self.partitions {
+            for key in partition.read().versions.keys() {
+                version_count += 1;
+                if version_count % VERSIONS_PER_PARTITION == 0 {
+                    boundaries.push(EngineKey::from_slice(&get_row_prefix(key)[1..]));
+                }
+            }
+        }
+        boundaries.dedup();
+        Self::new(boundaries)
+    }
+
+    /// Is zero only if the buffer is empty.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes.load(Relaxed)
+    }
+
+    fn find_partition(&self, key: &[u8]) -> usize {
+        self.boundaries.partition_point(|boundary| **boundary <= key[1..])
+    }
+
+    fn get_partitions(&self, bounds: &Bounds) -> &[RwLock<Partition>] {
+        let is_unbounded = bounds.end[0] > bounds.start[0];
+        let last =
+            if is_unbounded { self.boundaries.len() } else { self.find_partition(&bounds.end) };
+        &self.partitions[self.find_partition(&bounds.start)..=last]
+    }
+
+    pub fn insert_batch(&self, batch: &mut WriteBatch) {
+        let mut added_bytes = 0;
+        let mut encoded = Vec::new();
+        for write in &batch.writes {
+            encoded.clear();
+            codec::encode_into(&write.header, &mut encoded);
+            for mutation in &write.mutations {
+                let key = encode_version_key(mutation.key(), write.commit_ts);
+                let start = encode_version_start(&encoded, mutation.value());
+                let parts = [&start[..], &encoded, mutation.value().map_or(&[], |value| value)];
+                added_bytes += VERSION_ENTRY_BYTES + if key.spilled() { key.capacity() } else { 0 };
+                let partition = &mut *self.partitions[self.find_partition(&key)].write();
+                partition
+                    .versions
+                    .insert(key, partition.arena.append_parts(&parts, &mut added_bytes));
+            }
+        }
+        for record in &batch.retry_records {
+            encoded.clear();
+            encode_retry_value(record, &mut encoded);
+            self.insert_retry_record(&encode_retry_key(&record.key), &encoded, &mut added_bytes);
+        }
+        for (region, record) in batch.region_records.drain(..) {
+            added_bytes += REGION_ENTRY_BYTES + record.capacity();
+            self.region_records.lock().insert(region, record);
+        }
+        self.memory_bytes.fetch_add(added_bytes, Relaxed);
+    }
+
+    fn insert_retry_record(&self, key: &[u8], value: &[u8], added_bytes: &mut usize) {
+        let hash = self.hasher.hash_one(key);
+        let Partition { arena, retry_records, .. } =
+            &mut *self.partitions[self.find_partition(key)].write();
+        *added_bytes += RETRY_ENTRY_BYTES;
+        let [key_location, value] =
+            [key, value].map(|part| arena.append_parts(&[part], added_bytes));
+        let is_match = |entry: &RetryEntry| entry.hash == hash && arena.get_bytes(entry.key) == key;
+        let entry = RetryEntry { hash, key: key_location, value };
+        retry_records.entry(hash, is_match, |entry| entry.hash).insert(entry);
+    }
+
+    /// Passes the first version at or above `version_key` to `decode`, if it is of the same row.
+    pub fn find_version<T>(
+        &self,
+        version_key: &[u8],
+        decode: impl FnOnce(&[u8], &[u8]) -> T,
+    ) -> Option<T> {
+        let partition = self.partitions[self.find_partition(version_key)].read();
+        let mut versions = partition.versions.range::<[u8], _>((Included(version_key), Unbounded));
+        let (key, location) = versions.next()?;
+        key.starts_with(get_row_prefix(version_key))
+            .then(|| decode(key, partition.arena.get_bytes(*location)))
+    }
+
+    /// Returns the first version key in `bounds`, or the last.
+    pub fn find_edge(&self, bounds: &Bounds, is_last: bool) -> Option<EngineKey> {
+        let find_in_partition = |partition: &RwLock<Partition>| {
+            let partition = partition.read();
+            let mut versions = partition.versions.range::<[u8], _>(to_range(bounds));
+            let (key, _) = if is_last { versions.next_back() } else { versions.next() }?;
+            Some(EngineKey::from_slice(key))
+        };
+        let mut partitions = self.get_partitions(bounds).iter();
+        if is_last {
+            partitions.rev().find_map(find_in_partition)
+        } else {
+            partitions.find_map(find_in_partition)
+        }
+    }
+
+    /// Visits the versions in `bounds`, in key order.
+    pub fn visit_versions(&self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
+        for partition in self.get_partitions(bounds) {
+            let partition = partition.read();
+            for (key, location) in partition.versions.range::<[u8], _>(to_range(bounds)) {
+                visit(key, partition.arena.get_bytes(*location));
+            }
+        }
+    }
+
+    pub fn find_retry_record<T>(&self, key: &[u8], decode: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let Partition { arena, retry_records, .. } =
+            &*self.partitions[self.find_partition(key)].read();
+        let hash = self.hasher.hash_one(key);
+        let entry = retry_records.find(hash, |entry| arena.get_bytes(entry.key) == key)?;
+        Some(decode(arena.get_bytes(entry.value)))
+    }
+
+    /// Visits the retry records in `bounds`, in any order.
+    pub fn visit_retry_records(&self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
+        for partition in self.get_partitions(bounds) {
+            partition
+                .read()
+                .iterate_retry_records(bounds)
+                .for_each(|(key, value)| visit(key, value));
+        }
+    }
+
+    /// Visits every version and retry record, each kind in key order.
+    pub fn visit_entries(&self, mut visit: impl FnMut(&[u8], &[u8])) {
+        let all_retry_records = Bounds::from_range(RETRY_SPACE, &KeyRange::default());
+        let pre = crate::options::knob("PRE", 1) == 1;
+        for partition in &self.partitions {
+            let partition = partition.read();
+            if pre {
+                partition.arena.prefetch_chunks();
+            }
+            for (key, location) in &partition.versions {
+                visit(key, partition.arena.get_bytes(*location));
+            }
+            let mut records: Vec<_> = partition.iterate_retry_records(&all_retry_records).collect();
+            records.sort_unstable_by_key(|(key, _)| *key);
+            records.into_iter().for_each(|(key, value)| visit(key, value));
+        }
+    }
+
+    pub fn copy_region_records(&self) -> BTreeMap<RegionId, Vec<u8>> {
+        self.region_records.lock().clone()
+    }
+}
+
+fn to_range(bounds: &Bounds) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    (Included(&bounds.start), Excluded(&bounds.end))
+}

@@ -1,0 +1,165 @@
+//! A cache of the newest version of each recently read key, absent keys included.
+//!
+//! It is set-associative: a key's hash picks a small set, with its own lock and byte limit. Writes
+//! update the rows that are cached, and add none.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::RandomState;
+use parking_lot::Mutex;
+use torpor_proto::{Timestamp, Value};
+use torpor_store::engine::Version;
+
+const SET_BYTES: usize = 4 << 10;
+const MAX_ROW_BYTES: usize = SET_BYTES / 2;
+/// A row's element in its set, with spare capacity, and the allocator's overhead.
+const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<Row>();
+
+pub struct RowCache {
+    sets: Vec<Mutex<Set>>,
+    hasher: RandomState,
+}
+
+#[derive(Default)]
+struct Set {
+    write_count: u64,
+    /// The least recently used first.
+    rows: Vec<Row>,
+}
+
+struct Row {
+    tag: u32,
+    key_bytes: u16,
+    has_value: bool,
+    /// Zero if the key has no version.
+    commit_ts: Timestamp,
+    key_and_value: Box<[u8]>,
+}
+
+/// Permits [`RowCache::fill_row`] while no key of the set has been written.
+pub struct FillPermit {
+    write_count: u64,
+}
+
+impl Row {
+    /// Returns `None` if the row is too large to cache.
+    fn new(tag: u32, key: &[u8], commit_ts: Timestamp, value: Option<&Value>) -> Option<Self> {
+        let value_bytes = value.map_or(&[][..], |value| value);
+        (key.len() + value_bytes.len() <= MAX_ROW_BYTES).then(|| Self {
+            tag,
+            key_bytes: key.len() as u16,
+            has_value: value.is_some(),
+            commit_ts,
+            key_and_value: [key, value_bytes].concat().into(),
+        })
+    }
+
+    fn copy_version(&self) -> Option<Version> {
+        let value = &self.key_and_value[self.key_bytes.into()..];
+        let value = self.has_value.then(|| Value::copy_from_slice(value));
+        (self.commit_ts > Timestamp::ZERO).then_some(Version { commit_ts: self.commit_ts, value })
+    }
+}
+
+impl Set {
+    fn find_row(&self, tag: u32, key: &[u8]) -> Option<usize> {
+        let is_match =
+            |row: &Row| row.tag == tag && row.key_and_value[..row.key_bytes.into()] == *key;
+        self.rows.iter().rposition(is_match)
+    }
+
+    fn insert_row(&mut self, index: usize, row: Row) {
+        self.rows.insert(index, row);
+        let mut set_bytes = 0;
+        let is_over_limit = |row: &Row| {
+            set_bytes += ROW_OVERHEAD_BYTES + row.key_and_value.len();
+            set_bytes > SET_BYTES
+        };
+        if let Some(last_evicted) = self.rows.iter().rposition(is_over_limit) {
+            self.rows.drain(..=last_evicted);
+        }
+    }
+}
+
+impl RowCache {
+    pub fn new(memory_bytes: usize) -> Self {
+        let sets = (0..memory_bytes.div_ceil(SET_BYTES)).map(|_| Mutex::default()).collect();
+        Self { sets, hasher: RandomState::default() }
+    }
+
+    fn find_set(&self, key: &[u8]) -> (&Mutex<Set>, u32) {
+        let hash = self.hasher.hash_one(key);
+        (&self.sets[(hash >> 32) as usize % self.sets.len()], hash as u32)
+    }
+
+    pub fn get_newest(&self, key: &[u8]) -> Result<Option<Version>, FillPermit> {
+        let (set, tag) = self.find_set(key);
+        let set = &mut *set.lock();
+        let index = set.find_row(tag, key).ok_or(FillPermit { write_count: set.write_count })?;
+        let version = set.rows[index].copy_version();
+        set.rows[index..].rotate_left(1);
+        Ok(version)
+    }
+
+    /// Caches `newest`, which was read after `permit` was issued.
+    ///
+    /// A write that the read has missed calls [`Self::record_write`] after the permit was issued.
+    /// That call either comes first and voids the permit, or comes later and updates the row.
+    pub fn fill_row(&self, permit: FillPermit, key: &[u8], newest: Option<&Version>) {
+        let (set, tag) = self.find_set(key);
+        let commit_ts = newest.map_or(Timestamp::ZERO, |version| version.commit_ts);
+        let value = newest.and_then(|version| version.value.as_ref());
+        let Some(row) = Row::new(tag, key, commit_ts, value) else { return };
+        let set = &mut *set.lock();
+        if set.write_count == permit.write_count && set.find_row(tag, key).is_none() {
+            // Rows that are read only once then displace at most half of a set.
+            set.insert_row(set.rows.len() - set.rows.len() / 2, row);
+        }
+    }
+
+    /// Must be called after the version has become visible to reads that miss this cache.
+    pub fn record_write(&self, key: &[u8], commit_ts: Timestamp, value: Option<&Value>) {
+        let (set, tag) = self.find_set(key);
+        let set = &mut *set.lock();
+        set.write_count += 1;
+        // Versions arrive in any order, so this one may not be the newest.
+        let is_older = |index: &usize| set.rows[*index].commit_ts < commit_ts;
+        if let Some(index) = set.find_row(tag, key).filter(is_older) {
+            set.rows.remove(index);
+            if let Some(row) = Row::new(tag, key, commit_ts, value) {
+                set.insert_row(index, row);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_between_miss_and_fill_prevents_the_fill() {
+        let cache = RowCache::new(SET_BYTES);
+        let permit = cache.get_newest(b"a").unwrap_err();
+        cache.record_write(b"a", Timestamp(1), None);
+        cache.fill_row(permit, b"a", None);
+        let permit = cache.get_newest(b"a").unwrap_err();
+        let version = Version { commit_ts: Timestamp(1), value: None };
+        cache.fill_row(permit, b"a", Some(&version));
+        assert_eq!(cache.get_newest(b"a").ok(), Some(Some(version)));
+    }
+
+    #[test]
+    fn rows_read_once_do_not_evict_a_row_read_twice() {
+        let cache = RowCache::new(SET_BYTES);
+        let read_key = |key: &[u8]| {
+            cache.get_newest(key).map_err(|permit| cache.fill_row(permit, key, None)).is_ok()
+        };
+        assert!(!read_key(b"hot"));
+        (0..8_u32).for_each(|index| assert!(!read_key(&index.to_be_bytes())));
+        assert!(read_key(b"hot"));
+        (8..1000_u32).for_each(|index| assert!(!read_key(&index.to_be_bytes())));
+        assert!(read_key(b"hot"));
+        assert!(cache.sets[0].lock().rows.len() <= SET_BYTES / ROW_OVERHEAD_BYTES);
+    }
+}

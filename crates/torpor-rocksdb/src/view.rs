@@ -1,0 +1,163 @@
+//! Reads that combine the write buffers with the database.
+
+use std::iter;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rocksdb::ReadTier;
+use torpor_proto::txn::RetryRecord;
+use torpor_proto::{Key, RegionId, Timestamp};
+use torpor_store::engine::{CacheMiss, Version};
+
+use crate::buffer::WriteBuffer;
+use crate::database::{Database, Family};
+use crate::error::OrAbort;
+use crate::format::{
+    Bounds, EngineKey, REGION_SPACE, append_timestamp, decode_region_key, decode_retry_record,
+    decode_user_key, decode_version, get_first_try_ms, get_row_end, get_row_prefix,
+};
+use crate::pack::{PackReader, get_bucket};
+use crate::storage::Layers;
+
+/// Holds every write that ended before its creation: a buffer leaves the layers only when all its
+/// data is in the database. It can hold a version twice, and a newer layer can hold older versions.
+pub struct View<'a> {
+    pub layers: Arc<Layers>,
+    pub database: &'a Database,
+}
+
+/// A row prefix, and the row's newest visible version in one layer.
+type LayerRow = (EngineKey, Option<Version>);
+
+fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
+    versions.into_iter().flatten().max_by_key(|version| version.commit_ts)
+}
+
+impl View<'_> {
+    pub fn iterate_buffers(&self) -> impl DoubleEndedIterator<Item = &WriteBuffer> {
+        self.layers.buffers.iter().map(|buffer| &**buffer)
+    }
+
+    fn find_buffered_version(&self, buffer: &WriteBuffer, version_key: &[u8]) -> Option<Version> {
+        Some(
+            buffer
+                .find_version(version_key, decode_version)?
+                .or_abort(self.database.get_directory()),
+        )
+    }
+
+    /// Returns the first version at or above `version_key`, if it is of the same row.
+    pub fn find_version(
+        &self,
+        version_key: &[u8],
+        tier: ReadTier,
+    ) -> Result<Option<Version>, CacheMiss> {
+        let buffers = self.iterate_buffers();
+        let buffered =
+            pick_newest(buffers.map(|buffer| self.find_buffered_version(buffer, version_key)));
+        if buffered
+            .as_ref()
+            .is_some_and(|version| version.commit_ts >= self.layers.summary.max_commit_ts)
+        {
+            return Ok(buffered);
+        }
+        Ok(pick_newest([buffered, self.database.find_version(version_key, tier)?]))
+    }
+
+    fn take_buffered_row(
+        &self,
+        buffer: &WriteBuffer,
+        remaining: &mut Bounds,
+        read_ts: Timestamp,
+        is_reverse: bool,
+    ) -> Option<LayerRow> {
+        let row_prefix =
+            EngineKey::from_slice(get_row_prefix(&buffer.find_edge(remaining, is_reverse)?));
+        if is_reverse {
+            remaining.end.clone_from(&row_prefix);
+        } else {
+            remaining.start = get_row_end(&row_prefix);
+        }
+        let version = self.find_buffered_version(buffer, &append_timestamp(&row_prefix, read_ts));
+        Some((row_prefix, version))
+    }
+
+    pub fn scan_rows(
+        &self,
+        bounds: &Bounds,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        let mut cursor = self.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        if is_reverse {
+            cursor.iterator.seek_to_last();
+        } else {
+            cursor.iterator.seek_to_first();
+        }
+        let mut layers: Vec<Box<dyn Iterator<Item = LayerRow>>> =
+            vec![Box::new(iter::from_fn(|| cursor.take_row(read_ts, is_reverse)))];
+        for buffer in self.iterate_buffers() {
+            let mut remaining = bounds.clone();
+            let take_row =
+                move || self.take_buffered_row(buffer, &mut remaining, read_ts, is_reverse);
+            layers.push(Box::new(iter::from_fn(take_row)));
+        }
+        let is_before = |left: &LayerRow, right: &LayerRow| {
+            if is_reverse { left.0 > right.0 } else { left.0 < right.0 }
+        };
+        let rows = layers.into_iter().kmerge_by(is_before).coalesce(|left, right| {
+            if left.0 == right.0 {
+                Ok((left.0, pick_newest([left.1, right.1])))
+            } else {
+                Err((left, right))
+            }
+        });
+        for (row_prefix, version) in rows {
+            let Some(version) = version else { continue };
+            let key = decode_user_key(&append_timestamp(&row_prefix, version.commit_ts));
+            if !visit(key.or_abort(self.database.get_directory()), version) {
+                return;
+            }
+        }
+    }
+
+    pub fn find_retry_record(&self, key: &[u8]) -> Option<RetryRecord> {
+        let decode =
+            |value: &[u8]| decode_retry_record(key, value).or_abort(self.database.get_directory());
+        let mut record =
+            self.iterate_buffers().find_map(|buffer| buffer.find_retry_record(key, decode));
+        let first_try_ms = get_first_try_ms(key);
+        if record.is_none() && first_try_ms <= self.layers.summary.max_first_try_ms {
+            let bounds = Bounds { start: key.into(), end: [key, &[0]].concat().into() };
+            let bucket = get_bucket(first_try_ms);
+            let mut reader = PackReader::new(self.database, Family::RetryRecords, bucket..=bucket);
+            while reader.get_group().is_some() {
+                reader.read_group(&bounds, |_, value| record = Some(decode(value)));
+            }
+        }
+        record
+    }
+
+    pub fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {
+        let mut cursor =
+            self.database.open_cursor(Family::Metadata, &[REGION_SPACE], &[REGION_SPACE + 1]);
+        let mut buffered = std::collections::BTreeMap::new();
+        self.iterate_buffers()
+            .rev()
+            .for_each(|buffer| buffered.append(&mut buffer.copy_region_records()));
+        let mut buffered = buffered.into_iter().peekable();
+        cursor.iterator.seek_to_first();
+        while let Some((key, flushed_record)) = cursor.get_entry() {
+            let region = decode_region_key(key);
+            while let Some((earlier, record)) = buffered.next_if(|(other, _)| *other < region) {
+                visit(earlier, &record);
+            }
+            if buffered.peek().is_none_or(|(other, _)| *other != region) {
+                visit(region, flushed_record);
+            }
+            cursor.iterator.next();
+        }
+        buffered.for_each(|(region, record)| visit(region, &record));
+    }
+}
