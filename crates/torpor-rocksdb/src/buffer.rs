@@ -7,22 +7,22 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock};
-use torpor_proto::{KeyRange, RegionId, codec};
+use torpor_proto::{KeyRange, RegionId, Timestamp, codec};
 use torpor_store::engine::WriteBatch;
 
+use crate::database::Summary;
 use crate::format::{
     Bounds, EngineKey, RETRY_SPACE, encode_retry_key, encode_retry_value, encode_version_key,
     encode_version_start, get_row_prefix,
 };
 
 const VERSIONS_PER_PARTITION: usize = 1024;
-const CACHE_LINE_BYTES: usize = 64;
 const CHUNK_BYTES: usize = 16 << 10;
 /// The memory of one index entry, whose node or table is about two thirds full.
 const VERSION_ENTRY_BYTES: usize = size_of::<(EngineKey, Location)>() * 3 / 2;
@@ -30,12 +30,16 @@ const RETRY_ENTRY_BYTES: usize = size_of::<RetryEntry>() * 3 / 2;
 const REGION_ENTRY_BYTES: usize = size_of::<(RegionId, Vec<u8>)>() * 2;
 
 pub struct WriteBuffer {
+    /// The number of the flush that will take this buffer.
+    flush_number: u64,
     /// The first row prefix of each partition but the first, without the space byte.
     boundaries: Vec<EngineKey>,
     partitions: Vec<RwLock<Partition>>,
     region_records: Mutex<BTreeMap<RegionId, Vec<u8>>>,
     hasher: RandomState,
     memory_bytes: AtomicUsize,
+    max_commit_ts: AtomicU64,
+    max_first_try_ms: AtomicU64,
 }
 
 #[derive(Default)]
@@ -80,14 +84,6 @@ impl Arena {
         Location { chunk_index: chunk_index as u32, start, end: chunk.len() as u32 }
     }
 
-    /// Loads the arena into the CPU cache. One sequential pass costs far less than the cache misses
-    /// of reading all its values in key order.
-    fn prefetch_chunks(&self) {
-        let first_bytes =
-            self.chunks.iter().flat_map(|chunk| chunk.iter().step_by(CACHE_LINE_BYTES));
-        std::hint::black_box(first_bytes.fold(0, |sum, byte| sum ^ byte));
-    }
-
     fn get_bytes(&self, location: Location) -> &[u8] {
         &self.chunks[location.chunk_index as usize][location.start as usize..location.end as usize]
     }
@@ -103,13 +99,16 @@ impl Partition {
 }
 
 impl WriteBuffer {
-    pub fn new(boundaries: Vec<EngineKey>) -> Self {
+    pub fn new(flush_number: u64, boundaries: Vec<EngineKey>) -> Self {
         Self {
+            flush_number,
             partitions: (0..=boundaries.len()).map(|_| RwLock::default()).collect(),
             boundaries,
             region_records: Mutex::default(),
             hasher: RandomState::default(),
             memory_bytes: AtomicUsize::new(0),
+            max_commit_ts: AtomicU64::new(0),
+            max_first_try_ms: AtomicU64::new(0),
         }
     }
 
@@ -126,10 +125,27 @@ impl WriteBuffer {
             }
         }
         boundaries.dedup();
-        Self::new(boundaries)
+        // A buffer that was flushed early says too little about the keys to come.
+        let is_small = boundaries.len() < self.boundaries.len() / 2;
+        Self::new(
+            self.flush_number + 1,
+            if is_small { self.boundaries.clone() } else { boundaries },
+        )
     }
 
-    /// Is zero only if the buffer is empty.
+    /// Returns `flushed` as it will be after the flush of this buffer, which takes no more writes.
+    pub fn extend_summary(&self, flushed: Summary) -> Summary {
+        Summary {
+            flush_number: self.flush_number,
+            max_commit_ts: flushed.max_commit_ts.max(Timestamp(self.max_commit_ts.load(Relaxed))),
+            max_first_try_ms: flushed.max_first_try_ms.max(self.max_first_try_ms.load(Relaxed)),
+        }
+    }
+
+    pub fn count_versions(&self) -> u64 {
+        self.partitions.iter().map(|partition| partition.read().versions.len() as u64).sum()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.memory_bytes.load(Relaxed)
     }
@@ -153,7 +169,7 @@ impl WriteBuffer {
             codec::encode_into(&write.header, &mut encoded);
             for mutation in &write.mutations {
                 let key = encode_version_key(mutation.key(), write.commit_ts);
-                let start = encode_version_start(&encoded, mutation.value());
+                let start = encode_version_start(self.flush_number, &encoded, mutation.value());
                 let parts = [&start[..], &encoded, mutation.value().map_or(&[], |value| value)];
                 added_bytes += VERSION_ENTRY_BYTES + if key.spilled() { key.capacity() } else { 0 };
                 let partition = &mut *self.partitions[self.find_partition(&key)].write();
@@ -172,6 +188,10 @@ impl WriteBuffer {
             self.region_records.lock().insert(region, record);
         }
         self.memory_bytes.fetch_add(added_bytes, Relaxed);
+        let commit_timestamps = batch.writes.iter().map(|write| write.commit_ts.0);
+        self.max_commit_ts.fetch_max(commit_timestamps.max().unwrap_or(0), Relaxed);
+        let first_tries_ms = batch.retry_records.iter().map(|record| record.key.first_try_ms);
+        self.max_first_try_ms.fetch_max(first_tries_ms.max().unwrap_or(0), Relaxed);
     }
 
     fn insert_retry_record(&self, key: &[u8], value: &[u8], added_bytes: &mut usize) {
@@ -246,12 +266,8 @@ impl WriteBuffer {
     /// Visits every version and retry record, each kind in key order.
     pub fn visit_entries(&self, mut visit: impl FnMut(&[u8], &[u8])) {
         let all_retry_records = Bounds::from_range(RETRY_SPACE, &KeyRange::default());
-        let pre = crate::options::knob("PRE", 1) == 1;
         for partition in &self.partitions {
             let partition = partition.read();
-            if pre {
-                partition.arena.prefetch_chunks();
-            }
             for (key, location) in &partition.versions {
                 visit(key, partition.arena.get_bytes(*location));
             }

@@ -54,7 +54,7 @@ impl View<'_> {
         let mut writes = Vec::new();
         let mut page_bytes = 0;
         for (commit_ts, version_keys) in txns.entries {
-            let write = self.read_write(&version_keys);
+            let Some(write) = self.read_write(&version_keys) else { continue };
             page_bytes += write.count_bytes();
             writes.push(Arc::new(write));
             if page_bytes > byte_limit {
@@ -64,23 +64,26 @@ impl View<'_> {
         ChangePage { writes, to }
     }
 
-    /// Joins versions of one transaction.
-    fn read_write(&self, version_keys: &BTreeSet<Vec<u8>>) -> CommittedWrite {
-        let parts = version_keys.iter().map(|key| self.read_part(key));
-        let joined = parts.reduce(|mut write, part| {
+    /// Joins versions of one transaction. Returns `None` if all have been collected.
+    fn read_write(&self, version_keys: &BTreeSet<Vec<u8>>) -> Option<CommittedWrite> {
+        version_keys.iter().filter_map(|key| self.read_part(key)).reduce(|mut write, part| {
             write.mutations.extend(part.mutations);
             write
-        });
-        joined.expect("version_keys is not empty")
+        })
     }
 
-    fn read_part(&self, key: &[u8]) -> CommittedWrite {
+    fn read_part(&self, key: &[u8]) -> Option<CommittedWrite> {
         let decode = |version: &[u8]| decode_write(key, version);
         let decode_exact = |found: &[u8], version: &[u8]| (found == key).then(|| decode(version));
-        self.iterate_buffers()
+        let check_absence = || {
+            let is_needed = get_commit_ts(key) > self.collection_point.get_point().history_ts;
+            is_needed.then_some(Err(FormatError("change index: an entry has no version")))
+        };
+        let part = self
+            .iterate_buffers()
             .find_map(|buffer| buffer.find_version(key, decode_exact)?)
             .or_else(|| self.database.read_value(Family::Versions, key, decode))
-            .unwrap_or(Err(FormatError("change index: an entry has no version")))
-            .or_abort(self.database.get_directory())
+            .or_else(check_absence);
+        Some(part?.or_abort(self.database.get_directory()))
     }
 }

@@ -1,13 +1,18 @@
 //! The flushed data, in RocksDB.
+//!
+//! Memtables of all families reach the disk together, so a crash keeps a prefix of the updates.
+//! RocksDB can flush them at any time, so every prefix must be a valid state.
 
-use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::{fs, mem};
 
 use rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, FlushOptions, ReadOptions, ReadTier,
-    WriteBatch,
+    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, FlushOptions, ReadOptions,
+    ReadTier, WriteBatch, properties,
 };
 use serde::{Deserialize, Serialize};
+use strum::{IntoStaticStr, VariantArray};
 use torpor_proto::{Timestamp, codec};
 use torpor_store::engine::{CacheMiss, Version};
 
@@ -15,52 +20,51 @@ use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
 use crate::error::OrAbort;
+use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
-    VERSION_SPACE, encode_region_key, get_commit_ts, get_first_try_ms, get_row_prefix,
+    VERSION_SPACE, encode_deletion_key, encode_region_key, get_commit_ts, get_first_try_ms,
+    get_row_prefix, is_deletion,
 };
-use crate::marker::{read_marker, write_marker};
-use crate::options::{MemoryBudget, build_database_options, build_family_options, knob};
+use crate::marker::{Marker, read_marker, write_marker};
+use crate::options::{MemoryBudget, build_database_options, build_family_options};
 use crate::pack::PackWriter;
 
 const SUMMARY_KEY: &[u8] = b"summary";
 const BATCH_BYTES: usize = 64 << 10;
 
 /// A column family.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
 pub enum Family {
+    #[strum(serialize = "default")]
     Versions,
     /// Packs of version keys, by commit time.
     Changes,
     /// Packs of retry records, by the time of the first try.
     RetryRecords,
+    /// The versions that are deletions, by commit time.
+    Deletions,
     /// The region records and the [`Summary`].
     Metadata,
 }
 
-impl Family {
-    const ALL: [Self; 4] = [Self::Versions, Self::Changes, Self::RetryRecords, Self::Metadata];
-
-    fn get_name(self) -> &'static str {
-        match self {
-            Self::Versions => "default",
-            Self::Changes => "changes",
-            Self::RetryRecords => "retry_records",
-            Self::Metadata => "metadata",
-        }
-    }
-}
-
-/// Describes all flushed data. Its upper bounds let most reads of recent data skip RocksDB.
+/// Upper bounds of some data. Those of the flushed data let reads of recent data skip RocksDB.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Summary {
-    flush_number: u64,
+    pub flush_number: u64,
     pub max_commit_ts: Timestamp,
     pub max_first_try_ms: u64,
 }
 
 pub struct Database {
     db: DB,
-    version_options: rocksdb::Options,
+    pub filter_state: Arc<FilterState>,
+}
+
+/// Applies updates in order, in batches of bounded size.
+pub struct Updater<'a> {
+    database: &'a Database,
+    batch: WriteBatch,
 }
 
 impl Database {
@@ -68,26 +72,29 @@ impl Database {
         let path = || directory.to_owned();
         let marker = read_marker(directory)?;
         fs::create_dir_all(directory).map_err(|source| OpenError::Io { path: path(), source })?;
+        let filter_state = Arc::new(FilterState::default());
+        filter_state.durable_point.raise_to(marker.unwrap_or_default().collection_point);
         let mut options = build_database_options(budget);
         options.create_if_missing(marker.is_none());
-        options.create_missing_column_families(true);
-        let cache = budget.create_block_cache();
-        let families = Family::ALL.map(|family| {
-            ColumnFamilyDescriptor::new(
-                family.get_name(),
-                build_family_options(family, budget, &cache),
-            )
+        options.create_missing_column_families(marker.is_none());
+        let cache = Cache::new_hyper_clock_cache(budget.block_cache_bytes, 0);
+        let families = Family::VARIANTS.iter().map(|&family| {
+            let mut options = build_family_options(family, budget, &cache);
+            if !matches!(family, Family::Deletions | Family::Metadata) {
+                let state = filter_state.clone();
+                options.set_compaction_filter_factory(FilterFactory { family, state });
+            }
+            ColumnFamilyDescriptor::new(<&str>::from(family), options)
         });
         let db = DB::open_cf_descriptors(&options, directory, families)
             .map_err(|source| OpenError::RocksDb { path: path(), source })?;
-        let version_options = build_family_options(Family::Versions, budget, &cache);
-        let database = Self { db, version_options };
+        let database = Self { db, filter_state };
         let summary: Summary = database
-            .read_value(Family::Metadata, SUMMARY_KEY, |value| codec::decode(value))
+            .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
             .map_or_else(Summary::default, |summary| summary.or_abort(directory));
         match marker {
-            None => write_marker(directory, summary.flush_number)?,
-            Some(expected) if summary.flush_number < expected => {
+            None => write_marker(directory, Marker::default())?,
+            Some(Marker { flush_number: expected, .. }) if summary.flush_number < expected => {
                 let actual = summary.flush_number;
                 let cause = format!("its MANIFEST ends at flush {actual} of {expected}");
                 return Err(OpenError::Corrupt { path: path(), cause });
@@ -102,7 +109,7 @@ impl Database {
     }
 
     fn get_handle(&self, family: Family) -> &ColumnFamily {
-        self.db.cf_handle(family.get_name()).expect("every family is open")
+        self.db.cf_handle(family.into()).expect("every family is open")
     }
 
     pub fn read_value<T>(
@@ -130,13 +137,7 @@ impl Database {
         version_key: &[u8],
         tier: ReadTier,
     ) -> Result<Option<Version>, CacheMiss> {
-        static SKIP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("SKIP", 0) == 1);
-        static FILL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("FILL", 1) == 1);
-        if *SKIP && tier != ReadTier::All {
-            return Err(CacheMiss);
-        }
         let mut options = ReadOptions::default();
-        options.fill_cache(*FILL);
         options.set_read_tier(tier);
         options.set_prefix_same_as_start(true);
         let mut iterator = self.db.raw_iterator_opt(options);
@@ -149,71 +150,81 @@ impl Database {
         Ok(cursor.get_version(get_row_prefix(version_key)))
     }
 
-    /// Makes `buffer` durable, and returns the new summary. One call at a time.
-    pub fn store_buffer(&self, buffer: &WriteBuffer, mut summary: Summary) -> Summary {
-        summary.flush_number += 1;
-        let mut batch = WriteBatch::default();
-        let mut put = |family, key: &[u8], value: &[u8]| {
-            batch.put_cf(self.get_handle(family), key, value);
-            if batch.size_in_bytes() >= BATCH_BYTES {
-                let full =
-                    std::mem::replace(&mut batch, WriteBatch::with_capacity_bytes(2 * BATCH_BYTES));
-                self.db.write_without_wal(full).or_abort(self.get_directory());
-            }
-        };
-        let path = self.get_directory().join("ingest.tmp");
-        let is_ingest = knob("INGEST", 0) > 0;
-        let mut file = rocksdb::SstFileWriter::create(&self.version_options);
-        if is_ingest {
-            file.open(&path).unwrap();
-        }
-        let mut has_versions = false;
-        let mut packs = PackWriter::new(summary.flush_number);
-        let mut retry_packs = PackWriter::new(summary.flush_number);
+    pub fn start_updates(&self) -> Updater<'_> {
+        Updater { database: self, batch: WriteBatch::default() }
+    }
+
+    /// Makes `buffer` and every earlier update durable. `summary` includes `buffer`.
+    pub fn store_buffer(&self, buffer: &WriteBuffer, summary: Summary) {
+        let mut updater = self.start_updates();
+        // The summary is first, so that it covers any prefix and no flush number is used twice.
+        updater.put_value(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
+        let mut changes = PackWriter::new(Family::Changes, summary.flush_number);
+        let mut retry_records = PackWriter::new(Family::RetryRecords, summary.flush_number);
         buffer.visit_entries(|key, value| {
-            if key[0] == VERSION_SPACE {
-                if is_ingest {
-                    file.put(key, value).unwrap();
-                    has_versions = true;
-                } else {
-                    put(Family::Versions, key, value);
-                }
-                let commit_ts = get_commit_ts(key);
-                summary.max_commit_ts = summary.max_commit_ts.max(commit_ts);
-                if let Some((key, pack)) = packs.add_entry(commit_ts.physical_ms(), key, &[]) {
-                    put(Family::Changes, &key, &pack);
-                }
-            } else {
-                let first_try_ms = get_first_try_ms(key);
-                summary.max_first_try_ms = summary.max_first_try_ms.max(first_try_ms);
-                if let Some((key, pack)) = retry_packs.add_entry(first_try_ms, key, value) {
-                    put(Family::RetryRecords, &key, &pack);
-                }
+            if key[0] != VERSION_SPACE {
+                return retry_records.add_entry(&mut updater, get_first_try_ms(key), key, value);
             }
+            if is_deletion(value) {
+                updater.put_value(Family::Deletions, &encode_deletion_key(key), &[]);
+            }
+            updater.put_value(Family::Versions, key, value);
+            changes.add_entry(&mut updater, get_commit_ts(key).physical_ms(), key, &[]);
         });
-        if has_versions {
-            file.finish().unwrap();
-            if knob("INGEST", 0) == 2 {
-                std::io::copy(
-                    &mut std::io::BufReader::with_capacity(1 << 20, fs::File::open(&path).unwrap()),
-                    &mut std::io::sink(),
-                )
-                .unwrap();
-            }
-            let mut options = rocksdb::IngestExternalFileOptions::default();
-            options.set_move_files(true);
-            self.db.ingest_external_file_opts(&options, vec![&path]).unwrap();
-        }
-        packs.finish().for_each(|(key, pack)| put(Family::Changes, &key, &pack));
-        retry_packs.finish().for_each(|(key, pack)| put(Family::RetryRecords, &key, &pack));
+        changes.finish_packs(&mut updater);
+        retry_records.finish_packs(&mut updater);
+        // The region records are last, so that a crash keeps them only with everything else.
         for (region, record) in buffer.copy_region_records() {
-            put(Family::Metadata, &encode_region_key(region), &record);
+            updater.put_value(Family::Metadata, &encode_region_key(region), &record);
         }
-        put(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
-        self.db.write_without_wal(batch).or_abort(self.get_directory());
-        let handles = Family::ALL.map(|family| self.get_handle(family));
+        updater.apply_batch();
+        let handles: Vec<_> = Family::VARIANTS.iter().map(|&it| self.get_handle(it)).collect();
         self.db.flush_cfs_opt(&handles, &FlushOptions::default()).or_abort(self.get_directory());
-        write_marker(self.get_directory(), summary.flush_number).or_abort(self.get_directory());
-        summary
+    }
+
+    pub fn estimate_version_count(&self) -> u64 {
+        let count = self.db.property_int_value(properties::ESTIMATE_NUM_KEYS);
+        count.or_abort(self.get_directory()).unwrap_or(0)
+    }
+
+    /// Removes the files, outside level 0, that hold only keys below `end`. This can reveal older
+    /// values of such keys.
+    pub fn delete_files_before(&self, family: Family, end: &[u8]) {
+        let result = self.db.delete_file_in_range_cf(self.get_handle(family), &[][..], end);
+        result.or_abort(self.get_directory());
+    }
+
+    /// Rewrites the whole family through its filter. RocksDB reports an error at the next write.
+    pub fn compact_family(&self, family: Family) {
+        self.db.compact_range_cf(self.get_handle(family), None::<&[u8]>, None::<&[u8]>);
+    }
+
+    /// Ends the compactions in progress, and starts no more. No update may follow.
+    pub fn cancel_compactions(&self) {
+        self.db.cancel_all_background_work(false);
+    }
+}
+
+impl Updater<'_> {
+    pub fn put_value(&mut self, family: Family, key: &[u8], value: &[u8]) {
+        self.batch.put_cf(self.database.get_handle(family), key, value);
+        if self.batch.size_in_bytes() >= BATCH_BYTES {
+            self.apply_batch();
+        }
+    }
+
+    /// Never ends a batch, so consecutive deletions are atomic.
+    pub fn delete_key(&mut self, family: Family, key: &[u8]) {
+        self.batch.delete_cf(self.database.get_handle(family), key);
+    }
+
+    pub fn delete_range(&mut self, family: Family, start: &[u8], end: &[u8]) {
+        self.batch.delete_range_cf(self.database.get_handle(family), start, end);
+    }
+
+    /// Must follow the last update.
+    pub fn apply_batch(&mut self) {
+        let batch = mem::replace(&mut self.batch, WriteBatch::with_capacity_bytes(2 * BATCH_BYTES));
+        self.database.db.write_without_wal(batch).or_abort(self.database.get_directory());
     }
 }

@@ -7,7 +7,9 @@ use std::iter;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use rocksdb::ReadTier;
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{CommittedWrite, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
@@ -17,8 +19,9 @@ use crate::database::Family;
 use crate::error::OrAbort;
 use crate::first_entries::FirstEntries;
 use crate::format::{
-    Bounds, EngineKey, RETRY_SPACE, TIMESTAMP_BYTES, VERSION_SPACE, decode_retry_record,
-    decode_write, get_commit_ts, get_first_try_ms, get_row_end, get_row_prefix,
+    Bounds, EngineKey, RETRY_SPACE, TIMESTAMP_BYTES, VERSION_SPACE, append_timestamp,
+    decode_retry_record, decode_user_key, decode_write, get_commit_ts, get_first_try_ms,
+    get_row_end, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket};
 use crate::view::View;
@@ -29,6 +32,7 @@ struct Export<'a> {
     view: &'a View<'a>,
     range: &'a KeyRange,
     since: Timestamp,
+    point: CollectionPoint,
     byte_limit: usize,
     chunk: DataChunk,
     chunk_bytes: usize,
@@ -42,14 +46,15 @@ impl View<'_> {
         position: &[u8],
         byte_limit: usize,
     ) -> Option<DataChunk> {
-        let chunk = DataChunk::default();
-        let mut export = Export { view: self, range, since, byte_limit, chunk, chunk_bytes: 0 };
+        let (point, chunk) = (self.collection_point.get_point(), DataChunk::default());
+        let mut export =
+            Export { view: self, range, since, point, byte_limit, chunk, chunk_bytes: 0 };
         match position {
-            [] => export.add_retry_records((0, &[])),
+            [] => export.add_retry_records((get_bucket(point.first_try_ms), &[])),
             [RETRY_SPACE, rest @ ..] if rest.len() > TIMESTAMP_BYTES => {
                 export.add_retry_records(get_retry_rank(position));
             }
-            [VERSION_SPACE, ..] => {}
+            [VERSION_SPACE, ..] if decode_user_key(position).is_ok() => {}
             _ => return None,
         }
         if export.chunk.next_cursor.is_none() {
@@ -81,6 +86,7 @@ impl Export<'_> {
         let add_record = |records: &mut FirstEntries<_, Vec<u8>>, key: &[u8], value: &[u8]| {
             let rank = get_retry_rank(key);
             if rank >= start
+                && get_first_try_ms(key) >= self.point.first_try_ms
                 && decode_retry_record(key, value).or_abort(directory).recorded_ts > self.since
                 && let Some(slot) = records.get_or_insert((rank.0, key.to_vec()))
             {
@@ -105,8 +111,19 @@ impl Export<'_> {
         }
     }
 
+    /// Returns the row at `position`, if its versions from there on are no longer needed. The point
+    /// can have passed an earlier version of the row since the previous chunk.
+    fn find_complete_row(&self, position: &[u8]) -> Option<EngineKey> {
+        let row_prefix =
+            (position.first() == Some(&VERSION_SPACE)).then(|| get_row_prefix(position))?;
+        let version_key = append_timestamp(row_prefix, self.point.history_ts);
+        let oldest_needed = self.view.find_version(&version_key, ReadTier::All).ok()??;
+        (oldest_needed.commit_ts > get_commit_ts(position)).then(|| row_prefix.into())
+    }
+
     fn add_versions(&mut self, position: &[u8]) {
         let (view, since) = (self.view, self.since);
+        let mut complete_row = self.find_complete_row(position).unwrap_or_default();
         let mut bounds = Bounds::from_range(VERSION_SPACE, self.range);
         bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
         let mut cursor = view.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
@@ -120,8 +137,14 @@ impl Export<'_> {
         }
         let merged = layers.into_iter().kmerge_by(|left, right| left.0 < right.0);
         for (key, write) in merged.dedup_by(|left, right| left.0 == right.0) {
+            if *get_row_prefix(&key) == *complete_row {
+                continue;
+            }
             if !self.reserve_item(&key, write.count_bytes()) {
                 return;
+            }
+            if write.commit_ts <= self.point.history_ts {
+                complete_row = get_row_prefix(&key).into();
             }
             self.chunk.writes.push(write);
         }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `m`, region ID | region record |
 //! | `r`, anchor key, transaction ID, first try | recorded timestamp, outcome |
-//! | `v`, user key, inverted commit timestamp | mutation kind, version header, user value |
+//! | `v`, user key, inverted commit timestamp | mutation kind, flush number, version header, user value |
 //!
 //! Integers are big-endian. A user key has each zero byte escaped as `00 ff` and ends with `00 01`,
 //! which preserves its order whatever follows it.
@@ -119,16 +119,24 @@ pub fn get_row_end(row_prefix: &[u8]) -> EngineKey {
 
 /// Returns what precedes the encoded header and the user value in a version. It has the header's
 /// length, so that a later format can append fields to the header.
-pub fn encode_version_start(header: &[u8], value: Option<&Value>) -> [u8; 3] {
-    let size = u16::try_from(header.len()).expect("MAX_ORIGIN_BYTES bounds the header");
-    let [high, low] = size.to_be_bytes();
-    [if value.is_some() { PUT_KIND } else { DELETE_KIND }, high, low]
+pub fn encode_version_start(flush_number: u64, header: &[u8], value: Option<&Value>) -> [u8; 11] {
+    let mut start = [0; 11];
+    let mut remaining = &mut start[..];
+    remaining.put_u8(if value.is_some() { PUT_KIND } else { DELETE_KIND });
+    remaining.put_u64(flush_number);
+    remaining.put_u16(header.len().try_into().expect("MAX_ORIGIN_BYTES bounds the header"));
+    start
+}
+
+pub fn get_flush_number(version: &[u8]) -> Option<u64> {
+    version.get(1..)?.try_get_u64().ok()
 }
 
 /// Returns the encoded header and the user value.
 fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<Value>), FormatError> {
     let kind = version.try_get_u8();
-    let parts = version.try_get_u16().ok().and_then(|size| version.split_at_checked(size.into()));
+    let header_bytes = version.try_get_u64().and_then(|_flush_number| version.try_get_u16());
+    let parts = header_bytes.ok().and_then(|size| version.split_at_checked(size.into()));
     match (kind, parts) {
         (Ok(PUT_KIND), Some((header, value))) => Ok((header, Some(Value::copy_from_slice(value)))),
         (Ok(DELETE_KIND), Some((header, []))) => Ok((header, None)),
@@ -150,6 +158,19 @@ pub fn decode_write(key: &[u8], version: &[u8]) -> Result<CommittedWrite, Format
         None => Mutation::Delete { key: decode_user_key(key)? },
     };
     Ok(CommittedWrite { commit_ts: get_commit_ts(key), header, mutations: vec![mutation] })
+}
+
+pub fn is_deletion(version: &[u8]) -> bool {
+    version.first() == Some(&DELETE_KIND)
+}
+
+/// Returns the key of a deletion in the index of deletions, which is ordered by time.
+pub fn encode_deletion_key(version_key: &[u8]) -> Vec<u8> {
+    [&get_commit_ts(version_key).0.to_be_bytes(), version_key].concat()
+}
+
+pub fn get_deleted_version_key(deletion_key: &[u8]) -> &[u8] {
+    &deletion_key[TIMESTAMP_BYTES..]
 }
 
 pub fn encode_retry_key(key: &RetryKey) -> EngineKey {
@@ -195,7 +216,8 @@ mod tests {
         let header = TxnHeader { id: TxnId([7; 16]), origin: "origin".into(), partition_hash: 9 };
         let extended = codec::encode(&(&header, "a later field"));
         let value = Value::from("value");
-        let version = [&encode_version_start(&extended, Some(&value)), &*extended, &value].concat();
+        let version =
+            [&encode_version_start(1, &extended, Some(&value)), &*extended, &value].concat();
         let write = decode_write(&encode_version_key(b"key", Timestamp(1)), &version).unwrap();
         assert_eq!(write.header, header);
         assert_eq!(write.mutations, [Mutation::Put { key: "key".into(), value }]);
@@ -203,6 +225,9 @@ mod tests {
 
     #[test]
     fn unknown_mutation_kind_is_refused() {
-        assert!(split_version(&[2, 0, 0]).is_err());
+        let mut version = encode_version_start(1, &[], None);
+        assert!(split_version(&version).is_ok());
+        version[0] = 2;
+        assert!(split_version(&version).is_err());
     }
 }

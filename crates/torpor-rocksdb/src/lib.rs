@@ -3,12 +3,15 @@
 //! A write goes only to the buffer, since the store's Raft log makes it durable. A flush hands the
 //! buffer to RocksDB in key order, and derives the change index on the way.
 
+mod background;
 mod buffer;
 mod changes;
+mod collector;
 mod cursor;
 mod database;
 mod error;
 mod export;
+mod filter;
 mod first_entries;
 mod format;
 mod marker;
@@ -20,59 +23,55 @@ mod view;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{self, SyncSender};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rocksdb::ReadTier;
 use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{Outcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
 
+use crate::background::BackgroundThread;
+use crate::collector::{Collector, is_pass_due};
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
 use crate::options::MemoryBudget;
-use crate::row_cache::RowCache;
 use crate::storage::Storage;
 
 /// Dropping it discards the write buffer, and so has the effect of a crash.
 pub struct RocksEngine {
     storage: Arc<Storage>,
-    row_cache: RowCache,
-    buffer_bytes: usize,
-    /// The thread that flushes full buffers, and its wake-up channel. `None` only during the drop.
-    flusher: Option<(JoinHandle<()>, SyncSender<()>)>,
+    budget: MemoryBudget,
+    flusher: BackgroundThread,
+    collector: BackgroundThread,
 }
 
 impl RocksEngine {
     /// Opens or creates the engine in `directory`. Buffers and caches share `memory_bytes`.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
-        let budget @ MemoryBudget { buffer_bytes, .. } = MemoryBudget::new(memory_bytes);
+        let budget = MemoryBudget::new(memory_bytes);
         let storage = Arc::new(Storage::open(directory, budget)?);
-        let (sender, receiver) = mpsc::sync_channel(1);
+        let convert_error = |source| OpenError::Io { path: directory.to_owned(), source };
         let flushed_storage = storage.clone();
-        let thread = thread::Builder::new()
-            .name("engine-flush".into())
-            .spawn(move || {
-                receiver.iter().for_each(|()| flushed_storage.flush_buffer(buffer_bytes))
-            })
-            .map_err(|source| OpenError::Io { path: directory.to_owned(), source })?;
-        let row_cache = RowCache::new(budget.row_cache_bytes.max(1));
-        Ok(Self { storage, row_cache, buffer_bytes, flusher: Some((thread, sender)) })
+        let flush = move || flushed_storage.flush_buffer(budget.buffer_bytes);
+        let flusher = BackgroundThread::spawn("engine-flush", flush).map_err(convert_error)?;
+        let mut collector = Collector::new(storage.clone());
+        let collect = move || collector.run_pass();
+        let collector =
+            BackgroundThread::spawn("engine-collect", collect).map_err(convert_error)?;
+        Ok(Self { storage, budget, flusher, collector })
     }
 
-    /// Starts the flush of a full buffer, and blocks while the buffer is far over its limit.
+    /// Starts the flush of a full buffer, and blocks while the buffer is at its maximum.
     fn limit_buffer(&self) {
-        let (thread, sender) = self.flusher.as_ref().expect("the engine is not being dropped");
         while let active_bytes = self.storage.get_active_bytes()
-            && active_bytes >= self.buffer_bytes
+            && active_bytes >= self.budget.buffer_bytes
         {
-            assert!(!thread.is_finished(), "the flush thread has panicked");
-            // A full channel already holds a wake-up.
-            let _ = sender.try_send(());
-            if active_bytes < self.buffer_bytes * 3 / 2 {
+            self.flusher.request_run();
+            if active_bytes < self.budget.max_buffer_bytes {
                 return;
             }
             thread::sleep(Duration::from_millis(1));
@@ -88,9 +87,9 @@ impl RocksEngine {
         let read_at = |timestamp| {
             self.storage.open_view().find_version(&encode_version_key(key, timestamp), tier)
         };
-        let newest = self.row_cache.get_newest(key).or_else(|permit| {
+        let newest = self.storage.row_cache.get_newest(key).or_else(|permit| {
             let newest = read_at(Timestamp::MAX)?;
-            self.row_cache.fill_row(permit, key, newest.as_ref());
+            self.storage.row_cache.fill_row(permit, key, newest.as_ref());
             Ok(newest)
         })?;
         match newest {
@@ -102,27 +101,19 @@ impl RocksEngine {
 
 impl Drop for RocksEngine {
     fn drop(&mut self) {
-        if let Some((thread, sender)) = self.flusher.take() {
-            drop(sender);
-            // The thread has reported its own panic, if any.
-            let _ = thread.join();
-        }
+        self.storage.pause_flushes().is_closing = true;
+        self.storage.database.cancel_compactions();
     }
 }
 
 impl Engine for RocksEngine {
-    fn write(&self, mut batch: WriteBatch) {
-        self.storage.insert_batch(&mut batch);
-        for write in &batch.writes {
-            for mutation in &write.mutations {
-                self.row_cache.record_write(mutation.key(), write.commit_ts, mutation.value());
-            }
-        }
+    fn write(&self, batch: WriteBatch) {
+        self.storage.insert_batch(batch);
         self.limit_buffer();
     }
 
     fn flush(&self) {
-        self.storage.flush_buffer(1);
+        self.storage.flush_buffer(0);
     }
 
     fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
@@ -166,6 +157,25 @@ impl Engine for RocksEngine {
         byte_limit: usize,
     ) -> Option<DataChunk> {
         self.storage.open_view().export_chunk(range, since, cursor, byte_limit)
+    }
+
+    fn get_collection_point(&self) -> CollectionPoint {
+        self.storage.collection_point.get_point()
+    }
+
+    fn raise_collection_point(&self, point: CollectionPoint) {
+        if is_pass_due(self.storage.collection_point.raise_to(point), point) {
+            self.collector.request_run();
+        }
+    }
+
+    fn has_data(&self, range: &KeyRange) -> bool {
+        let view = self.storage.open_view();
+        view.has_buffered_data(range) || view.has_flushed_data(range)
+    }
+
+    fn delete_range(&self, range: &KeyRange) {
+        self.storage.delete_range(range);
     }
 
     fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {

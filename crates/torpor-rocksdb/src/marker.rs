@@ -1,22 +1,30 @@
-//! The marker file, which holds the format version and the position of the last flush.
+//! The marker file, which holds the format version, the last flush and the collection point.
 //!
-//! It is outside RocksDB for two reasons. An unknown format is refused before RocksDB modifies any
-//! file. And RocksDB takes a damaged end of its MANIFEST for a torn write, and then silently opens
-//! an older state, which the position reveals.
+//! It is outside RocksDB for three reasons. An unknown format is refused before RocksDB modifies any
+//! file. RocksDB takes a damaged end of its MANIFEST for a torn write, and then silently opens an
+//! older state, which the flush number reveals. And the point becomes durable without a flush.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
-use bytes::Buf;
+use serde::{Deserialize, Serialize};
+use torpor_proto::codec;
+use torpor_proto::placement::CollectionPoint;
 
 use crate::OpenError;
 
 pub const FORMAT_VERSION: u32 = 2;
 const FILE_NAME: &str = "TORPOR-ENGINE";
 
-/// Returns the position of the last flush, or `None` if `directory` has no marker.
-pub fn read_marker(directory: &Path) -> Result<Option<u64>, OpenError> {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Marker {
+    pub flush_number: u64,
+    pub collection_point: CollectionPoint,
+}
+
+/// Returns `None` if `directory` has no marker.
+pub fn read_marker(directory: &Path) -> Result<Option<Marker>, OpenError> {
     let path = directory.join(FILE_NAME);
     let content = match fs::read(&path) {
         Ok(content) => content,
@@ -27,19 +35,21 @@ pub fn read_marker(directory: &Path) -> Result<Option<u64>, OpenError> {
     let fields = content
         .split_last_chunk()
         .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_be_bytes(**checksum))
-        .and_then(|(mut body, _)| Some((body.try_get_u32().ok()?, body.try_get_u64().ok())));
+        .and_then(|(body, _)| body.split_first_chunk())
+        .map(|(version, marker)| (u32::from_be_bytes(*version), marker));
     match fields {
-        Some((FORMAT_VERSION, Some(flushed_position))) => Ok(Some(flushed_position)),
-        Some((version, _)) if version != FORMAT_VERSION => {
-            Err(OpenError::UnsupportedFormat { path, version })
-        }
-        _ => Err(OpenError::Corrupt { path, cause: "checksum mismatch".into() }),
+        Some((FORMAT_VERSION, marker)) => codec::decode(marker)
+            .map(Some)
+            .map_err(|error| OpenError::Corrupt { path, cause: error.to_string() }),
+        Some((version, _)) => Err(OpenError::UnsupportedFormat { path, version }),
+        None => Err(OpenError::Corrupt { path, cause: "checksum mismatch".into() }),
     }
 }
 
 /// Replaces the marker atomically and durably.
-pub fn write_marker(directory: &Path, flushed_position: u64) -> Result<(), OpenError> {
-    let mut content = [&FORMAT_VERSION.to_be_bytes()[..], &flushed_position.to_be_bytes()].concat();
+pub fn write_marker(directory: &Path, marker: Marker) -> Result<(), OpenError> {
+    let mut content = FORMAT_VERSION.to_be_bytes().to_vec();
+    codec::encode_into(&marker, &mut content);
     content.extend(crc32fast::hash(&content).to_be_bytes());
     let path = directory.join(FILE_NAME);
     replace_file(directory, &path, &content).map_err(|source| OpenError::Io { path, source })

@@ -7,11 +7,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use bytes::{Buf, BufMut};
+use torpor_proto::placement::CollectionPoint;
 
 use crate::cursor::Cursor;
-use crate::database::{Database, Family};
+use crate::database::{Database, Family, Updater};
 use crate::error::OrAbort;
 use crate::format::{Bounds, FormatError};
 
@@ -20,6 +22,12 @@ const PACK_BYTES: usize = 4 << 10;
 /// A bucket spans 4,096 ms.
 pub fn get_bucket(time_ms: u64) -> u64 {
     time_ms >> 12
+}
+
+/// Returns the first bucket of an index that `point` still needs.
+pub fn get_first_live_bucket(family: Family, point: CollectionPoint) -> u64 {
+    let is_changes = family == Family::Changes;
+    get_bucket(if is_changes { point.history_ts.physical_ms() } else { point.first_try_ms })
 }
 
 fn encode_pack_key(bucket: u64, flush_number: u64, entry_key: &[u8]) -> Vec<u8> {
@@ -58,36 +66,33 @@ fn take_entry<'a>(entries: &mut &'a [u8], key: &mut Vec<u8>) -> Option<&'a [u8]>
 
 /// Builds the groups of one flush.
 pub struct PackWriter {
+    family: Family,
     flush_number: u64,
     open_packs: BTreeMap<u64, Pack>,
 }
 
 impl PackWriter {
-    pub fn new(flush_number: u64) -> Self {
-        Self { flush_number, open_packs: BTreeMap::new() }
+    pub fn new(family: Family, flush_number: u64) -> Self {
+        Self { family, flush_number, open_packs: BTreeMap::new() }
     }
 
-    /// Takes keys in ascending order. Returns the key and value of a pack that has become full.
-    pub fn add_entry(
-        &mut self,
-        time_ms: u64,
-        key: &[u8],
-        value: &[u8],
-    ) -> Option<(Vec<u8>, Vec<u8>)> {
+    /// Takes keys in ascending order.
+    pub fn add_entry(&mut self, updater: &mut Updater, time_ms: u64, key: &[u8], value: &[u8]) {
         let bucket = get_bucket(time_ms);
         let pack = self.open_packs.entry(bucket).or_default();
         pack.append_entry(key, value);
-        (pack.entries.len() >= PACK_BYTES).then(|| {
-            let pack = self.open_packs.remove(&bucket).expect("the pack is open");
-            (encode_pack_key(bucket, self.flush_number, key), pack.entries)
-        })
+        if pack.entries.len() >= PACK_BYTES {
+            let pack_key = encode_pack_key(bucket, self.flush_number, key);
+            updater.put_value(self.family, &pack_key, &pack.entries);
+            self.open_packs.remove(&bucket);
+        }
     }
 
-    /// Returns the keys and values of the remaining packs.
-    pub fn finish(self) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
-        self.open_packs.into_iter().map(move |(bucket, pack)| {
-            (encode_pack_key(bucket, self.flush_number, &pack.last_key), pack.entries)
-        })
+    pub fn finish_packs(self, updater: &mut Updater) {
+        for (bucket, pack) in self.open_packs {
+            let pack_key = encode_pack_key(bucket, self.flush_number, &pack.last_key);
+            updater.put_value(self.family, &pack_key, &pack.entries);
+        }
     }
 }
 
@@ -112,25 +117,65 @@ impl<'a> PackReader<'a> {
 
     /// Visits the current group's entries in `bounds`, and moves to the next group.
     pub fn read_group(&mut self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
-        let Some(group @ (bucket, flush_number)) = self.get_group() else { return };
-        self.cursor.iterator.seek(encode_pack_key(bucket, flush_number, &bounds.start));
-        let mut key = Vec::new();
-        while self.get_group() == Some(group) {
-            let (_, mut entries) = self.cursor.get_entry().expect("the cursor is in the group");
-            while !entries.is_empty() {
-                let value = take_entry(&mut entries, &mut key).ok_or(FormatError("index pack"));
-                let value = value.or_abort(self.cursor.directory);
-                if *key >= *bounds.end {
-                    return self.cursor.iterator.seek(encode_pack_key(
-                        bucket,
-                        flush_number + 1,
-                        &[],
-                    ));
-                } else if *key >= *bounds.start {
-                    visit(&key, value);
+        let directory = self.cursor.directory;
+        self.visit_packs(bounds, |_, entries| {
+            visit_entries(entries, directory, |key, value| {
+                if bounds.contains(key) {
+                    visit(key, value);
                 }
+            });
+        });
+    }
+
+    /// Visits the current group's packs that can overlap `bounds`, and moves to the next group.
+    fn visit_packs(&mut self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
+        let Some(group @ (bucket, flush_number)) = self.get_group() else { return };
+        let end = encode_pack_key(bucket, flush_number, &bounds.end);
+        self.cursor.iterator.seek(encode_pack_key(bucket, flush_number, &bounds.start));
+        while self.get_group() == Some(group) {
+            let (pack_key, entries) = self.cursor.get_entry().expect("the cursor is in the group");
+            visit(pack_key, entries);
+            if *pack_key >= *end {
+                return self.cursor.iterator.seek(encode_pack_key(bucket, flush_number + 1, &[]));
             }
             self.cursor.iterator.next();
         }
+    }
+}
+
+fn visit_entries(mut entries: &[u8], directory: &Path, mut visit: impl FnMut(&[u8], &[u8])) {
+    let mut key = Vec::new();
+    while !entries.is_empty() {
+        let value = take_entry(&mut entries, &mut key).ok_or(FormatError("index pack"));
+        visit(&key, value.or_abort(directory));
+    }
+}
+
+/// Removes the entries in `bounds` from `first_bucket` on. A shortened pack keeps its key, which is
+/// still at or above its own entries and below those of the next pack.
+pub fn remove_entries(
+    database: &Database,
+    updater: &mut Updater,
+    family: Family,
+    first_bucket: u64,
+    bounds: &Bounds,
+) {
+    let mut reader = PackReader::new(database, family, first_bucket..=get_bucket(u64::MAX));
+    while reader.get_group().is_some() {
+        reader.visit_packs(bounds, |pack_key, entries| {
+            let (mut kept, mut is_changed) = (Pack::default(), false);
+            visit_entries(entries, database.get_directory(), |key, value| {
+                if bounds.contains(key) {
+                    is_changed = true;
+                } else {
+                    kept.append_entry(key, value);
+                }
+            });
+            if kept.entries.is_empty() {
+                updater.delete_key(family, pack_key);
+            } else if is_changed {
+                updater.put_value(family, pack_key, &kept.entries);
+            }
+        });
     }
 }

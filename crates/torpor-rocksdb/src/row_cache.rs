@@ -117,6 +117,15 @@ impl RowCache {
         }
     }
 
+    pub fn remove_row(&self, key: &[u8]) {
+        let (set, tag) = self.find_set(key);
+        let set = &mut *set.lock();
+        set.write_count += 1;
+        if let Some(index) = set.find_row(tag, key) {
+            set.rows.remove(index);
+        }
+    }
+
     /// Must be called after the version has become visible to reads that miss this cache.
     pub fn record_write(&self, key: &[u8], commit_ts: Timestamp, value: Option<&Value>) {
         let (set, tag) = self.find_set(key);

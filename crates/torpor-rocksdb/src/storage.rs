@@ -1,21 +1,34 @@
-//! The write buffers and the database below them, and the flush that moves data down.
+//! The layers of the engine, and the operations that move or remove data across them.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use torpor_proto::{KeyRange, Timestamp};
 use torpor_store::engine::WriteBatch;
 
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
-use crate::database::{Database, Summary};
+use crate::database::{Database, Family, Summary};
+use crate::error::OrAbort;
+use crate::filter::AtomicCollectionPoint;
+use crate::format::{Bounds, RETRY_SPACE, VERSION_SPACE, decode_user_key};
+use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
+use crate::pack::{get_first_live_bucket, remove_entries};
+use crate::row_cache::RowCache;
 use crate::view::View;
 
 pub struct Storage {
-    database: Database,
+    pub row_cache: RowCache,
     layers: RwLock<Arc<Layers>>,
-    flush_lock: Mutex<()>,
+    pub database: Database,
+    pub collection_point: AtomicCollectionPoint,
+    flush_state: Mutex<FlushState>,
+    /// Serializes range deletions, since two can rewrite the same pack.
+    deletion_lock: Mutex<()>,
 }
 
 pub struct Layers {
@@ -25,45 +38,121 @@ pub struct Layers {
     pub summary: Summary,
 }
 
+/// No flush runs while this is locked.
+#[derive(Default)]
+pub struct FlushState {
+    /// For the collector: counts of versions that can be garbage once the point reaches a timestamp.
+    pub future_garbage: Vec<(Timestamp, u64)>,
+    /// Flushed buffers that an open view may still read.
+    pub retired_buffers: Vec<Weak<WriteBuffer>>,
+    pub is_closing: bool,
+}
+
 impl Storage {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, OpenError> {
         let (database, summary) = Database::open(directory, budget)?;
-        let layers = Layers { buffers: vec![Arc::new(WriteBuffer::new(Vec::new()))], summary };
-        Ok(Self { database, layers: RwLock::new(Arc::new(layers)), flush_lock: Mutex::new(()) })
+        let buffer = WriteBuffer::new(summary.flush_number + 1, Vec::new());
+        let layers = Layers { buffers: vec![Arc::new(buffer)], summary };
+        let collection_point = AtomicCollectionPoint::default();
+        collection_point.raise_to(database.filter_state.durable_point.get_point());
+        Ok(Self {
+            row_cache: RowCache::new(budget.row_cache_bytes),
+            layers: RwLock::new(Arc::new(layers)),
+            database,
+            collection_point,
+            flush_state: Mutex::default(),
+            deletion_lock: Mutex::default(),
+        })
     }
 
     pub fn open_view(&self) -> View<'_> {
-        View { layers: self.layers.read().clone(), database: &self.database }
+        let layers = self.layers.read().clone();
+        View { layers, database: &self.database, collection_point: &self.collection_point }
     }
 
     pub fn get_active_bytes(&self) -> usize {
         self.layers.read().buffers[0].get_memory_bytes()
     }
 
-    pub fn insert_batch(&self, batch: &mut WriteBatch) {
+    pub fn insert_batch(&self, mut batch: WriteBatch) {
         // The lock is held throughout, so a flush takes all of the batch or none of it.
-        self.layers.read().buffers[0].insert_batch(batch);
+        self.layers.read().buffers[0].insert_batch(&mut batch);
+        for write in &batch.writes {
+            for mutation in &write.mutations {
+                self.row_cache.record_write(mutation.key(), write.commit_ts, mutation.value());
+            }
+        }
+    }
+
+    pub fn pause_flushes(&self) -> MutexGuard<'_, FlushState> {
+        self.flush_state.lock()
     }
 
     /// Waits for a flush in progress, and then flushes the active buffer if it has `min_bytes`.
     pub fn flush_buffer(&self, min_bytes: usize) {
-        let _flush_guard = self.flush_lock.lock();
+        let mut state = self.pause_flushes();
         let (frozen, summary) = {
             let layers = self.layers.read();
             (layers.buffers[0].clone(), layers.summary)
         };
-        if frozen.get_memory_bytes() < min_bytes {
+        if state.is_closing || frozen.get_memory_bytes() < min_bytes {
             return;
         }
         let active = Arc::new(frozen.create_successor());
         let buffers = vec![active.clone(), frozen.clone()];
         *self.layers.write() = Arc::new(Layers { buffers, summary });
-        let summary = self.database.store_buffer(&frozen, summary);
+        let summary = frozen.extend_summary(summary);
+        self.database.store_buffer(&frozen, summary);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
+        self.store_marker(&state);
+        state.future_garbage.push((summary.max_commit_ts, frozen.count_versions()));
+        state.retired_buffers.retain(|buffer| buffer.strong_count() > 0);
+        state.retired_buffers.push(Arc::downgrade(&frozen));
         // Freeing a buffer takes milliseconds, so this thread should be the one that does it. Short
         // reads have released their views by then, and long ones run on threads that may block.
         if Arc::strong_count(&frozen) > 1 {
-            std::thread::sleep(std::time::Duration::from_millis(5));
+            thread::sleep(Duration::from_millis(5));
         }
+    }
+
+    /// Makes the collection point durable, and then lets compactions use it.
+    pub fn store_marker(&self, _: &MutexGuard<FlushState>) {
+        let flush_number = self.layers.read().summary.flush_number;
+        let collection_point = self.collection_point.get_point();
+        let directory = self.database.get_directory();
+        write_marker(directory, Marker { flush_number, collection_point }).or_abort(directory);
+        self.database.filter_state.durable_point.raise_to(collection_point);
+    }
+
+    /// Costs a step for each version in `range`, and two seeks for each group of the indexes.
+    pub fn delete_range(&self, range: &KeyRange) {
+        let _deletion_guard = self.deletion_lock.lock();
+        if self.open_view().has_buffered_data(range) {
+            self.flush_buffer(0);
+        }
+        let mut updater = self.database.start_updates();
+        let point = self.database.filter_state.durable_point.get_point();
+        for (family, space) in
+            [(Family::Changes, VERSION_SPACE), (Family::RetryRecords, RETRY_SPACE)]
+        {
+            let (bucket, bounds) =
+                (get_first_live_bucket(family, point), Bounds::from_range(space, range));
+            remove_entries(&self.database, &mut updater, family, bucket, &bounds);
+        }
+        let Bounds { start, end } = Bounds::from_range(VERSION_SPACE, range);
+        let mut cursor = self.database.open_cursor(Family::Versions, &start, &end);
+        cursor.iterator.seek_to_first();
+        let mut version_count = 0;
+        while let Some((key, _)) = cursor.get_entry() {
+            self.row_cache.remove_row(&decode_user_key(key).or_abort(cursor.directory));
+            version_count += 1;
+            cursor.iterator.next();
+        }
+        // The versions go last, so that a crash leaves no change index entry without its version.
+        if version_count > 0 {
+            updater.delete_range(Family::Versions, &start, &end);
+        }
+        updater.apply_batch();
+        self.pause_flushes().future_garbage.push((Timestamp::ZERO, version_count));
     }
 }

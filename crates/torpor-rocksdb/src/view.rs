@@ -1,20 +1,23 @@
 //! Reads that combine the write buffers with the database.
 
+use std::collections::BTreeMap;
 use std::iter;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use rocksdb::ReadTier;
 use torpor_proto::txn::RetryRecord;
-use torpor_proto::{Key, RegionId, Timestamp};
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, Version};
 
 use crate::buffer::WriteBuffer;
 use crate::database::{Database, Family};
 use crate::error::OrAbort;
+use crate::filter::AtomicCollectionPoint;
 use crate::format::{
-    Bounds, EngineKey, REGION_SPACE, append_timestamp, decode_region_key, decode_retry_record,
-    decode_user_key, decode_version, get_first_try_ms, get_row_end, get_row_prefix,
+    Bounds, EngineKey, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, append_timestamp,
+    decode_region_key, decode_retry_record, decode_user_key, decode_version, get_first_try_ms,
+    get_row_end, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket};
 use crate::storage::Layers;
@@ -24,6 +27,7 @@ use crate::storage::Layers;
 pub struct View<'a> {
     pub layers: Arc<Layers>,
     pub database: &'a Database,
+    pub collection_point: &'a AtomicCollectionPoint,
 }
 
 /// A row prefix, and the row's newest visible version in one layer.
@@ -106,15 +110,12 @@ impl View<'_> {
         let is_before = |left: &LayerRow, right: &LayerRow| {
             if is_reverse { left.0 > right.0 } else { left.0 < right.0 }
         };
-        let rows = layers.into_iter().kmerge_by(is_before).coalesce(|left, right| {
-            if left.0 == right.0 {
-                Ok((left.0, pick_newest([left.1, right.1])))
-            } else {
-                Err((left, right))
-            }
-        });
-        for (row_prefix, version) in rows {
-            let Some(version) = version else { continue };
+        let mut rows = layers.into_iter().kmerge_by(is_before).peekable();
+        while let Some((row_prefix, version)) = rows.next() {
+            let duplicates = iter::from_fn(|| rows.next_if(|row| row.0 == row_prefix));
+            let Some(version) = pick_newest(duplicates.map(|row| row.1).chain([version])) else {
+                continue;
+            };
             let key = decode_user_key(&append_timestamp(&row_prefix, version.commit_ts));
             if !visit(key.or_abort(self.database.get_directory()), version) {
                 return;
@@ -139,10 +140,36 @@ impl View<'_> {
         record
     }
 
+    pub fn has_buffered_data(&self, range: &KeyRange) -> bool {
+        let [versions, records] =
+            [VERSION_SPACE, RETRY_SPACE].map(|it| Bounds::from_range(it, range));
+        self.iterate_buffers().any(|buffer| {
+            let mut has_record = false;
+            buffer.visit_retry_records(&records, |_, _| has_record = true);
+            has_record || buffer.find_edge(&versions, false).is_some()
+        })
+    }
+
+    pub fn has_flushed_data(&self, range: &KeyRange) -> bool {
+        let [versions, records] =
+            [VERSION_SPACE, RETRY_SPACE].map(|it| Bounds::from_range(it, range));
+        let mut cursor =
+            self.database.open_cursor(Family::Versions, &versions.start, &versions.end);
+        cursor.iterator.seek_to_first();
+        let mut has_data = cursor.get_entry().is_some();
+        let first_bucket = get_bucket(self.collection_point.get_point().first_try_ms);
+        let buckets = first_bucket..=get_bucket(u64::MAX);
+        let mut reader = PackReader::new(self.database, Family::RetryRecords, buckets);
+        while !has_data && reader.get_group().is_some() {
+            reader.read_group(&records, |_, _| has_data = true);
+        }
+        has_data
+    }
+
     pub fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {
         let mut cursor =
             self.database.open_cursor(Family::Metadata, &[REGION_SPACE], &[REGION_SPACE + 1]);
-        let mut buffered = std::collections::BTreeMap::new();
+        let mut buffered = BTreeMap::new();
         self.iterate_buffers()
             .rev()
             .for_each(|buffer| buffered.append(&mut buffer.copy_region_records()));

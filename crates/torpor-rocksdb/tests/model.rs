@@ -1,4 +1,6 @@
-//! Compares the engine with `MemoryEngine` under seeded writes, reads, flushes and crashes.
+//! Compares the engine with `MemoryEngine` under seeded writes, reads, deletions, flushes and crashes.
+//!
+//! The model collects at once and the engine later, so the comparison ignores collectable data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,6 +9,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader, slice_mutations,
 };
@@ -23,12 +26,19 @@ struct Batch {
     writes: Vec<Arc<CommittedWrite>>,
     retry_records: Vec<RetryRecord>,
     region_records: Vec<(RegionId, Vec<u8>)>,
+    /// Is deleted and flushed after the writes.
+    deleted_range: Option<KeyRange>,
 }
 
 impl Batch {
     fn write_to(&self, engine: &dyn Engine) {
-        let Self { writes, retry_records, region_records } = self.clone();
+        let Self { writes, retry_records, region_records, deleted_range } = self.clone();
         engine.write(WriteBatch { writes, retry_records, region_records });
+        if let Some(range) = deleted_range {
+            engine.delete_range(&range);
+            engine.flush();
+            assert!(!engine.has_data(&range), "{range:?} has data after its deletion");
+        }
     }
 }
 
@@ -37,6 +47,8 @@ struct Generator {
     /// Short keys give long histories, and long keys give many rows.
     max_key_bytes: usize,
     now: Timestamp,
+    /// No write or read is below it.
+    point: CollectionPoint,
     used_timestamps: BTreeSet<Timestamp>,
     writes: Vec<CommittedWrite>,
     retry_records: Vec<RetryRecord>,
@@ -48,6 +60,7 @@ impl Generator {
             rng: SmallRng::seed_from_u64(seed),
             max_key_bytes: [1, 2, 3, 5][seed as usize % 4],
             now: Timestamp::from_physical_ms(1_800_000_000_000),
+            point: CollectionPoint::default(),
             used_timestamps: BTreeSet::new(),
             writes: Vec::new(),
             retry_records: Vec::new(),
@@ -86,8 +99,9 @@ impl Generator {
             self.now.0 += self.rng.random_range(1..=1 << step_bits);
             let age =
                 if self.rng.random_ratio(1, 5) { self.rng.random_range(0..1 << 34) } else { 0 };
-            if self.used_timestamps.insert(Timestamp(self.now.0 - age)) {
-                return Timestamp(self.now.0 - age);
+            let commit_ts = Timestamp(self.now.0 - age);
+            if commit_ts > self.point.history_ts && self.used_timestamps.insert(commit_ts) {
+                return commit_ts;
             }
         }
     }
@@ -95,7 +109,13 @@ impl Generator {
     fn generate_read_ts(&mut self) -> Timestamp {
         let commit_ts = self.writes.choose(&mut self.rng).map_or(self.now, |write| write.commit_ts);
         let choices = [Timestamp::ZERO, Timestamp::MAX, self.now, commit_ts, commit_ts.previous()];
-        *choices.choose(&mut self.rng).unwrap()
+        self.point.history_ts.max(*choices.choose(&mut self.rng).unwrap())
+    }
+
+    fn raise_point(&mut self) {
+        let history_ts = Timestamp(self.now.0 - self.rng.random_range(0..1 << 33));
+        let first_try_ms = self.now.physical_ms() - self.rng.random_range(0..30_000);
+        self.point = self.point.merge(CollectionPoint { history_ts, first_try_ms });
     }
 
     fn generate_txn(&mut self) {
@@ -138,16 +158,28 @@ impl Generator {
                 write.mutations =
                     slice_mutations(&write.mutations, &self.generate_range()).to_vec();
             }
-            batch.writes.push(Arc::new(write));
-            if self.rng.random_ratio(3, 4) {
-                batch.retry_records.push(self.retry_records[index].clone());
+            if write.commit_ts > self.point.history_ts {
+                batch.writes.push(Arc::new(write));
+            }
+            let record = &self.retry_records[index];
+            if record.key.first_try_ms >= self.point.first_try_ms && self.rng.random_ratio(3, 4) {
+                batch.retry_records.push(record.clone());
             }
         }
         let region = RegionId(1 << self.rng.random_range(0..20));
         batch.region_records.push((region, self.generate_value().to_vec()));
         batch.region_records.push((COUNTER_REGION, batch_count.to_be_bytes().to_vec()));
+        batch.deleted_range = self.rng.random_ratio(1, 60).then(|| self.generate_range());
         batch
     }
+}
+
+fn is_needed(engine: &dyn Engine, commit_ts: Timestamp, is_put: bool) -> bool {
+    is_put || commit_ts > engine.get_collection_point().history_ts
+}
+
+fn keep_needed(engine: &dyn Engine, version: Option<Version>) -> Option<Version> {
+    version.filter(|version| is_needed(engine, version.commit_ts, version.value.is_some()))
 }
 
 fn collect_rows(
@@ -156,7 +188,7 @@ fn collect_rows(
 ) -> Vec<(Key, Version)> {
     let mut rows = Vec::new();
     engine.scan(range, *read_ts, *is_reverse, &mut |key, version| {
-        rows.push((key, version));
+        rows.extend(keep_needed(engine, Some(version)).map(|version| (key, version)));
         rows.len() < *row_limit
     });
     rows
@@ -186,12 +218,18 @@ fn collect_export(
     (range, since, byte_limit): &(KeyRange, Timestamp, usize),
 ) -> (ExportedVersions, BTreeMap<RetryKey, RetryRecord>) {
     let (mut versions, mut retry_records) = (BTreeMap::new(), BTreeMap::new());
+    let mut last_timestamps = BTreeMap::new();
     let mut next_cursor = Some(Bytes::new());
     while let Some(cursor) = next_cursor {
         let chunk = engine.export_chunk(range, *since, &cursor, *byte_limit).unwrap();
         for CommittedWrite { commit_ts, header, mutations } in chunk.writes {
             for mutation in mutations {
-                versions.insert((mutation.key().clone(), commit_ts), (header.clone(), mutation));
+                let key = mutation.key().clone();
+                let previous_ts = last_timestamps.insert(key.clone(), commit_ts);
+                assert!(previous_ts.is_none_or(|it| it > commit_ts), "{key:?} is not newest first");
+                if is_needed(engine, commit_ts, mutation.value().is_some()) {
+                    versions.insert((key, commit_ts), (header.clone(), mutation));
+                }
             }
         }
         let records = chunk.retry_records.into_iter();
@@ -212,10 +250,16 @@ fn compare_point_reads(generator: &mut Generator, engine: &dyn Engine, model: &d
         let (key, read_ts) = (generator.generate_key(), generator.generate_read_ts());
         let expected = model.get(&key, read_ts);
         if let Ok(cached) = engine.get_cached(&key, read_ts) {
-            assert_eq!(cached, expected, "get_cached {key:?} at {read_ts:?}");
+            assert_eq!(keep_needed(engine, cached), expected, "get_cached {key:?} at {read_ts:?}");
         }
-        assert_eq!(engine.get(&key, read_ts), expected, "get {key:?} at {read_ts:?}");
-        if let Some(RetryRecord { key, .. }) = generator.retry_records.choose(&mut generator.rng) {
+        assert_eq!(
+            keep_needed(engine, engine.get(&key, read_ts)),
+            expected,
+            "get {key:?} at {read_ts:?}"
+        );
+        if let Some(RetryRecord { key, .. }) = generator.retry_records.choose(&mut generator.rng)
+            && key.first_try_ms >= generator.point.first_try_ms
+        {
             assert_eq!(engine.get_outcome(key), model.get_outcome(key), "get_outcome {key:?}");
         }
     }
@@ -233,6 +277,8 @@ fn compare_bulk_reads(generator: &mut Generator, engine: &dyn Engine, model: &dy
     assert!(collect_changes(engine, &query) == collect_changes(model, &query), "changes {query:?}");
     let query = (generator.generate_range(), from, byte_limit);
     assert!(collect_export(engine, &query) == collect_export(model, &query), "export {query:?}");
+    let range = generator.generate_range();
+    assert!(engine.has_data(&range) || !model.has_data(&range), "has_data {range:?}");
     assert!(collect_region_records(engine) == collect_region_records(model));
 }
 
@@ -243,7 +289,7 @@ fn run_seed(seed: u64) {
     let mut engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
     let mut model = MemoryEngine::new();
     let mut batches = Vec::new();
-    let mut flushed_count = 0;
+    let (mut flushed_count, mut flushed_point) = (0, generator.point);
     for _ in 0..300 {
         let batch = generator.generate_batch(batches.len() + 1);
         batch.write_to(&engine);
@@ -252,7 +298,7 @@ fn run_seed(seed: u64) {
         match generator.rng.random_range(0..100) {
             0..5 => {
                 engine.flush();
-                flushed_count = batches.len();
+                (flushed_count, flushed_point) = (batches.len(), generator.point);
             }
             5..7 => {
                 drop(engine);
@@ -261,13 +307,18 @@ fn run_seed(seed: u64) {
                     .pop()
                     .map_or(0, |(_, count)| usize::from_be_bytes(count.try_into().unwrap()));
                 assert!(kept_count >= flushed_count, "{kept_count} of {flushed_count} were kept");
+                let kept_point = engine.get_collection_point();
+                assert_eq!(kept_point.merge(flushed_point), kept_point);
                 batches.truncate(kept_count);
                 model = MemoryEngine::new();
                 batches.iter().for_each(|batch| batch.write_to(&model));
             }
             7..17 => compare_bulk_reads(&mut generator, &engine, &model),
+            17..25 if !seed.is_multiple_of(3) => generator.raise_point(),
             _ => {}
         }
+        engine.raise_collection_point(generator.point);
+        model.raise_collection_point(generator.point);
         compare_point_reads(&mut generator, &engine, &model);
     }
     assert_eq!(engine.export_chunk(&KeyRange::default(), Timestamp::ZERO, &"?".into(), 1), None);

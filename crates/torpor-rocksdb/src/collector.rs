@@ -1,0 +1,161 @@
+//! Garbage collection beyond what ordinary compactions do: expired index files, deletions, and data
+//! that no later write would push through a compaction.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use torpor_proto::Timestamp;
+use torpor_proto::placement::CollectionPoint;
+
+use crate::buffer::WriteBuffer;
+use crate::database::{Family, Summary, Updater};
+use crate::error::OrAbort;
+use crate::format::{
+    Bounds, decode_user_key, get_deleted_version_key, get_row_end, get_row_prefix,
+};
+use crate::pack::{get_bucket, get_first_live_bucket};
+use crate::storage::Storage;
+
+/// Flushes wait for at most this many deletions.
+const DELETIONS_PER_BATCH: usize = 1000;
+/// All versions are compacted when one in this many can be garbage.
+const GARBAGE_DIVISOR: u64 = 3;
+const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
+
+pub struct Collector {
+    storage: Arc<Storage>,
+    /// Versions that the point has not passed yet, as in `FlushState`.
+    future_garbage: Vec<(Timestamp, u64)>,
+    /// An upper estimate. It starts at zero, so garbage from before a restart waits for an ordinary
+    /// compaction, or for RocksDB's periodic one.
+    garbage_count: u64,
+    /// For each of `INDEX_FAMILIES`, the flush up to which it was compacted to nothing.
+    emptied_flush_numbers: [u64; 2],
+}
+
+/// Returns whether the step from `previous` to `current` is large enough for another pass.
+pub fn is_pass_due(previous: CollectionPoint, current: CollectionPoint) -> bool {
+    let has_advanced = |&family: &Family| {
+        get_first_live_bucket(family, current) > get_first_live_bucket(family, previous)
+    };
+    INDEX_FAMILIES.iter().any(has_advanced)
+}
+
+fn is_fully_expired(family: Family, summary: Summary, point: CollectionPoint) -> bool {
+    let max_time_ms = match family {
+        Family::Changes => summary.max_commit_ts.physical_ms(),
+        _ => summary.max_first_try_ms,
+    };
+    get_bucket(max_time_ms) < get_first_live_bucket(family, point)
+}
+
+impl Collector {
+    pub fn new(storage: Arc<Storage>) -> Self {
+        let future_garbage = Vec::new();
+        Self { storage, future_garbage, garbage_count: 0, emptied_flush_numbers: [0; 2] }
+    }
+
+    /// Does no I/O once all flushed data has been collected.
+    pub fn run_pass(&mut self) {
+        let storage = self.storage.clone();
+        let mut state = storage.pause_flushes();
+        let summary = storage.open_view().layers.summary;
+        self.future_garbage.append(&mut state.future_garbage);
+        let is_idle = self.future_garbage.is_empty()
+            && self.emptied_flush_numbers == [summary.flush_number; 2];
+        if state.is_closing || is_idle {
+            return;
+        }
+        storage.store_marker(&state);
+        let point = storage.database.filter_state.durable_point.get_point();
+        for family in INDEX_FAMILIES {
+            let end = get_first_live_bucket(family, point).to_be_bytes();
+            storage.database.delete_files_before(family, &end);
+        }
+        drop(state);
+
+        let mut position = Some(Vec::new());
+        while let Some(start) = position {
+            position = self.remove_deletions(&start, point.history_ts);
+        }
+        for (family, emptied) in INDEX_FAMILIES.into_iter().zip(&mut self.emptied_flush_numbers) {
+            if *emptied < summary.flush_number && is_fully_expired(family, summary, point) {
+                storage.database.compact_family(family);
+                *emptied = summary.flush_number;
+            }
+        }
+        self.compact_garbage(point.history_ts);
+    }
+
+    fn compact_garbage(&mut self, history_ts: Timestamp) {
+        let database = &self.storage.database;
+        let expired = self.future_garbage.extract_if(.., |(timestamp, _)| *timestamp <= history_ts);
+        self.garbage_count += expired.map(|(_, version_count)| version_count).sum::<u64>();
+        let dropped_count = &database.filter_state.dropped_count;
+        self.garbage_count = self.garbage_count.saturating_sub(dropped_count.swap(0, Relaxed));
+        if self.garbage_count > database.estimate_version_count() / GARBAGE_DIVISOR {
+            database.compact_family(Family::Versions);
+            database.compact_family(Family::Deletions);
+            dropped_count.store(0, Relaxed);
+            self.garbage_count = 0;
+        }
+    }
+
+    /// Removes a batch of the deletions at or below `history_ts`, and returns the next position.
+    fn remove_deletions(&mut self, start: &[u8], history_ts: Timestamp) -> Option<Vec<u8>> {
+        // A flush in between could write a deletion again, together with an older version. This
+        // batch would then remove only the deletion.
+        let state = self.storage.pause_flushes();
+        if state.is_closing {
+            return None;
+        }
+        let database = &self.storage.database;
+        let end = history_ts.next().0.to_be_bytes();
+        let mut cursor = database.open_cursor(Family::Deletions, start, &end);
+        cursor.iterator.seek_to_first();
+        let mut buffers = self.storage.open_view().layers.buffers.clone();
+        buffers.extend(state.retired_buffers.iter().filter_map(Weak::upgrade));
+        let mut updater = database.start_updates();
+        for _ in 0..DELETIONS_PER_BATCH {
+            let Some((key, _)) = cursor.get_entry() else { break };
+            let version_key = get_deleted_version_key(key);
+            if let Some(count) = self.remove_history(version_key, &buffers, &mut updater) {
+                updater.delete_key(Family::Deletions, key);
+                self.garbage_count += count;
+            }
+            cursor.iterator.next();
+        }
+        updater.apply_batch();
+        cursor.get_entry().map(|(key, _)| key.to_vec())
+    }
+
+    /// Removes a deletion together with its row's older versions, and returns their number. Returns
+    /// `None` if that must wait, because a read can still find one of them in `buffers`.
+    fn remove_history(
+        &self,
+        version_key: &[u8],
+        buffers: &[Arc<WriteBuffer>],
+        updater: &mut Updater,
+    ) -> Option<u64> {
+        let bounds =
+            Bounds { start: version_key.into(), end: get_row_end(get_row_prefix(version_key)) };
+        if buffers.iter().any(|buffer| buffer.find_edge(&bounds, false).is_some()) {
+            return None;
+        }
+        let mut cursor =
+            self.storage.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        cursor.iterator.seek_to_first();
+        if cursor.get_entry().is_none_or(|(key, _)| key != version_key) {
+            // A filter or a range deletion has already removed it.
+            return Some(0);
+        }
+        let mut version_count = 0;
+        while let Some((key, _)) = cursor.get_entry() {
+            updater.delete_key(Family::Versions, key);
+            version_count += 1;
+            cursor.iterator.next();
+        }
+        self.storage.row_cache.remove_row(&decode_user_key(version_key).or_abort(cursor.directory));
+        Some(version_count)
+    }
+}

@@ -1,0 +1,188 @@
+//! Garbage collection frees the disk, and concurrent work never changes an answer.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::txn::{CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader};
+use torpor_proto::{Key, KeyRange, Timestamp, TxnId};
+use torpor_rocksdb::RocksEngine;
+use torpor_store::engine::{Engine, WriteBatch};
+
+const MEMORY_BYTES: usize = 8 << 20;
+const ROW_COUNT: u64 = 500;
+const VALUE_BYTES: u64 = 1000;
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+fn format_key(index: u64) -> Key {
+    format!("key-{index:06}").into()
+}
+
+fn to_timestamp(second: u64) -> Timestamp {
+    Timestamp::from_physical_ms(second * 1000)
+}
+
+/// Writes or deletes `rows` in one transaction. The values do not compress.
+fn write_rows(engine: &RocksEngine, rows: Range<u64>, second: u64, is_deletion: bool) {
+    let mut rng = SmallRng::seed_from_u64(second);
+    let (commit_ts, id) = (to_timestamp(second), TxnId(rng.random()));
+    let key = RetryKey { anchor_key: format_key(rows.start), id, first_try_ms: second * 1000 };
+    let record =
+        RetryRecord { key, recorded_ts: commit_ts, outcome: Outcome::Committed(commit_ts) };
+    let mutations = rows.map(format_key).map(|key| match is_deletion {
+        true => Mutation::Delete { key },
+        false => {
+            Mutation::Put { key, value: (0..VALUE_BYTES).map(|_| rng.random::<u8>()).collect() }
+        }
+    });
+    let header = TxnHeader { id, ..TxnHeader::default() };
+    let writes =
+        vec![Arc::new(CommittedWrite { commit_ts, header, mutations: mutations.collect() })];
+    engine.write(WriteBatch { writes, retry_records: vec![record], region_records: Vec::new() });
+}
+
+fn raise_point(engine: &RocksEngine, second: u64) {
+    let (history_ts, first_try_ms) = (to_timestamp(second), second * 1000);
+    engine.raise_collection_point(CollectionPoint { history_ts, first_try_ms });
+}
+
+fn count_table_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let tables = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "sst"));
+    tables.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+}
+
+/// Keeps raising the point, as a store does, until the table files have at most `max_bytes`.
+fn wait_until_collected(engine: &RocksEngine, directory: &Path, max_bytes: u64) {
+    let start = Instant::now();
+    while let actual_bytes = count_table_bytes(directory)
+        && actual_bytes > max_bytes
+    {
+        assert!(start.elapsed() < TIMEOUT, "{actual_bytes} bytes remain, expected {max_bytes}");
+        raise_point(engine, engine.get_collection_point().first_try_ms / 1000 + 10);
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn create_history(directory: &Path, round_count: u64) -> RocksEngine {
+    let engine = RocksEngine::open(directory, MEMORY_BYTES).unwrap();
+    (1..=round_count).for_each(|second| write_rows(&engine, 0..ROW_COUNT, second, false));
+    engine.flush();
+    assert!(count_table_bytes(directory) > round_count * ROW_COUNT * VALUE_BYTES);
+    engine
+}
+
+#[test]
+fn idle_engine_drops_overwritten_versions() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_history(directory.path(), 20);
+    raise_point(&engine, 20);
+    wait_until_collected(&engine, directory.path(), 2 * ROW_COUNT * VALUE_BYTES);
+    drop(engine);
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    assert!(engine.get_collection_point().history_ts >= to_timestamp(20));
+    for key in (0..ROW_COUNT).map(format_key) {
+        assert_eq!(engine.get(&key, Timestamp::MAX).unwrap().commit_ts, to_timestamp(20));
+    }
+}
+
+#[test]
+fn deletions_are_dropped_with_older_versions_that_arrived_later() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_history(directory.path(), 3);
+    write_rows(&engine, 0..ROW_COUNT, 10, true);
+    engine.flush();
+    write_rows(&engine, 0..1, 5, false);
+    raise_point(&engine, 20);
+    wait_until_collected(&engine, directory.path(), 20_000);
+    let deletion = engine.get(&format_key(0), Timestamp::MAX).unwrap();
+    assert_eq!((deletion.commit_ts, deletion.value), (to_timestamp(10), None));
+    assert_eq!(engine.get(&format_key(1), Timestamp::MAX), None);
+
+    engine.flush();
+    let start = Instant::now();
+    while engine.has_data(&KeyRange::default()) {
+        assert!(start.elapsed() < TIMEOUT, "the last deletion remains");
+        raise_point(&engine, engine.get_collection_point().first_try_ms / 1000 + 10);
+        thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(engine.get(&format_key(0), Timestamp::MAX), None);
+}
+
+#[test]
+fn deleted_range_frees_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_history(directory.path(), 1);
+    engine.delete_range(&KeyRange::new(format_key(1), ""));
+    engine.flush();
+    wait_until_collected(&engine, directory.path(), 20_000);
+    assert!(engine.get(&format_key(0), Timestamp::MAX).is_some());
+}
+
+#[test]
+fn export_omits_versions_that_the_point_passed_between_chunks() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    write_rows(&engine, 0..1, 1, false);
+    write_rows(&engine, 0..1, 2, true);
+    let export_chunk = |cursor: &Bytes| {
+        engine.export_chunk(&KeyRange::default(), Timestamp::ZERO, cursor, 0).unwrap()
+    };
+    let mut chunk = export_chunk(&Bytes::new());
+    while chunk.writes.is_empty() {
+        chunk = export_chunk(&chunk.next_cursor.unwrap());
+    }
+    assert_eq!(chunk.writes[0].commit_ts, to_timestamp(2));
+    raise_point(&engine, 2);
+    assert_eq!(export_chunk(&chunk.next_cursor.unwrap()).writes, []);
+}
+
+#[test]
+fn reads_see_every_finished_write_during_flushes_and_collection() {
+    const LAST_SECOND: u64 = 1500;
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), 1 << 20).unwrap();
+    let written_seconds = [0, 1].map(|_| AtomicU64::new(0));
+    let get_rows = |writer: usize| writer as u64 * 10..writer as u64 * 10 + 10;
+    let check_reads = |writer: usize| {
+        let expected_ts = to_timestamp(written_seconds[writer].load(SeqCst));
+        for key in get_rows(writer).map(format_key) {
+            let version = engine.get(&key, Timestamp::MAX);
+            assert!(version.map_or(Timestamp::ZERO, |it| it.commit_ts) >= expected_ts, "{key:?}");
+        }
+        let range =
+            KeyRange::new(format_key(get_rows(writer).start), format_key(get_rows(writer).end));
+        let mut fresh_count = 0;
+        engine.scan(&range, Timestamp::MAX, writer == 0, &mut |_, version| {
+            fresh_count += usize::from(version.commit_ts >= expected_ts);
+            true
+        });
+        assert!(fresh_count == 10 || expected_ts == Timestamp::ZERO, "{fresh_count} fresh rows");
+    };
+    thread::scope(|scope| {
+        let (engine, written_seconds) = (&engine, &written_seconds);
+        let writers = [0, 1].map(|writer| {
+            scope.spawn(move || {
+                for second in 1..=LAST_SECOND {
+                    write_rows(engine, get_rows(writer), second, false);
+                    written_seconds[writer].store(second, SeqCst);
+                    raise_point(engine, written_seconds[1 - writer].load(SeqCst).min(second));
+                }
+            })
+        });
+        while !writers.iter().all(|writer| writer.is_finished()) {
+            (0..2).for_each(check_reads);
+        }
+    });
+    engine.flush();
+    wait_until_collected(&engine, directory.path(), 100 * VALUE_BYTES);
+    (0..2).for_each(check_reads);
+}
