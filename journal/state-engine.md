@@ -1,0 +1,82 @@
+# The state engine: a write buffer, a row cache and packed indexes in front of RocksDB
+
+## Problem
+
+Under the Remora mix each store of three takes 150,000 transactions and 133,000 reads a second. The
+first engine used one RocksDB key for each version, change index entry and retry record, and one seek
+for each get. It needed 102 to 115 µs of CPU per transaction, reads included, which is 16 cores a store.
+The aim was 5 to 8 µs for a write with its compaction, and 1 µs for a hot get. **Both are missed.**
+
+## Method
+
+`cargo run --release -p torpor-rocksdb --example remora_mix` preloads 3 million hot and 2 million cold
+rows, runs a fixed number of transactions from four threads with 4 GiB of memory, checks the reads, and
+waits for compaction to end. Times are CPU time. The 32-core virtual machine ran other jobs throughout
+(load average 24 to 160), so no run reached the full rate and wall times mean little. Runs that are
+compared ran side by side unless marked. Each alternative ran once: take differences under 5% as noise.
+
+## Roofline
+
+The first estimate counted bytes: 670 bytes per transaction, about 1.1 µs of lz4 and 2.5 µs for each
+rewrite, so 14 µs with reads. It was wrong. A pointer chase over 1 GiB measured **520 ns per dependent
+cache miss** here, and 355 ns with huge pages, so the unit of cost is the miss. A row cache hit has three
+(set, row list, value), which is already 1 µs. A buffered write has about 18 by a count of the code, and
+a RocksDB seek costs 25 to 35 µs, spread over filters, index searches and block reads.
+
+## Result
+
+Three pairs of runs of 2.25 million transactions, in µs:
+
+| | Plain | Now |
+| --- | --- | --- |
+| `write`, per transaction | 23.2-26.9 | 7.1-7.6 |
+| Flush and compaction, per transaction | 16.8-18.1 | 11.0-11.5 |
+| `get_outcome` of an absent record | 16.6-18.9 | 2.2-2.4 |
+| Hot get, misses included | 49-57 | 7.1-7.5 |
+| Cold get | 62-70 | 27-29 |
+| Reverse scan of 10 events | 71-81 | 67-71 |
+| Everything, per transaction | 102-115 | 33.5-34.8 |
+| Bytes written per transaction | 1,580 | 965 |
+
+Longer runs cost more: 47 µs and 1,700 bytes over 27 million transactions, at a higher machine load.
+
+- **Write buffer.** Sorted partitions with a lock each. RocksDB gets the keys in order from one thread.
+- **Packs.** The change index is derived at the flush. It and the retry records take one RocksDB key
+  for each 4 KiB. A new transaction's first try is later than any flushed one, so `get_outcome` reads
+  no file. A client with a fast clock defeats that shortcut, which costs time only.
+- **Row cache.** It holds each key's newest version. Nearly all of a hot get's cost is the misses: the
+  Zipf tail is long, and a larger cache gained nothing because most misses are first reads.
+
+The three were built together. The rows of the table separate them roughly, but none was run alone.
+
+## Alternatives
+
+Commit 2f7ba49 has these behind environment variables, and the next commit removes them. It predates the
+collection methods of the `Engine` trait. Figures are µs per transaction in total.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| Ingest files in place of memtable writes | 37.8 | 36.5 | No: not atomic across families, and no write stalls |
+| The same, without reading the file back | 57.8 | 74.5 | No: `SstFileWriter` drops its file from the page cache |
+| Tiered compaction of 8 runs, 9 million transactions | 36.6, 1,150 bytes | 37.8, 931 bytes | No |
+| The same, 27 million | 47.4, 1,700 bytes | 45.1, 1,273 bytes | No: slower scans (189 against 153 µs), later collection |
+| Tiered with 4 runs in place of 8 (consecutive runs) | 37.8 | 38.2 | No |
+| Flush every 768 MiB in place of 256 (tiered, consecutive runs) | 37.8, 931 bytes | 32.2, 748 bytes | Needs 1.5 GiB buffers, so 12 GiB of memory |
+| Index restart interval 16 | 35.7 | 34.6 | Yes, also smaller |
+| Indexes and filters outside the block cache | 35.4 | 31.4 | No: unbounded memory. Only level 0 is pinned |
+| `get_cached` never tries the block cache | 35.4 | 32.4 | No: 13% of hot gets miss in place of 9%, each a thread hand-off |
+| Read the buffer's arena sequentially before the flush | 38.8 | 38.9 | No |
+| jemalloc with `thp:always` | 40.0 | 38.9 | No |
+| mimalloc in place of glibc with huge pages | 45.2 | 37.7 | The binary uses jemalloc, which was not compared side by side |
+
+Tiered compaction is the first thing to retry if the disk's bandwidth becomes the limit.
+
+## What limits it now
+
+- One thread flushes. The slowest flush of 256 MiB took 2.8 to 3.9 s, and the full rate produces that much
+  every 2.6 s, so writes can block. Handing a buffer to RocksDB while the previous memtable is still being
+  written would overlap the two halves, at the price of a second memtable.
+- RocksDB seeks are half of the total. An unsorted buffer with a hash index was not built: by a count
+  of cache misses it would save about 4 µs, and scans would have to sort.
+- Catch-up took 11 µs per change. A sparse range pays two seeks for each group of the index in its
+  interval (1.4 ms for 30 changes in 9 s), and a step for each of its buffered versions.
