@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
 use torpor_raft::{DurableState, LogAppend, LogGap};
@@ -103,9 +105,8 @@ impl Recovery {
                 LogItem::Append { region, append } => self.replay_append(region, append)?,
                 LogItem::Applied { region, index } => self.apply_through(region, index)?,
                 LogItem::Snapshot(record) => self.replay_snapshot(record),
-                LogItem::Import { chunk, collection_point } => {
-                    self.engine.raise_collection_point(collection_point);
-                    self.engine.write(WriteBatch::from_chunk(*chunk));
+                LogItem::Import { region, chunk, collection_point } => {
+                    self.replay_import(region, *chunk, collection_point);
                 }
                 LogItem::Tombstone { region, tombstone } => {
                     self.replay_tombstone(region, tombstone)
@@ -168,6 +169,17 @@ impl Recovery {
             }
         }
         Ok(())
+    }
+
+    /// Skips the versions that the engine's record already covers. One of them may have been deleted
+    /// and collected since, by an entry that is not applied again.
+    fn replay_import(&self, region: RegionId, mut chunk: DataChunk, point: CollectionPoint) {
+        if let Some(record) = self.records.get(&region) {
+            let complete_ts = record.state.get_complete_ts();
+            chunk.writes.retain(|write| write.commit_ts > complete_ts);
+        }
+        self.engine.raise_collection_point(point);
+        self.engine.write(WriteBatch::from_chunk(chunk));
     }
 
     fn replay_snapshot(&mut self, snapshot: Box<RegionRecord>) {

@@ -117,11 +117,13 @@ impl Export {
     fn run(self, engine: &dyn Engine) -> TaskOutput {
         let SnapshotPull { id, range, since, cursor, collection_point, .. } = self.pull;
         engine.raise_collection_point(collection_point);
-        let chunk = engine.export_chunk(&range, since, &cursor, self.byte_limit).map(Box::new);
-        let body = RegionBody::SnapshotChunk {
-            id,
-            chunk,
-            collection_point: engine.get_collection_point(),
+        // The receiver takes on the returned point, so the chunk must have been filtered by it.
+        let body = loop {
+            let collection_point = engine.get_collection_point();
+            let chunk = engine.export_chunk(&range, since, &cursor, self.byte_limit).map(Box::new);
+            if engine.get_collection_point() == collection_point {
+                break RegionBody::SnapshotChunk { id, chunk, collection_point };
+            }
         };
         let message =
             RegionMessage { region: self.region, from: self.from, to: self.to.replica, body };

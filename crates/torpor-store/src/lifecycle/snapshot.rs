@@ -259,7 +259,7 @@ impl Worker {
         let next_cursor = chunk.next_cursor.take();
         context.engine.raise_collection_point(collection_point);
         context.engine.write(WriteBatch::from_chunk((*chunk).clone()));
-        context.log.items.push(LogItem::Import { chunk, collection_point });
+        context.log.items.push(LogItem::Import { region, chunk, collection_point });
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
             context.pulls.waiting.push_front(region);

@@ -83,6 +83,7 @@ pub(crate) enum LogItem {
     /// Creates the replica, or replaces its state and log. Its data is in earlier items.
     Snapshot(Box<RegionRecord>),
     Import {
+        region: RegionId,
         chunk: Box<DataChunk>,
         collection_point: CollectionPoint,
     },
