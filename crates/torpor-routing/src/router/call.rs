@@ -181,8 +181,8 @@ impl<N: Network> Router<N> {
         request: Request,
         retry: &mut Retry,
     ) -> TryResult {
-        let base_timeout = self.shared.nodes.get_health(path.node).get_try_timeout();
-        let try_deadline = send_time + retry.scale_timeout(path, base_timeout);
+        let health = self.shared.nodes.get_health(path.node);
+        let try_deadline = send_time + retry.scale_timeout(path, health.get_try_timeout());
         let result = self.call_path(path, request, try_deadline.min(retry.deadline)).await;
         let now = self.get_network().now();
         let call_error = match result {
@@ -203,9 +203,10 @@ impl<N: Network> Router<N> {
         if now >= try_deadline {
             retry.record_timeout(path);
         }
-        let is_node_slow =
-            self.shared.nodes.get_health(path.node).record_failure(path, send_time, now);
-        if !is_node_slow {
+        let was_suspected = path.proxy.is_none() && health.direct.is_suspected();
+        let is_node_slow = health.record_failure(path, send_time, now);
+        // Only a failed probe pays for this, so that a first failover is not delayed.
+        if was_suspected {
             Box::pin(self.refresh_addresses(retry.deadline)).await;
         }
         TryResult::Unanswered { is_node_slow }

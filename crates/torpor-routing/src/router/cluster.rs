@@ -93,9 +93,16 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        let members = self.list_nearest(NodeRole::Placement);
+        let mut candidates = self.list_nearest(NodeRole::Placement);
+        // A client that is cut from one member can be cut from all, and a store relays the request.
+        // A store never asks another to relay, so no request travels in a cycle.
+        if !self.shared.nodes.is_in_store()
+            && let Some(store) = self.shared.nodes.find_answering_store()
+        {
+            candidates.insert(candidates.len().min(1), store);
+        }
         let build_request = || Request::Placement(Box::new(request.clone()));
-        let response = self.call_any_node(&members, retry, build_request).await?;
+        let response = self.call_any_node(&candidates, retry, build_request).await?;
         expect_response!(response, Response::Placement).map(|response| *response)
     }
 

@@ -70,6 +70,12 @@ impl NodeHealth {
         Some(NodeId(self.proxy.load(Relaxed))).filter(|proxy| proxy.0 != 0)
     }
 
+    /// Returns when the node last answered on the direct path, unless that is suspected.
+    pub fn get_reply_time(&self) -> Option<MonotonicTime> {
+        let reply_time = MonotonicTime(self.reply_time.load(Relaxed));
+        (reply_time.0 > 0 && !self.direct.is_suspected()).then_some(reply_time)
+    }
+
     /// Returns four times the average latency, so that a slow node's requests are not resent.
     pub fn get_try_timeout(&self) -> Duration {
         (LATENCY_UNIT * self.latency_sum.load(Relaxed) / 2).clamp(SILENCE_TIMEOUT, MAX_TRY_TIMEOUT)
@@ -81,7 +87,7 @@ impl NodeHealth {
             return self.proxy.store(proxy.0, Relaxed);
         }
         self.direct.record_success();
-        if now - MonotonicTime(self.reply_time.load(Relaxed)) >= LATENCY_UNIT {
+        if self.get_reply_time().is_none_or(|reply_time| now - reply_time >= LATENCY_UNIT) {
             self.reply_time.store(now.0, Relaxed);
         }
         self.record_latency(now - send_time);

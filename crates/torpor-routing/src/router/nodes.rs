@@ -86,8 +86,20 @@ impl NodeTable {
         &self.get_entry(node).health
     }
 
+    /// Returns the other store that answered most recently.
+    pub fn find_answering_store(&self) -> Option<NodeId> {
+        let stores = self.list_nodes(NodeRole::Store, 0).into_iter();
+        let stores = stores.filter(|store| Some(*store) != self.location.store);
+        let replies = stores.filter_map(|id| Some((self.get_health(id).get_reply_time()?, id)));
+        replies.max().map(|(_, store)| store)
+    }
+
+    pub fn is_in_store(&self) -> bool {
+        self.location.store.is_some()
+    }
+
     /// Returns a store that can forward to `node`: the one that did so last, or else one of
-    /// `neighbors`, or else any store.
+    /// `neighbors`, or else any store, usually the one that answered last.
     pub fn choose_proxy(&self, node: NodeId, neighbors: &[NodeId], random: u64) -> Option<NodeId> {
         let topology = self.get_topology();
         let is_usable = |proxy: &NodeId| {
@@ -99,6 +111,10 @@ impl NodeTable {
         };
         let last_proxy = self.get_health(node).get_proxy();
         let proxy = last_proxy.into_iter().chain(rotate_nodes(neighbors, random)).find(is_usable);
+        // The store that answered last can itself be cut from `node`, so it is not always chosen.
+        let proxy = proxy.or_else(|| {
+            self.find_answering_store().filter(|store| random >> 62 != 0 && is_usable(store))
+        });
         proxy.or_else(|| self.list_nodes(NodeRole::Store, random).into_iter().find(is_usable))
     }
 

@@ -261,6 +261,16 @@ fn only_reachable_store_is_the_first_proxy() {
 }
 
 #[test]
+fn consumer_cut_from_the_placement_service_loads_its_routes_through_a_store() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        cluster.lock().faults.cut_from_client.extend([7, 8, 9].map(NodeId));
+        let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+        let lag = consumer.read_events(SECOND).await;
+        assert!(lag < SECOND / 2, "{lag:?}");
+    });
+}
+
+#[test]
 fn stalled_region_holds_back_no_other_in_per_region_delivery() {
     run_test(0, REGION_COUNT, async |cluster| {
         start_writer(&cluster);
