@@ -23,6 +23,8 @@ pub(crate) struct Connectivity {
     /// Nodes that are connected to every member that is not absent, as those are to each other.
     pub unimpaired: NodeSet,
     pub correct_clocks: NodeSet,
+    /// No fault is active, not even one that is mild enough to leave the other facts true.
+    pub is_faultless: bool,
     /// For each sender, the nodes that receive all of its messages promptly and in order.
     receivers: [NodeSet; NODE_ID_LIMIT],
 }
@@ -34,6 +36,7 @@ impl Connectivity {
             absent: NodeSet::ALL - serving,
             unimpaired: NodeSet::EMPTY,
             correct_clocks: NodeSet::ALL,
+            is_faultless: true,
             receivers: [NodeSet::ALL; NODE_ID_LIMIT],
         };
         faults.for_each(|fault| connectivity.apply_fault(fault));
@@ -44,6 +47,7 @@ impl Connectivity {
     }
 
     fn apply_fault(&mut self, fault: &Fault) {
+        self.is_faultless = false;
         match *fault {
             Fault::DegradeLinks { loss_percent: 0, is_reordering: false, max_delay, .. }
                 if max_delay <= MAX_HEALTHY_LINK_DELAY => {}
@@ -86,8 +90,12 @@ impl Connectivity {
 
     /// Returns whether every two of `nodes` are connected.
     pub fn is_clique(&self, nodes: NodeSet) -> bool {
-        self.running.contains_all(nodes)
-            && nodes.iter().all(|node| self.receivers[node.0 as usize].contains_all(nodes))
+        self.running.contains_all(nodes) && self.are_links_healthy(nodes)
+    }
+
+    /// Returns whether the network connects every two of `nodes`, whether they run or not.
+    pub fn are_links_healthy(&self, nodes: NodeSet) -> bool {
+        nodes.iter().all(|node| self.receivers[node.0 as usize].contains_all(nodes))
     }
 
     /// Returns whether `node` is connected to a member of a connected majority of the members.
@@ -99,6 +107,7 @@ impl Connectivity {
     fn intersect(mut self, other: &Self) -> Self {
         self.running = self.running & other.running;
         self.absent = self.absent & other.absent;
+        self.is_faultless &= other.is_faultless;
         self.unimpaired = self.unimpaired & other.unimpaired;
         self.correct_clocks = self.correct_clocks & other.correct_clocks;
         for (receivers, other_receivers) in self.receivers.iter_mut().zip(other.receivers) {

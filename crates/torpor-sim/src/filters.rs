@@ -38,6 +38,7 @@ define_filter!(REPLIES, NodeMessage::Reply { .. });
 
 define_filter!(APPENDS, raft_body!(RaftBody::Append { .. }));
 define_filter!(APPEND_ACCEPTANCES, raft_body!(RaftBody::AppendAccepted { .. }));
+define_filter!(PRE_VOTE_REQUESTS, raft_body!(RaftBody::PreVoteRequest { .. }));
 define_filter!(VOTE_REQUESTS, raft_body!(RaftBody::VoteRequest { .. }));
 define_filter!(GRANTED_VOTES, raft_body!(RaftBody::VoteResponse { is_granted: true }));
 define_filter!(COMMIT_NOTICES, region_body!(RegionBody::CommitNotice(_)));

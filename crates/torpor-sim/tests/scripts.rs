@@ -207,3 +207,20 @@ fn voter_with_a_hung_disk_does_not_prolong_an_election() {
     assert!(cluster.get_time() - start < SECOND);
     cluster.verify();
 }
+
+#[test]
+fn candidate_does_not_hibernate_while_its_vote_is_unsynced() {
+    let mut config = ClusterConfig::default();
+    config.store_tuning.hibernation_delay = Duration::from_millis(10);
+    let mut cluster = Cluster::new(config);
+    cluster.advance(SECOND);
+    cluster.inject(Fault::Crash { node: cluster.get_leader(REGION), is_power_loss: true });
+    let candidate = cluster.wait_for_message(filters::PRE_VOTE_REQUESTS, 2 * SECOND).unwrap();
+    let hang = cluster.inject(Fault::HangDisk(candidate.from));
+    cluster.advance(Duration::from_millis(150));
+    cluster.repair(hang);
+    cluster.advance(Duration::from_millis(50));
+
+    assert_eq!(cluster.get_leader(candidate.region.unwrap()), candidate.from);
+    cluster.verify();
+}

@@ -139,9 +139,12 @@ impl RegionActivity {
 
     /// Returns whether `leader` reaches a follower, and is as well placed for timestamps as any
     /// store. So neither a failover nor an outage of the timestamp service justifies an election.
+    /// In an outage the leader suspects itself, so one follower that it cannot reach is a majority.
     fn is_leader_untroubled(&self, connectivity: &Connectivity, leader: NodeId) -> bool {
         connectivity.find_majorities(self.voters).any(|majority| majority.contains(leader))
             && connectivity.unimpaired.contains(leader)
+            && (connectivity.reaches_timestamp_service(leader)
+                || connectivity.are_links_healthy(self.voters))
     }
 
     /// Returns whether `follower` has had no time to catch up since the region was last active.
@@ -174,7 +177,8 @@ fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResul
     let round_count = SETTLE_DURATION.div_duration_f64(config.store_tuning.round_interval) as usize;
     let servers = config.get_stores() | NodeSet::MEMBERS;
     let is_calm = |start: VirtualTime, end| {
-        history.timeline.get_throughout(start - SETTLE_DURATION, end).is_clique(servers)
+        let connectivity = history.timeline.get_throughout(start - SETTLE_DURATION, end);
+        connectivity.is_faultless && connectivity.is_clique(servers)
     };
     let mut send_times = BTreeMap::<_, Vec<_>>::new();
     for &(time, from, to) in &history.checks {

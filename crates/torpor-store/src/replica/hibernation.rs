@@ -121,6 +121,8 @@ impl Replica {
                 || !context.liveness.can_replicate_to(link.peer.store)
         };
         awake.group.is_idle()
+            // A hibernated candidate would forget its candidacy, and ignore the votes.
+            && !context.campaigns.is_scheduled(self.get_region_id())
             && !awake.is_touched
             && self.state.locks.is_empty()
             && awake.apply_waiters.is_empty()
