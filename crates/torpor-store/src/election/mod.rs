@@ -27,9 +27,12 @@ impl Replica {
         rank * context.config.tuning.election_duration
     }
 
-    /// Doubles with each election that produced no leader, so that slow disks can finish one.
+    /// Doubles with each election that produced no leader, so that slow disks can finish one. A
+    /// voter starts to double later than a candidate, so that a slow candidate loses its turn.
     pub(crate) fn get_election_timeout(&self, context: &mut Context) -> Duration {
-        let failed_count = (self.get_term().0 - self.get_applied().term.0).saturating_sub(1);
+        let undoubled_count = if self.get_hard_state().vote == Some(self.id) { 1 } else { 3 };
+        let election_count = self.get_term().0 - self.get_applied().term.0;
+        let failed_count = election_count.saturating_sub(undoubled_count);
         let duration = context.config.tuning.election_duration * (1 << failed_count.min(2));
         duration + duration.mul_f32(context.random.random::<f32>() / 2.0)
     }

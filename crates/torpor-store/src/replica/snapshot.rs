@@ -23,8 +23,10 @@ use crate::worker::Context;
 
 /// The most pulls that one worker runs at once. Each has one chunk in flight.
 const MAX_ACTIVE_PULLS: usize = 8;
-/// A chunk is requested again after this many rounds.
-const CHUNK_TIMEOUT_ROUNDS: u32 = 20;
+/// A chunk is requested again after this many rounds. It is short because the region may have no
+/// majority without this replica, and it doubles for a slow link.
+const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 pub(super) struct Pull {
     source: Peer,
@@ -35,6 +37,8 @@ pub(super) struct Pull {
     cursor: Bytes,
     /// The chunk in flight and when it was requested. `None` while the pull waits for its turn.
     request: Option<(QueryId, MonotonicTime)>,
+    /// Rises with each timeout, and falls with each chunk.
+    timeout_doublings: u32,
 }
 
 #[derive(Default)]
@@ -76,8 +80,16 @@ impl Replica {
         self.update_group(context, |group| group.observe_term(term));
         let since = self.state.get_complete_ts();
         let needs_data = applied.index > self.get_applied().index && state.newest_commit_ts > since;
-        let pull =
-            Pull { source, term, applied, state, since, cursor: Bytes::new(), request: None };
+        let pull = Pull {
+            source,
+            term,
+            applied,
+            state,
+            since,
+            cursor: Bytes::new(),
+            request: None,
+            timeout_doublings: 0,
+        };
         match self.get_pull() {
             // The leader repeats its offer until the follower has installed one.
             Some(current) if current.term == term && current.request.is_some() => {}
@@ -149,6 +161,7 @@ impl Replica {
         context.log.items.push(LogItem::Import(chunk));
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
+            pull.timeout_doublings = pull.timeout_doublings.saturating_sub(1);
             self.request_chunk(context);
         } else if let Some(pull) = self.take_pull(context) {
             self.install_snapshot(*pull, context);
@@ -178,10 +191,11 @@ impl Replica {
     pub fn check_pull(&mut self, context: &mut Context) {
         let term = self.get_term();
         let Some(pull) = self.get_pull() else { return };
-        let timeout = context.get_rounds(CHUNK_TIMEOUT_ROUNDS);
+        let timeout = context.get_rounds(CHUNK_TIMEOUT_ROUNDS << pull.timeout_doublings);
         if pull.term < term || !context.liveness.is_answering(pull.source.store) {
             self.abandon_pull(context);
         } else if pull.request.is_some_and(|(_, sent_at)| context.now - sent_at >= timeout) {
+            pull.timeout_doublings = (pull.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
             self.request_chunk(context);
         }
     }
