@@ -224,3 +224,31 @@ fn candidate_does_not_hibernate_while_its_vote_is_unsynced() {
     assert_eq!(cluster.get_leader(candidate.region.unwrap()), candidate.from);
     cluster.verify();
 }
+
+#[test]
+fn leader_that_hears_no_acknowledgement_yields_also_with_one_follower_cut_off() {
+    let Fixture { mut cluster, leader, followers } = create_fixture();
+    cluster.inject(Fault::CutLinks(Links::between(leader, followers[0])));
+    cluster.advance(2 * SECOND);
+    let links = Links::one_way(followers[1], leader);
+    cluster.inject(Fault::HoldMessages(links, filters::APPEND_ACCEPTANCES));
+
+    cluster.put(&get_key(REGION, 0), "new").unwrap();
+    assert_ne!(cluster.get_leader(REGION), leader);
+    cluster.verify();
+}
+
+#[test]
+fn placement_leader_with_a_hung_disk_resigns_also_with_one_follower_cut_off() {
+    let Fixture { mut cluster, .. } = create_fixture();
+    let progress = start_consumer(&mut cluster);
+    let leader = cluster.get_placement_leader().unwrap();
+    let follower = (NodeSet::MEMBERS - leader).to_vec()[0];
+    cluster.inject(Fault::CutLinks(Links::between(leader, follower)));
+    cluster.advance(2 * SECOND);
+    cluster.inject(Fault::HangDisk(leader));
+    cluster.advance(5 * SECOND);
+
+    assert!(get_lag(&cluster, &progress) < SECOND);
+    cluster.verify();
+}

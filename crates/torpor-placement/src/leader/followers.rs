@@ -96,10 +96,6 @@ impl Followers {
         }
     }
 
-    pub fn count_reachable(&self, now: RunningTime) -> usize {
-        self.followers.iter().filter(|follower| follower.is_reachable(now)).count()
-    }
-
     pub fn has_responsive_majority(&self, now: RunningTime) -> bool {
         self.followers.iter().any(|follower| {
             follower.is_reachable(now) && now < follower.broadcast_times[0] + RESPONSIVENESS_WINDOW

@@ -115,9 +115,7 @@ impl Member {
     pub(super) fn check_leadership(&mut self) {
         let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
         if let Some(Leadership { followers, .. }) = &self.leadership {
-            if !followers.has_responsive_majority(now)
-                || (followers.count_reachable(now) == 2 && self.is_only_slow_disk())
-            {
+            if !followers.has_responsive_majority(now) || self.is_only_slow_disk() {
                 self.raft.step_down();
                 self.leadership = None;
                 self.election.handle_resignation(now, id, term);
@@ -145,7 +143,8 @@ impl Member {
         self.outbox.extend(followers.map(|to| (to, Body::Resignation { leader, term })));
     }
 
-    /// Resigning helps only if the other two members form a majority with much faster disks.
+    /// Resigning helps only if the other two members form a majority with much faster disks. They
+    /// may reach each other although this member hears only one of them.
     fn is_only_slow_disk(&self) -> bool {
         let own_latency = self.log.get_sync_latency(self.clock.running);
         let mut latencies =

@@ -73,14 +73,15 @@ impl Replica {
         self.update_group(context, |group| group.campaign());
     }
 
-    /// Once a round. A leader that commits nothing although both followers are healthy has a fault
+    /// Once a round. A leader that commits nothing although a follower could acknowledge has a fault
     /// that the checks do not show. So may one that hears neither follower, since they may still
     /// hear it. It steps down, and leaves the election to them.
     pub(crate) fn check_commit_progress(&mut self, context: &mut Context) {
-        let mut voters = self.state.descriptor.voters.iter();
-        let is_healthy = voters.all(|voter| !context.liveness.is_suspected(voter.store));
+        let mut links = self.get_links().iter();
+        let can_commit = context.liveness.health != Health::DiskStalled
+            && links.any(|link| context.liveness.can_replicate_to(link.peer.store));
         let may_step_down =
-            self.is_leader() && (is_healthy || !self.has_answering_majority(context));
+            self.is_leader() && (can_commit || !self.has_answering_majority(context));
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_commit().index;
         let is_waiting = may_step_down && commit_index < awake.group.get_last_index();

@@ -124,7 +124,7 @@ impl Replica {
     }
 
     pub fn handle_snapshot_pull(
-        &self,
+        &mut self,
         to: Peer,
         id: QueryId,
         applied_index: LogIndex,
@@ -133,6 +133,10 @@ impl Replica {
         context: &mut Context,
     ) {
         context.counters.increment(Counter::RegionMessages);
+        // The next commit may wait for this transfer, and another leader would only repeat it.
+        if let Activity::Awake(awake) = &mut self.activity {
+            awake.commit_progress.1 = context.running_time;
+        }
         // After a restart, this replica can be behind the state that it offered.
         if self.get_applied().index < applied_index {
             let body = RegionBody::SnapshotChunk { id, chunk: None };
