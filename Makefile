@@ -3,7 +3,7 @@
 CARGO := scripts/with-rocksdb.sh cargo
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test lint prerequisites clean
+.PHONY: build demo test fault-test lint prerequisites clean
 
 # Leaves the optimized binary at target/release/torpor.
 build: prerequisites
@@ -14,6 +14,11 @@ demo: build
 
 test: prerequisites
 	$(CARGO) test --release --locked --workspace --no-fail-fast
+
+# The long form of the fault suite, about 10 minutes. `make test` includes the short form.
+fault-test: prerequisites
+	$(CARGO) build --release --locked -p torpor -p torpor-faults
+	target/release/torpor-faults run
 
 lint: prerequisites
 	cargo fmt --all --check

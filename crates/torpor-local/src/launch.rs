@@ -155,7 +155,7 @@ impl LocalCluster {
         for node in &mut self.manifest.nodes {
             // A store that has rejoined has several IDs, of which only the current one is up.
             node.id = (status.nodes.iter())
-                .find(|other| other.is_up && other.info.addresses.client == node.address)
+                .find(|other| other.is_up && node.has_client_port(&other.info.addresses.client))
                 .with_context(|| format!("the cluster has no node at {}", node.address))?
                 .info
                 .id

@@ -93,6 +93,11 @@ impl Node {
         self.data_dir.with_extension("log")
     }
 
+    /// Returns whether `address`, which can be a proxy's, has the port of this node's gRPC listener.
+    pub fn has_client_port(&self, address: &str) -> bool {
+        address.rsplit(':').next() == self.address.rsplit(':').next()
+    }
+
     pub(crate) fn get_addresses(&self) -> [&str; PORTS_PER_NODE] {
         [&self.address, &self.peer_address, &self.http_address]
     }
@@ -149,6 +154,9 @@ impl Manifest {
     pub fn apply_options(&mut self, options: &ClusterOptions) -> Result<()> {
         for node in &mut self.nodes {
             node.command[0] = format_path(&options.binary)?;
+            if let Some(host) = &options.advertise_host {
+                node.set_flag("--advertise", host.clone());
+            }
             if node.role != Role::Store {
                 continue;
             }

@@ -26,6 +26,8 @@ pub struct ClusterOptions {
     pub memory: Option<String>,
     pub worker_count: Option<usize>,
     pub config_file: Option<PathBuf>,
+    /// The host of a proxy that forwards each node's ports. Nodes and clients then dial it.
+    pub advertise_host: Option<String>,
     /// Whether the nodes outlive the `LocalCluster` and this process.
     pub is_detached: bool,
 }
@@ -43,6 +45,7 @@ impl ClusterOptions {
             memory: None,
             worker_count: None,
             config_file: None,
+            advertise_host: None,
             is_detached: false,
         }
     }

@@ -1,0 +1,209 @@
+//! Determines which transactions committed, and so every version of every key.
+//!
+//! A reply decides a transaction. One without a decisive reply has committed if a consumer received
+//! it. If the feeds omit it wrongly, any read of its values fails the other checks.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{Checker, Report};
+use crate::history::{
+    Commit, Event, FeedEvent, Read, ReadResult, Record, Reply, Request, Timestamp, TxnNumber,
+};
+
+pub struct Ledger<'a> {
+    pub keys: &'a [String],
+    pub final_ts: Timestamp,
+    /// The successful reads.
+    pub reads: Vec<ReadOperation<'a>>,
+    pub txns: BTreeMap<TxnNumber, TxnOperation<'a>>,
+    /// Indexed like `keys`, each in ascending order of timestamps.
+    pub versions: Vec<Vec<Version<'a>>>,
+}
+
+#[derive(Debug)]
+pub struct ReadOperation<'a> {
+    pub start_us: u64,
+    pub end_us: u64,
+    pub read: &'a Read,
+    pub result: &'a ReadResult,
+}
+
+/// All tries of one transaction.
+#[derive(Debug)]
+pub struct TxnOperation<'a> {
+    /// When the first try was sent.
+    pub start_us: u64,
+    /// When a client or a consumer first learned the outcome.
+    pub end_us: u64,
+    pub commit: &'a Commit,
+    /// The first reply that is not an error.
+    pub outcome: Option<&'a Reply>,
+    pub commit_ts: Option<Timestamp>,
+    /// The tries that have not been refused.
+    effective_try_count: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Version<'a> {
+    pub commit_ts: Timestamp,
+    pub txn: TxnNumber,
+    /// `None` is a delete.
+    pub value: Option<&'a str>,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn build(
+        records: &'a [Record],
+        keys: &'a [String],
+        final_ts: Timestamp,
+        report: &mut Report,
+    ) -> Result<Self> {
+        let versions = vec![Vec::new(); keys.len()];
+        let mut ledger =
+            Self { keys, final_ts, reads: Vec::new(), txns: BTreeMap::new(), versions };
+        ledger.add_calls(records, report)?;
+        for record in records {
+            if let Event::Feed { consumer, event } = &record.event
+                && let Err(error) = ledger.add_feed_event(record.time_us, event, report)
+            {
+                report.add_violation(Checker::Outcomes, format!("{consumer}: {event:?}: {error}"));
+            }
+        }
+        ledger.add_versions(report)?;
+        Ok(ledger)
+    }
+
+    fn add_calls(&mut self, records: &'a [Record], report: &mut Report) -> Result<()> {
+        let mut requests = HashMap::new();
+        for Record { time_us, event } in records {
+            match event {
+                Event::Request { id, request } => {
+                    requests.insert(id, (*time_us, request));
+                    if let Request::Commit(commit) = request {
+                        let txn = self.txns.entry(commit.txn).or_insert(TxnOperation {
+                            start_us: *time_us,
+                            end_us: u64::MAX,
+                            commit,
+                            outcome: None,
+                            commit_ts: None,
+                            effective_try_count: 0,
+                        });
+                        txn.effective_try_count += 1;
+                    }
+                }
+                Event::Reply { id, reply } => match (requests.remove(id), reply) {
+                    (None, _) => bail!("reply {id} has no request"),
+                    (Some((start_us, Request::Read(read))), Reply::Read(result)) => {
+                        report.add_count("reads answered");
+                        self.reads.push(ReadOperation { start_us, end_us: *time_us, read, result });
+                    }
+                    (Some((_, Request::Read(_))), _) => report.add_count("reads refused"),
+                    (Some((_, Request::Commit(commit))), reply) => {
+                        let txn = self.txns.get_mut(&commit.txn).expect("its request added it");
+                        txn.add_reply(*time_us, reply, report);
+                    }
+                },
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn add_feed_event(
+        &mut self,
+        time_us: u64,
+        event: &FeedEvent,
+        report: &mut Report,
+    ) -> Result<()> {
+        let FeedEvent::Txn { commit_ts, .. } = event else { return Ok(()) };
+        let number = self.identify_feed_txn(event).context("no client sent this transaction")?;
+        let txn = self.txns.get_mut(&number).expect("an identified transaction exists");
+        if txn.commit_ts.is_none() {
+            ensure!(txn.outcome.is_none(), "its client was told {:?}", txn.outcome);
+            ensure!(txn.effective_try_count > 0, "every try was refused as having no effect");
+            report.add_count("transactions committed without an acknowledgement");
+        }
+        let expected_ts = *txn.commit_ts.get_or_insert(*commit_ts);
+        ensure!(expected_ts == *commit_ts, "it has also committed at {expected_ts:?}");
+        if txn.outcome.is_none() {
+            txn.end_us = txn.end_us.min(time_us);
+        }
+        Ok(())
+    }
+
+    /// Returns the transaction that a `FeedEvent::Txn` delivers.
+    pub fn identify_feed_txn(&self, event: &FeedEvent) -> Option<TxnNumber> {
+        let FeedEvent::Txn { txn, changes, .. } = event else { return None };
+        let parse_value = || changes.first()?.1.as_ref()?.split_once('.')?.0.parse().ok();
+        let number = txn.or_else(parse_value)?;
+        (self.txns.get(&number)?.commit.first_try_ms.is_some() == txn.is_some()).then_some(number)
+    }
+
+    fn add_versions(&mut self, report: &mut Report) -> Result<()> {
+        let mut txns_by_ts = HashMap::new();
+        for (&txn, operation) in &self.txns {
+            let Some(commit_ts) = operation.commit_ts else { continue };
+            if let Some(other) = txns_by_ts.insert(commit_ts, txn) {
+                let message = format!("transactions {other} and {txn} committed at {commit_ts:?}");
+                report.add_violation(Checker::Outcomes, message);
+            }
+            for (key, value) in &operation.commit.writes {
+                let index =
+                    self.find_key_index(key).with_context(|| format!("Begin lacks {key}"))?;
+                self.versions[index].push(Version { commit_ts, txn, value: value.as_deref() });
+            }
+        }
+        self.versions.iter_mut().for_each(|list| list.sort_by_key(|version| version.commit_ts));
+        Ok(())
+    }
+
+    pub fn find_key_index(&self, key: &str) -> Option<usize> {
+        self.keys.binary_search_by(|other| other.as_str().cmp(key)).ok()
+    }
+
+    /// Returns the versions of `key`.
+    pub fn get_versions(&self, key: &str) -> &[Version<'a>] {
+        self.find_key_index(key).map_or(&[], |index| &self.versions[index])
+    }
+
+    /// Returns the newest version of `key` at or below `ts`, which can be a delete.
+    pub fn find_version(&self, key: &str, ts: Timestamp) -> Option<Version<'a>> {
+        let versions = self.get_versions(key);
+        versions[..versions.partition_point(|version| version.commit_ts <= ts)].last().copied()
+    }
+
+    /// Yields the commits up to `final_ts`. Above it, the feeds need not be complete.
+    pub fn iter_commits(&self) -> impl Iterator<Item = (&TxnOperation<'a>, Timestamp)> {
+        let commits = self.txns.values().filter_map(|txn| Some((txn, txn.commit_ts?)));
+        commits.filter(|(txn, commit_ts)| *commit_ts <= self.final_ts || txn.outcome.is_some())
+    }
+}
+
+impl<'a> TxnOperation<'a> {
+    fn add_reply(&mut self, time_us: u64, reply: &'a Reply, report: &mut Report) {
+        match (self.outcome, reply) {
+            (_, Reply::Refused(_)) => self.effective_try_count -= 1,
+            (_, Reply::Unknown(_)) => report.add_count("commit tries with an unknown outcome"),
+            (Some(first), _) if first == reply => {
+                report.add_count("retries with the first outcome")
+            }
+            (Some(first), _) => {
+                let message = format!("{:?} got {first:?}, and a retry got {reply:?}", self.commit);
+                report.add_violation(Checker::Outcomes, message);
+            }
+            (None, _) => {
+                (self.outcome, self.end_us) = (Some(reply), time_us);
+                report.add_count(match reply {
+                    Reply::Committed(commit_ts) => {
+                        self.commit_ts = Some(*commit_ts);
+                        "transactions acknowledged"
+                    }
+                    Reply::ConditionFailed { .. } => "transactions with a failed condition",
+                    _ => "transactions with a conflict",
+                });
+            }
+        }
+    }
+}
