@@ -9,15 +9,17 @@ use torpor_proto::request::{RegionRequest, Request};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
+use super::Store;
+use super::admission::Admission;
 use super::host::StoreHost;
 use super::worker::WorkerItem;
-use super::{Admission, REQUEST_BACKLOG_LIMIT, Store};
+use crate::inbox::Backlog;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};
 
-/// Bounds the size of the requests that wait in the gateway.
+/// Bounds the size of the feed polls, and separately of the other requests, in the gateway.
 const MAX_GATEWAY_BYTES: usize = 256 << 20;
 /// The size that each request counts as at least, which bounds their number.
 const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
@@ -25,14 +27,16 @@ const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
 pub struct StoreCore {
     store: Arc<Store>,
     gateway: Gateway<StoreHost>,
-    gateway_bytes: Arc<Semaphore>,
+    request_bytes: Arc<Semaphore>,
+    /// Separate, so that overload does not stall resolved timestamps.
+    poll_bytes: Arc<Semaphore>,
 }
 
 /// One worker's share of a received batch.
 #[derive(Default)]
 struct WorkerBatch {
-    /// The worker's queues are examined once, at the first item.
-    admission: Option<Admission>,
+    /// The worker's inbox, examined once, at the first item.
+    backlog: Option<Backlog>,
     items: Vec<WorkerItem>,
     bytes: usize,
 }
@@ -40,6 +44,7 @@ struct WorkerBatch {
 struct Dispatch<'a> {
     store: &'a Store,
     batches: Vec<WorkerBatch>,
+    log_backlog: Backlog,
     refusals: Outbox,
 }
 
@@ -47,12 +52,13 @@ impl Dispatch<'_> {
     /// Returns the batch of a worker that currently has the `required` admission.
     fn find_batch(&mut self, worker_index: usize, required: Admission) -> Option<&mut WorkerBatch> {
         let batch = &mut self.batches[worker_index];
-        let admission =
-            batch.admission.get_or_insert_with(|| self.store.get_admission(worker_index));
-        if batch.items.len() >= REQUEST_BACKLOG_LIMIT.item_count {
-            *admission = Admission::Internal.min(*admission);
-        }
-        (*admission >= required).then_some(batch)
+        let worker = &self.store.workers[worker_index];
+        let inbox = *batch.backlog.get_or_insert_with(|| worker.inbox.get_backlog());
+        let backlog = Backlog {
+            item_count: inbox.item_count + batch.items.len(),
+            bytes: inbox.bytes + batch.bytes,
+        };
+        (worker.request_limit.get_admission(backlog, self.log_backlog) >= required).then_some(batch)
     }
 
     fn add_request(&mut self, target: ReplyTarget, request: RegionRequest, bytes: usize) {
@@ -94,7 +100,8 @@ impl Store {
 
 impl StoreCore {
     pub fn new(store: Arc<Store>, gateway: Gateway<StoreHost>) -> Self {
-        Self { store, gateway, gateway_bytes: Arc::new(Semaphore::new(MAX_GATEWAY_BYTES)) }
+        let create_budget = || Arc::new(Semaphore::new(MAX_GATEWAY_BYTES));
+        Self { store, gateway, request_bytes: create_budget(), poll_bytes: create_budget() }
     }
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
@@ -109,7 +116,11 @@ impl StoreCore {
         };
         let counted_bytes =
             encoded_bytes.clamp(MIN_GATEWAY_REQUEST_BYTES, MAX_GATEWAY_BYTES) as u32;
-        let Ok(permit) = self.gateway_bytes.clone().try_acquire_many_owned(counted_bytes) else {
+        let budget = match request {
+            Request::PollFeed(_) => &self.poll_bytes,
+            _ => &self.request_bytes,
+        };
+        let Ok(permit) = budget.clone().try_acquire_many_owned(counted_bytes) else {
             return dispatch.refuse_request(target);
         };
         let (gateway, mut outbox) = (self.gateway.clone(), self.store.node.create_outbox());
@@ -129,7 +140,9 @@ impl Core for StoreCore {
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
         let store = &*self.store;
         let batches = store.workers.iter().map(|_| WorkerBatch::default()).collect();
-        let mut dispatch = Dispatch { store, batches, refusals: store.node.create_outbox() };
+        let (log_backlog, refusals) =
+            (store.node.log_commands.get_backlog(), store.node.create_outbox());
+        let mut dispatch = Dispatch { store, batches, log_backlog, refusals };
         let mut control_inputs = Vec::new();
         for ReceivedMessage { from, message, encoded_bytes } in messages {
             match message {

@@ -12,8 +12,9 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Host, Network};
 use torpor_store::ControlInput;
 
+use super::Store;
+use super::admission::Admission;
 use super::worker::WorkerItem;
-use super::{Admission, Store};
 use crate::clock;
 use crate::outbox::ReplyTarget;
 
@@ -27,12 +28,14 @@ impl StoreHost {
         bytes: usize,
         create_item: impl FnOnce(ReplyTarget) -> WorkerItem,
     ) -> Reply {
-        if self.0.get_admission(worker_index) < required {
+        let worker = &self.0.workers[worker_index];
+        let log_backlog = self.0.node.log_commands.get_backlog();
+        if worker.request_limit.get_admission(worker.inbox.get_backlog(), log_backlog) < required {
             return Err(self.0.report_overload());
         }
         let (sender, receiver) = oneshot::channel();
         let item = create_item(ReplyTarget::Local(sender));
-        self.0.workers[worker_index].inbox.push_items([item], bytes);
+        worker.inbox.push_items([item], bytes);
         receiver.await.expect("a worker answers every request")
     }
 }

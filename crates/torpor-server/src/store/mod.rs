@@ -1,5 +1,6 @@
 //! Runs a store: its workers, its control and its gateway.
 
+mod admission;
 mod checkpoint;
 mod control;
 mod dispatch;
@@ -11,7 +12,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use tokio::runtime::Handle;
-use torpor_proto::request::RegionOperation;
 use torpor_store::engine::Engine;
 use torpor_store::{Counters, StoreConfig};
 
@@ -19,29 +19,8 @@ use self::checkpoint::Checkpointer;
 use self::control::ControlDriver;
 pub use self::startup::run_store;
 use self::worker::WorkerHandle;
-use crate::inbox::Backlog;
 use crate::metrics::Sample;
 use crate::node::Node;
-
-/// A worker's or the log's queue of this size refuses clients' requests.
-const REQUEST_BACKLOG_LIMIT: Backlog = Backlog { item_count: 8192, bytes: 64 << 20 };
-/// A queue of this size also drops messages, and refuses the requests that complete earlier work.
-const MESSAGE_BACKLOG_LIMIT: Backlog = Backlog { item_count: 131_072, bytes: 256 << 20 };
-
-/// What a worker accepts from outside the store. The inputs from the control, the log and the
-/// tasks are always accepted, so the leader checks continue under any load.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Admission {
-    Nothing,
-    Internal,
-    Everything,
-}
-
-impl Admission {
-    fn get_required(operation: &RegionOperation) -> Self {
-        if operation.is_internal() { Self::Internal } else { Self::Everything }
-    }
-}
 
 /// The state that a store's threads share.
 struct Store {
@@ -55,21 +34,6 @@ struct Store {
     client_runtime: Handle,
     /// The tasks that are queued or running there.
     task_count: AtomicUsize,
-}
-
-impl Store {
-    fn get_admission(&self, worker_index: usize) -> Admission {
-        let backlogs =
-            [self.workers[worker_index].inbox.get_backlog(), self.node.log_commands.get_backlog()];
-        let reaches = |limit| backlogs.iter().any(|backlog| backlog.reaches(limit));
-        if reaches(MESSAGE_BACKLOG_LIMIT) {
-            Admission::Nothing
-        } else if reaches(REQUEST_BACKLOG_LIMIT) {
-            Admission::Internal
-        } else {
-            Admission::Everything
-        }
-    }
 }
 
 fn list_samples(counters: &Counters) -> impl Iterator<Item = Sample> {

@@ -11,6 +11,7 @@ use torpor_proto::request::RegionRequest;
 use torpor_proto::{MonotonicTime, NodeId};
 use torpor_store::{ControlInput, Task, TaskOutput, Token, Worker, WorkerAction, WorkerInput};
 
+use super::admission::RequestLimit;
 use super::{Store, list_samples};
 use crate::clock;
 use crate::inbox::Inbox;
@@ -32,6 +33,7 @@ pub enum WorkerItem {
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
     pub inbox: Inbox<WorkerItem>,
+    pub request_limit: RequestLimit,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<TokenTable<ReplyTarget>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
@@ -41,7 +43,12 @@ pub struct WorkerHandle {
 impl WorkerHandle {
     pub fn new() -> Self {
         let targets = Mutex::new(TokenTable::new());
-        Self { inbox: Inbox::new(), targets, samples: Mutex::default() }
+        Self {
+            inbox: Inbox::new(),
+            request_limit: RequestLimit::new(),
+            targets,
+            samples: Mutex::default(),
+        }
     }
 
     pub fn push_input(&self, input: WorkerInput) {
@@ -76,8 +83,14 @@ impl WorkerThread {
         let handle = &store.workers[self.index];
         let mut items = Vec::new();
         loop {
+            let (now, item_count) = (clock::get_time(), items.len());
+            items.drain(..).for_each(|item| self.handle_item(handle, now, item));
             self.worker.flush(clock::get_time());
             self.perform_actions(handle);
+
+            handle.request_limit.record_batch(item_count, clock::get_time() - now);
+            store.node.metrics.add(Metric::WorkerBatches, 1);
+            store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
             let mut samples = handle.samples.lock();
             samples.clear();
             samples.extend(list_samples(self.worker.get_counters()));
@@ -85,10 +98,6 @@ impl WorkerThread {
 
             let deadline = self.worker.poll_timeout().map(clock::convert_to_instant);
             handle.inbox.take_items(&mut items, deadline);
-            store.node.metrics.add(Metric::WorkerBatches, 1);
-            store.node.metrics.add(Metric::WorkerInputs, items.len() as u64);
-            let now = clock::get_time();
-            items.drain(..).for_each(|item| self.handle_item(handle, now, item));
         }
     }
 
