@@ -39,6 +39,10 @@ impl<T> TokenTable<T> {
         self.next_token
     }
 
+    pub fn count_waiters(&self) -> usize {
+        self.waiters.len()
+    }
+
     pub fn remove_waiter(&mut self, token: u64) -> T {
         self.waiters.remove(&token).unwrap_or_else(|| panic!("token {token} is answered twice"))
     }

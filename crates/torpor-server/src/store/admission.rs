@@ -2,18 +2,23 @@
 //!
 //! A check round passes through every worker's inbox, so the time that one batch takes bounds the
 //! resolved lag. The inputs from the control, the log and the tasks are always accepted.
+//!
+//! Most of a request's cost comes after its admission, as messages at this and other stores. So the
+//! limit is a window on the unanswered requests, which slow batches shrink.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use torpor_proto::MonotonicTime;
 use torpor_proto::request::RegionOperation;
 
 use crate::inbox::Backlog;
 
-/// An inbox that takes this long to handle refuses clients' requests.
-const TARGET_BATCH_DURATION: Duration = Duration::from_millis(20);
-/// A shorter inbox refuses nothing, so a pause of a lightly loaded worker causes no refusal.
-const MIN_REQUEST_LIMIT: usize = 256;
+/// A batch that takes longer shrinks the window. `journal/overload.md` compares other values.
+const TARGET_BATCH_DURATION: Duration = Duration::from_millis(25);
+/// Fewer requests are never refused, so a pause of a lightly loaded worker causes no refusal.
+const MIN_WINDOW: f64 = 256.0;
+const MAX_WINDOW: f64 = 8192.0;
+const WINDOW_GROWTH_PER_SECOND: f64 = 2048.0;
 /// The largest backlog of a worker or of the log that admits clients' requests.
 const REQUEST_BACKLOG_LIMIT: Backlog = Backlog { item_count: 8192, bytes: 64 << 20 };
 /// The largest backlog that admits anything.
@@ -33,30 +38,46 @@ impl Admission {
     }
 }
 
-/// The inbox length that one worker can handle in [`TARGET_BATCH_DURATION`].
-pub struct RequestLimit(AtomicUsize);
+/// The number of unanswered requests that one worker may have: additive increase, multiplicative
+/// decrease.
+pub struct RequestWindow {
+    size: f64,
+    last_batch_end: MonotonicTime,
+}
 
-impl RequestLimit {
+impl RequestWindow {
     pub fn new() -> Self {
-        Self(AtomicUsize::new(REQUEST_BACKLOG_LIMIT.item_count))
+        Self { size: MAX_WINDOW, last_batch_end: MonotonicTime::default() }
     }
 
-    /// Only the worker's thread calls this. A short batch says little about the cost of an item.
-    pub fn record_batch(&self, item_count: usize, duration: Duration) {
-        if item_count >= MIN_REQUEST_LIMIT / 2 {
-            let measured = item_count as f64 * TARGET_BATCH_DURATION.div_duration_f64(duration);
-            let measured =
-                (measured as usize).clamp(MIN_REQUEST_LIMIT, REQUEST_BACKLOG_LIMIT.item_count);
-            self.0.store(measured.midpoint(self.0.load(Ordering::Relaxed)), Ordering::Relaxed);
-        }
+    /// Adapts the window to a batch that ran from `start` to `end`, and returns its size.
+    pub fn record_batch(&mut self, start: MonotonicTime, end: MonotonicTime) -> usize {
+        let elapsed = end - std::mem::replace(&mut self.last_batch_end, end);
+        let size = match TARGET_BATCH_DURATION.div_duration_f64(end - start) {
+            ratio if ratio < 1.0 => self.size * ratio.max(0.5),
+            _ => self.size + WINDOW_GROWTH_PER_SECOND * elapsed.as_secs_f64(),
+        };
+        self.size = size.clamp(MIN_WINDOW, MAX_WINDOW);
+        self.size as usize
     }
+}
 
-    pub fn get_admission(&self, inbox: Backlog, log: Backlog) -> Admission {
-        let inbox_limit =
-            Backlog { item_count: self.0.load(Ordering::Relaxed), ..REQUEST_BACKLOG_LIMIT };
-        if inbox.reaches(MESSAGE_BACKLOG_LIMIT) || log.reaches(MESSAGE_BACKLOG_LIMIT) {
+/// A snapshot of the queues that one worker's requests pass through.
+#[derive(Clone, Copy, Default)]
+pub struct WorkerLoad {
+    pub inbox: Backlog,
+    pub log: Backlog,
+    /// The window's size, less the requests that the worker has taken and not answered.
+    pub free_window: usize,
+}
+
+impl WorkerLoad {
+    /// Every item in the inbox counts against the window, messages too.
+    pub fn get_admission(&self) -> Admission {
+        let inbox_limit = Backlog { item_count: self.free_window, ..REQUEST_BACKLOG_LIMIT };
+        if self.inbox.reaches(MESSAGE_BACKLOG_LIMIT) || self.log.reaches(MESSAGE_BACKLOG_LIMIT) {
             Admission::Nothing
-        } else if inbox.reaches(inbox_limit) || log.reaches(REQUEST_BACKLOG_LIMIT) {
+        } else if self.inbox.reaches(inbox_limit) || self.log.reaches(REQUEST_BACKLOG_LIMIT) {
             Admission::Internal
         } else {
             Admission::Everything
@@ -68,28 +89,31 @@ impl RequestLimit {
 mod tests {
     use super::*;
 
-    fn get_admission(limit: &RequestLimit, item_count: usize) -> Admission {
-        limit.get_admission(Backlog { item_count, bytes: 0 }, Backlog::default())
-    }
-
     #[test]
-    fn limit_follows_the_cost_of_an_item() {
-        let limit = RequestLimit::new();
-        (0..20).for_each(|_| limit.record_batch(1000, 2 * TARGET_BATCH_DURATION));
-        assert_eq!(get_admission(&limit, 490), Admission::Everything);
-        assert_eq!(get_admission(&limit, 510), Admission::Internal);
-
-        (0..20).for_each(|_| limit.record_batch(500, Duration::ZERO));
-        assert_eq!(get_admission(&limit, 8000), Admission::Everything);
-        assert_eq!(get_admission(&limit, 131_072), Admission::Nothing);
-    }
-
-    #[test]
-    fn stalled_log_refuses_requests_and_then_messages() {
-        let get_admission = |bytes| {
-            RequestLimit::new().get_admission(Backlog::default(), Backlog { item_count: 1, bytes })
+    fn slow_batches_shrink_the_window_and_time_restores_it() {
+        let (mut window, mut now) = (RequestWindow::new(), MonotonicTime::default());
+        let mut run_batch = |idle_ms, duration_ms| {
+            let start = now + Duration::from_millis(idle_ms);
+            now = start + Duration::from_millis(duration_ms);
+            window.record_batch(start, now)
         };
-        assert_eq!(get_admission(64 << 20), Admission::Internal);
-        assert_eq!(get_admission(256 << 20), Admission::Nothing);
+        assert_eq!(run_batch(0, 10_000), 4096, "one pause at most halves the window");
+        assert_eq!((0..10).map(|_| run_batch(0, 100)).last(), Some(256));
+        assert_eq!(run_batch(499, 1), 256 + 1024);
+        assert_eq!(run_batch(60_000, 0), 8192);
+    }
+
+    #[test]
+    fn requests_are_refused_before_messages() {
+        let get_admission = |item_count, log_bytes| {
+            let inbox = Backlog { item_count, bytes: 0 };
+            let log = Backlog { item_count: 1, bytes: log_bytes };
+            WorkerLoad { inbox, log, free_window: 100 }.get_admission()
+        };
+        assert_eq!(get_admission(99, 0), Admission::Everything);
+        assert_eq!(get_admission(100, 0), Admission::Internal);
+        assert_eq!(get_admission(0, 64 << 20), Admission::Internal);
+        assert_eq!(get_admission(131_072, 0), Admission::Nothing);
+        assert_eq!(get_admission(0, 256 << 20), Admission::Nothing);
     }
 }

@@ -10,10 +10,9 @@ use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
 use super::Store;
-use super::admission::Admission;
+use super::admission::{Admission, WorkerLoad};
 use super::host::StoreHost;
 use super::worker::WorkerItem;
-use crate::inbox::Backlog;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
@@ -35,8 +34,8 @@ pub struct StoreCore {
 /// One worker's share of a received batch.
 #[derive(Default)]
 struct WorkerBatch {
-    /// The worker's inbox, examined once, at the first item.
-    backlog: Option<Backlog>,
+    /// Read once, at the first item.
+    load: Option<WorkerLoad>,
     items: Vec<WorkerItem>,
     bytes: usize,
 }
@@ -44,7 +43,6 @@ struct WorkerBatch {
 struct Dispatch<'a> {
     store: &'a Store,
     batches: Vec<WorkerBatch>,
-    log_backlog: Backlog,
     refusals: Outbox,
 }
 
@@ -52,13 +50,10 @@ impl Dispatch<'_> {
     /// Returns the batch of a worker that currently has the `required` admission.
     fn find_batch(&mut self, worker_index: usize, required: Admission) -> Option<&mut WorkerBatch> {
         let batch = &mut self.batches[worker_index];
-        let worker = &self.store.workers[worker_index];
-        let inbox = *batch.backlog.get_or_insert_with(|| worker.inbox.get_backlog());
-        let backlog = Backlog {
-            item_count: inbox.item_count + batch.items.len(),
-            bytes: inbox.bytes + batch.bytes,
-        };
-        (worker.request_limit.get_admission(backlog, self.log_backlog) >= required).then_some(batch)
+        let mut load = *batch.load.get_or_insert_with(|| self.store.get_worker_load(worker_index));
+        load.inbox.item_count += batch.items.len();
+        load.inbox.bytes += batch.bytes;
+        (load.get_admission() >= required).then_some(batch)
     }
 
     fn add_request(&mut self, target: ReplyTarget, request: RegionRequest, bytes: usize) {
@@ -140,9 +135,7 @@ impl Core for StoreCore {
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
         let store = &*self.store;
         let batches = store.workers.iter().map(|_| WorkerBatch::default()).collect();
-        let (log_backlog, refusals) =
-            (store.node.log_commands.get_backlog(), store.node.create_outbox());
-        let mut dispatch = Dispatch { store, batches, log_backlog, refusals };
+        let mut dispatch = Dispatch { store, batches, refusals: store.node.create_outbox() };
         let mut control_inputs = Vec::new();
         for ReceivedMessage { from, message, encoded_bytes } in messages {
             match message {

@@ -28,14 +28,12 @@ impl StoreHost {
         bytes: usize,
         create_item: impl FnOnce(ReplyTarget) -> WorkerItem,
     ) -> Reply {
-        let worker = &self.0.workers[worker_index];
-        let log_backlog = self.0.node.log_commands.get_backlog();
-        if worker.request_limit.get_admission(worker.inbox.get_backlog(), log_backlog) < required {
+        if self.0.get_worker_load(worker_index).get_admission() < required {
             return Err(self.0.report_overload());
         }
         let (sender, receiver) = oneshot::channel();
         let item = create_item(ReplyTarget::Local(sender));
-        worker.inbox.push_items([item], bytes);
+        self.0.workers[worker_index].inbox.push_items([item], bytes);
         receiver.await.expect("a worker answers every request")
     }
 }

@@ -2,7 +2,7 @@
 //! log, one for the control and one for each destination.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
@@ -11,7 +11,7 @@ use torpor_proto::request::RegionRequest;
 use torpor_proto::{MonotonicTime, NodeId};
 use torpor_store::{ControlInput, Task, TaskOutput, Token, Worker, WorkerAction, WorkerInput};
 
-use super::admission::RequestLimit;
+use super::admission::{RequestWindow, WorkerLoad};
 use super::{Store, list_samples};
 use crate::clock;
 use crate::inbox::Inbox;
@@ -33,7 +33,7 @@ pub enum WorkerItem {
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
     pub inbox: Inbox<WorkerItem>,
-    pub request_limit: RequestLimit,
+    window_size: AtomicUsize,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<TokenTable<ReplyTarget>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
@@ -45,7 +45,7 @@ impl WorkerHandle {
         let targets = Mutex::new(TokenTable::new());
         Self {
             inbox: Inbox::new(),
-            request_limit: RequestLimit::new(),
+            window_size: AtomicUsize::new(usize::MAX),
             targets,
             samples: Mutex::default(),
         }
@@ -61,6 +61,21 @@ impl WorkerHandle {
 
     fn take_target(&self, token: Token) -> ReplyTarget {
         self.targets.lock().remove_waiter(token.0)
+    }
+}
+
+impl Store {
+    pub fn get_worker_load(&self, worker_index: usize) -> WorkerLoad {
+        let worker = &self.workers[worker_index];
+        let unanswered_count = worker.targets.lock().count_waiters();
+        WorkerLoad {
+            inbox: worker.inbox.get_backlog(),
+            log: self.node.log_commands.get_backlog(),
+            free_window: worker
+                .window_size
+                .load(Ordering::Relaxed)
+                .saturating_sub(unanswered_count),
+        }
     }
 }
 
@@ -81,14 +96,15 @@ impl WorkerThread {
     pub fn run(mut self) {
         let store = self.store.clone();
         let handle = &store.workers[self.index];
-        let mut items = Vec::new();
+        let (mut items, mut window) = (Vec::new(), RequestWindow::new());
         loop {
             let (now, item_count) = (clock::get_time(), items.len());
             items.drain(..).for_each(|item| self.handle_item(handle, now, item));
             self.worker.flush(clock::get_time());
             self.perform_actions(handle);
 
-            handle.request_limit.record_batch(item_count, clock::get_time() - now);
+            let window_size = window.record_batch(now, clock::get_time());
+            handle.window_size.store(window_size, Ordering::Relaxed);
             store.node.metrics.add(Metric::WorkerBatches, 1);
             store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
             let mut samples = handle.samples.lock();
