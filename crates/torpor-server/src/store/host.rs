@@ -12,8 +12,9 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Host, Network};
 use torpor_store::ControlInput;
 
+use super::Store;
+use super::admission::Admission;
 use super::worker::WorkerItem;
-use super::{Admission, Store};
 use crate::clock;
 use crate::outbox::ReplyTarget;
 
@@ -27,7 +28,7 @@ impl StoreHost {
         bytes: usize,
         create_item: impl FnOnce(ReplyTarget) -> WorkerItem,
     ) -> Reply {
-        if self.0.get_admission(worker_index) < required {
+        if self.0.get_worker_load(worker_index).get_admission() < required {
             return Err(self.0.report_overload());
         }
         let (sender, receiver) = oneshot::channel();

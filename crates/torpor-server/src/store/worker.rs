@@ -2,6 +2,7 @@
 //! log, one for the control and one for each destination.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
@@ -10,6 +11,7 @@ use torpor_proto::request::RegionRequest;
 use torpor_proto::{MonotonicTime, NodeId};
 use torpor_store::{ControlInput, Token, Worker, WorkerAction, WorkerInput};
 
+use super::admission::{RequestWindow, WorkerLoad};
 use super::{Store, list_samples};
 use crate::clock;
 use crate::inbox::Inbox;
@@ -26,6 +28,7 @@ pub enum WorkerItem {
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
     pub inbox: Inbox<WorkerItem>,
+    window_size: AtomicUsize,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<TokenTable<ReplyTarget>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
@@ -35,7 +38,12 @@ pub struct WorkerHandle {
 impl WorkerHandle {
     pub fn new() -> Self {
         let targets = Mutex::new(TokenTable::new());
-        Self { inbox: Inbox::new(), targets, samples: Mutex::default() }
+        Self {
+            inbox: Inbox::new(),
+            window_size: AtomicUsize::new(usize::MAX),
+            targets,
+            samples: Mutex::default(),
+        }
     }
 
     pub fn push_input(&self, input: WorkerInput) {
@@ -48,6 +56,21 @@ impl WorkerHandle {
 
     pub fn take_target(&self, token: Token) -> ReplyTarget {
         self.targets.lock().remove_waiter(token.0)
+    }
+}
+
+impl Store {
+    pub fn get_worker_load(&self, worker_index: usize) -> WorkerLoad {
+        let worker = &self.workers[worker_index];
+        let unanswered_count = worker.targets.lock().count_waiters();
+        WorkerLoad {
+            inbox: worker.inbox.get_backlog(),
+            log: self.node.log_commands.get_backlog(),
+            free_window: worker
+                .window_size
+                .load(Ordering::Relaxed)
+                .saturating_sub(unanswered_count),
+        }
     }
 }
 
@@ -68,10 +91,17 @@ impl WorkerThread {
     pub fn run(mut self) {
         let store = self.store.clone();
         let handle = &store.workers[self.index];
-        let mut items = Vec::new();
+        let (mut items, mut window) = (Vec::new(), RequestWindow::new());
         loop {
+            let (now, item_count) = (clock::get_time(), items.len());
+            items.drain(..).for_each(|item| self.handle_item(handle, now, item));
             self.worker.flush(clock::get_time());
             self.perform_actions(handle);
+
+            let window_size = window.record_batch(now, clock::get_time());
+            handle.window_size.store(window_size, Ordering::Relaxed);
+            store.node.metrics.add(Metric::WorkerBatches, 1);
+            store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
             let mut samples = handle.samples.lock();
             samples.clear();
             samples.extend(list_samples(self.worker.get_counters()));
@@ -79,10 +109,6 @@ impl WorkerThread {
 
             let deadline = self.worker.poll_timeout().map(clock::convert_to_instant);
             handle.inbox.take_items(&mut items, deadline);
-            store.node.metrics.add(Metric::WorkerBatches, 1);
-            store.node.metrics.add(Metric::WorkerInputs, items.len() as u64);
-            let now = clock::get_time();
-            items.drain(..).for_each(|item| self.handle_item(handle, now, item));
         }
     }
 

@@ -1,7 +1,7 @@
 //! P5: an idle region sends no per-region Raft messages. Its only traffic is the shared checks.
 //!
 //! Every Raft message needs a cause in the few seconds before it: a write, trouble at the leader,
-//! or the return of a replica that missed something. Reads, the loss of a follower and the
+//! or the return of the preferred leader or of a replica that missed something. Reads, the loss of a follower and the
 //! isolation of the sender are not causes.
 
 use std::collections::BTreeMap;
@@ -22,6 +22,8 @@ use crate::time::VirtualTime;
 const SETTLE_DURATION: Duration = Duration::from_secs(4);
 /// The longest that the lock of a dead coordinator keeps a region with a working leader awake.
 const LOCK_LIFETIME: Duration = Duration::from_secs(12);
+/// Leadership returns to no store that has been back for less than this.
+const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
 /// Without faults, a store sends each neighbor one check per round interval, and at most this many
 /// more in `SETTLE_DURATION`.
 const MAX_CALM_EXTRA_CHECKS: usize = 8;
@@ -39,6 +41,7 @@ pub(super) fn check_silence(history: &History, config: &ClusterConfig) -> CheckR
 /// What has happened in one region so far. Every earlier message had a cause.
 struct RegionActivity {
     voters: NodeSet,
+    preferred_leader: NodeId,
     term: Term,
     leader: NodeId,
     /// Each earlier leader, with the time at which the next one appeared.
@@ -56,6 +59,7 @@ impl RegionActivity {
     fn new(region: &RegionDescriptor) -> Self {
         Self {
             voters: get_voter_stores(region),
+            preferred_leader: region.voters[0].store,
             term: Term(0),
             leader: region.voters[0].store,
             replaced_leaders: Vec::new(),
@@ -116,8 +120,21 @@ impl RegionActivity {
         let mut leaders = replaced.map(|(store, _)| *store).chain([self.leader]);
         // A follower that is absent does not keep the others awake.
         let mut followers = (self.voters - self.leader - (recent.absent - record.store)).iter();
-        leaders.any(|leader| !self.is_leader_untroubled(&recent, leader))
-            || followers.any(|follower| self.may_be_behind(timeline, follower, now))
+        leaders.any(|leader| {
+            !self.is_leader_untroubled(&recent, leader)
+                || self.may_return_leadership(timeline, leader, now)
+        }) || followers.any(|follower| self.may_be_behind(timeline, follower, now))
+    }
+
+    /// Returns whether the preferred leader has been back for long enough to lead again.
+    fn may_return_leadership(&self, timeline: &Timeline, leader: NodeId, now: VirtualTime) -> bool {
+        let start = now - SETTLE_DURATION - MIN_LEADER_RETURN_DELAY;
+        let is_connected = |connectivity: &Connectivity| {
+            connectivity.running.contains(self.preferred_leader)
+                && !connectivity.absent.contains(self.preferred_leader)
+        };
+        leader != self.preferred_leader
+            && timeline.find_interval(start, MIN_LEADER_RETURN_DELAY, now, is_connected).is_some()
     }
 
     fn may_have_read(&self, timeline: &Timeline, now: VirtualTime) -> bool {
@@ -139,9 +156,12 @@ impl RegionActivity {
 
     /// Returns whether `leader` reaches a follower, and is as well placed for timestamps as any
     /// store. So neither a failover nor an outage of the timestamp service justifies an election.
+    /// In an outage the leader suspects itself, so one follower that it cannot reach is a majority.
     fn is_leader_untroubled(&self, connectivity: &Connectivity, leader: NodeId) -> bool {
         connectivity.find_majorities(self.voters).any(|majority| majority.contains(leader))
             && connectivity.unimpaired.contains(leader)
+            && (connectivity.reaches_timestamp_service(leader)
+                || connectivity.are_links_healthy(self.voters))
     }
 
     /// Returns whether `follower` has had no time to catch up since the region was last active.
@@ -174,7 +194,8 @@ fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResul
     let round_count = SETTLE_DURATION.div_duration_f64(config.store_tuning.round_interval) as usize;
     let servers = config.get_stores() | NodeSet::MEMBERS;
     let is_calm = |start: VirtualTime, end| {
-        history.timeline.get_throughout(start - SETTLE_DURATION, end).is_clique(servers)
+        let connectivity = history.timeline.get_throughout(start - SETTLE_DURATION, end);
+        connectivity.is_faultless && connectivity.is_clique(servers)
     };
     let mut send_times = BTreeMap::<_, Vec<_>>::new();
     for &(time, from, to) in &history.checks {

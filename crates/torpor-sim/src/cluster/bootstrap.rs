@@ -56,7 +56,7 @@ impl Cluster {
         for store in self.get_stores().iter() {
             let regions = self.fetch_initial_regions(store);
             let storage = &mut self.nodes[store.0 as usize].storage;
-            create_replicas(&*storage.engine, &regions);
+            create_replicas(&*storage.engine, store, &regions);
             storage.engine.flush();
             storage.is_first_start = true;
             all_regions.extend(regions);

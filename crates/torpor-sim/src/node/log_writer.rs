@@ -23,7 +23,9 @@ struct Batch {
 pub(super) struct SyncedBatch {
     /// The writer index and the sequence number of each record that has them.
     pub sequences: Vec<(usize, u64)>,
+    /// The batch is the first in this segment.
     pub new_segment: Option<SegmentId>,
+    pub has_deleted_segments: bool,
 }
 
 impl LogWriter {
@@ -65,7 +67,11 @@ impl LogWriter {
             self.log.append(Stream::Witness, &witness.create_snapshot());
         }
         self.log.write_batch().expect(DISK_NEVER_FAILS);
-        self.written_batch = Some(SyncedBatch { sequences: batch.sequences, new_segment });
+        self.written_batch = Some(SyncedBatch {
+            sequences: batch.sequences,
+            new_segment,
+            has_deleted_segments: batch.deletes_before.is_some(),
+        });
         true
     }
 

@@ -1,5 +1,6 @@
 //! One machine: its storage, its faults, and the process that may run on it.
 
+mod checkpointer;
 mod context;
 mod log_writer;
 mod member;
@@ -37,7 +38,7 @@ pub(crate) enum LocalEvent {
         task: Box<Task>,
     },
     SyncLog,
-    StartCheckpoint,
+    CheckpointTimer,
     FlushEngine,
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
-use torpor_log::SegmentId;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Decision;
 use torpor_proto::request::{RegionOperation, Reply, Request};
@@ -17,6 +16,7 @@ use torpor_store::{
 };
 
 use super::LocalEvent;
+use super::checkpointer::Checkpointer;
 use super::context::Context;
 use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
@@ -37,8 +37,7 @@ pub(super) struct StoreDriver {
     pub gateway: Gateway<Runtime>,
     pub runtime_driver: RuntimeDriver,
     callers: Callers,
-    /// The segment that the current checkpoint began with, and the workers that are not ready.
-    checkpoint: Option<(SegmentId, usize)>,
+    checkpointer: Checkpointer,
 }
 
 enum Caller {
@@ -98,7 +97,6 @@ impl StoreDriver {
         let (control, workers) = recovered.expect("the store recovers");
         let runtime_driver = RuntimeDriver::new(context, Some(config.clone()));
         let topology = context.environment.topology.clone();
-        schedule_checkpoint(context);
         Self {
             engine,
             control,
@@ -110,7 +108,7 @@ impl StoreDriver {
             gateway: Gateway::new(runtime_driver.runtime.clone(), store, topology),
             runtime_driver,
             callers: Callers::default(),
-            checkpoint: None,
+            checkpointer: Checkpointer::start(context, config.worker_count),
             config,
         }
     }
@@ -158,17 +156,8 @@ impl StoreDriver {
     }
 
     pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
-        for (worker_index, thread) in self.worker_threads.iter_mut().enumerate() {
-            let last = batch.sequences.iter().rfind(|(index, _)| *index == worker_index);
-            if let Some(&(_, sequence)) = last {
-                thread.push_input(context, WorkerInput::LogSynced { sequence });
-            }
-            if batch.new_segment.is_some() {
-                thread.push_input(context, WorkerInput::Checkpoint);
-            }
-        }
-        if let Some(segment) = batch.new_segment {
-            self.checkpoint = Some((segment, self.workers.len()));
+        for (worker_index, input) in self.checkpointer.handle_synced_batch(context, batch) {
+            self.worker_threads[worker_index].push_input(context, input);
         }
     }
 
@@ -188,13 +177,10 @@ impl StoreDriver {
             LocalEvent::RunTask { worker_index, task } => {
                 self.run_task(context, worker_index, *task)
             }
-            LocalEvent::StartCheckpoint => context.get_server().log_writer.request_segment(),
+            LocalEvent::CheckpointTimer => self.checkpointer.handle_timer(context),
             LocalEvent::FlushEngine => {
                 self.engine.flush();
-                let (segment, _) = self.checkpoint.take().expect("a checkpoint has started");
-                context.get_server().log_writer.request_deletion(segment);
-                context.environment.count_branch("store_checkpoints");
-                schedule_checkpoint(context);
+                self.checkpointer.handle_flushed_engine(context);
             }
             _ => unreachable!("the process handles the other events"),
         }
@@ -215,6 +201,7 @@ impl StoreDriver {
                     let thread = &mut self.worker_threads[worker_index];
                     thread.push_input(context, WorkerInput::FromControl(message));
                 }
+                ControlAction::HandedOver => {}
                 ControlAction::Timestamp { token, timestamp } => match self.callers.remove(token) {
                     Caller::Timestamp(sender) => _ = sender.send(timestamp),
                     _ => panic!("{token:?} did not ask for a timestamp"),
@@ -256,14 +243,8 @@ impl StoreDriver {
                     let task = Box::new(task);
                     context.schedule_disk_operation(LocalEvent::RunTask { worker_index, task });
                 }
-                WorkerAction::CheckpointReady => {
-                    let (_, unready_count) =
-                        self.checkpoint.as_mut().expect("a checkpoint has started");
-                    *unready_count -= 1;
-                    if *unready_count == 0 {
-                        context.schedule_disk_operation(LocalEvent::FlushEngine);
-                    }
-                }
+                WorkerAction::RequestCheckpoint => self.checkpointer.request_checkpoint(context),
+                WorkerAction::CheckpointReady => self.checkpointer.handle_ready_worker(context),
             }
         }
         thread.set_timeout(context, worker.poll_timeout());
@@ -316,12 +297,6 @@ impl StoreDriver {
             }
         }
     }
-}
-
-fn schedule_checkpoint(context: &mut Context<'_>) {
-    let interval = context.environment.config.checkpoint_interval;
-    let delay = context.environment.random.draw_duration(2 * interval);
-    context.schedule_after(delay, LocalEvent::StartCheckpoint);
 }
 
 fn classify_operation(operation: &RegionOperation) -> Option<TrafficKind> {

@@ -33,9 +33,12 @@ impl Replica {
         rank * context.config.tuning.election_duration
     }
 
-    /// Doubles with each election that produced no leader, so that slow disks can finish one.
+    /// Doubles with each election that produced no leader, so that slow disks can finish one. A
+    /// voter starts to double later than a candidate, so that a slow candidate loses its turn.
     pub(crate) fn get_election_timeout(&self, context: &mut Context) -> Duration {
-        let failed_count = (self.get_term().0 - self.get_applied().term.0).saturating_sub(1);
+        let undoubled_count = if self.get_hard_state().vote == Some(self.id) { 1 } else { 3 };
+        let election_count = self.get_term().0 - self.get_applied().term.0;
+        let failed_count = election_count.saturating_sub(undoubled_count);
         let duration = context.config.tuning.election_duration * (1 << failed_count.min(2));
         duration + duration.mul_f32(context.random.random::<f32>() / 2.0)
     }
@@ -80,14 +83,15 @@ impl Replica {
         self.update_group(context, |group| group.campaign());
     }
 
-    /// Once a round. A leader that commits nothing although both followers are healthy has a fault
+    /// Once a round. A leader that commits nothing although a follower could acknowledge has a fault
     /// that the checks do not show. So may one that hears neither follower, since they may still
     /// hear it. It steps down, and leaves the election to them.
     pub(crate) fn check_commit_progress(&mut self, context: &mut Context) {
-        let mut voters = self.state.descriptor.voters.iter();
-        let is_healthy = voters.all(|voter| !context.liveness.is_suspected(voter.store));
+        let mut links = self.get_links().iter();
+        let can_commit = context.liveness.health != Health::DiskStalled
+            && links.any(|link| context.liveness.can_replicate_to(link.peer.store));
         let may_step_down =
-            self.is_leader() && (is_healthy || !self.has_answering_majority(context));
+            self.is_leader() && (can_commit || !self.has_answering_majority(context));
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_commit().index;
         let is_waiting = may_step_down && commit_index < awake.group.get_last_index();

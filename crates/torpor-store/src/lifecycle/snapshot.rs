@@ -20,14 +20,16 @@ use crate::Counter;
 use crate::engine::WriteBatch;
 use crate::feed::RecentWrites;
 use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
-use crate::replica::{Replica, get_configuration};
+use crate::replica::{Activity, Replica, get_configuration};
 use crate::task::{Export, Job};
 use crate::worker::{Context, Worker};
 
 /// The most chunks that one worker has requested at once, one per region.
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
-/// A chunk is requested again after this many rounds.
-const CHUNK_TIMEOUT_ROUNDS: u32 = 20;
+/// A chunk is requested again after this many rounds. It is short because the region may have no
+/// majority without this replica, and it doubles for a slow link.
+const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 pub(crate) struct Offer {
     pub source: Peer,
@@ -46,6 +48,8 @@ struct Pull {
     started_at: MonotonicTime,
     /// `None` while the pull waits for its turn.
     request: Option<ChunkRequest>,
+    /// Rises with each timeout, and falls with each chunk.
+    timeout_doublings: u32,
 }
 
 struct ChunkRequest {
@@ -88,8 +92,17 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_snapshot_pull(&self, to: Peer, pull: SnapshotPull, context: &mut Context) {
+    pub(crate) fn handle_snapshot_pull(
+        &mut self,
+        to: Peer,
+        pull: SnapshotPull,
+        context: &mut Context,
+    ) {
         context.counters.increment(Counter::RegionMessages);
+        // The next commit may wait for this transfer, and another leader would only repeat it.
+        if let Activity::Awake(awake) = &mut self.activity {
+            awake.commit_progress.1 = context.running_time;
+        }
         // A restart can put this replica behind its offer, and a split can take a part of it away.
         if self.get_applied().index < pull.applied_index
             || !self.state.descriptor.range.contains_range(&pull.range)
@@ -197,7 +210,14 @@ impl Worker {
 
     fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
         let (region, started_at) = (offer.state.descriptor.id, self.context.now);
-        let pull = Pull { offer, since, cursor: Bytes::new(), started_at, request: None };
+        let pull = Pull {
+            offer,
+            since,
+            cursor: Bytes::new(),
+            started_at,
+            request: None,
+            timeout_doublings: 0,
+        };
         self.context.pulls.pulls.insert(region, pull);
         self.context.pulls.waiting.push_back(region);
     }
@@ -262,6 +282,7 @@ impl Worker {
         context.log.items.push(LogItem::Import { region, chunk, collection_point });
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
+            pull.timeout_doublings = pull.timeout_doublings.saturating_sub(1);
             context.pulls.waiting.push_front(region);
         } else if let Some(pull) = context.pulls.pulls.remove(&region) {
             self.finish_pull(pull);
@@ -321,10 +342,10 @@ impl Worker {
             (pulls.byte_debt - (rate * elapsed.as_secs_f64()) as i64).max(-burst_bytes);
         let mut abandoned = Vec::new();
         for (&region, pull) in &mut pulls.pulls {
-            let is_late = |request: &mut ChunkRequest| {
-                context.now - request.sent_at >= CHUNK_TIMEOUT_ROUNDS * tuning.round_interval
-            };
+            let timeout = (CHUNK_TIMEOUT_ROUNDS << pull.timeout_doublings) * tuning.round_interval;
+            let is_late = |request: &mut ChunkRequest| context.now - request.sent_at >= timeout;
             if pull.request.take_if(is_late).is_some() {
+                pull.timeout_doublings = (pull.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
                 pulls.in_flight_count -= 1;
                 pulls.waiting.push_back(region);
             }

@@ -1,0 +1,97 @@
+//! Runs a store's checkpoints, one at a time.
+
+use torpor_log::SegmentId;
+use torpor_store::WorkerInput;
+
+use super::LocalEvent;
+use super::context::Context;
+use super::log_writer::SyncedBatch;
+
+pub(super) struct Checkpointer {
+    /// For each worker, the sequence number of its last durable record.
+    synced_sequences: Vec<u64>,
+    is_running: bool,
+    /// Another checkpoint follows the running one.
+    is_requested: bool,
+    /// The segment that the running checkpoint began with.
+    segment: Option<SegmentId>,
+    unready_worker_count: usize,
+}
+
+impl Checkpointer {
+    pub fn start(context: &mut Context<'_>, worker_count: usize) -> Self {
+        schedule_periodic_checkpoint(context);
+        Self {
+            synced_sequences: vec![0; worker_count],
+            is_running: false,
+            is_requested: false,
+            segment: None,
+            unready_worker_count: 0,
+        }
+    }
+
+    pub fn handle_timer(&mut self, context: &mut Context<'_>) {
+        schedule_periodic_checkpoint(context);
+        self.request_checkpoint(context);
+    }
+
+    pub fn request_checkpoint(&mut self, context: &mut Context<'_>) {
+        self.is_requested = std::mem::replace(&mut self.is_running, true);
+        if !self.is_requested {
+            context.get_server().log_writer.request_segment();
+        }
+    }
+
+    /// Returns the inputs that `batch` causes, each with the index of its worker.
+    pub fn handle_synced_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        batch: SyncedBatch,
+    ) -> Vec<(usize, WorkerInput)> {
+        let mut inputs = Vec::new();
+        for (worker_index, synced_sequence) in self.synced_sequences.iter_mut().enumerate() {
+            if batch.new_segment.is_some() {
+                let truncated_sequence = *synced_sequence;
+                inputs.push((worker_index, WorkerInput::Checkpoint { truncated_sequence }));
+            }
+            let last = batch.sequences.iter().rfind(|(index, _)| *index == worker_index);
+            if let Some(&(_, sequence)) = last {
+                *synced_sequence = sequence;
+                inputs.push((worker_index, WorkerInput::LogSynced { sequence }));
+            }
+            if batch.has_deleted_segments {
+                inputs.push((worker_index, WorkerInput::CheckpointFinished));
+            }
+        }
+        if batch.new_segment.is_some() {
+            (self.segment, self.unready_worker_count) =
+                (batch.new_segment, self.synced_sequences.len());
+        }
+        if batch.has_deleted_segments {
+            context.environment.count_branch("store_checkpoints");
+            self.is_running = false;
+            if self.is_requested {
+                self.request_checkpoint(context);
+            }
+        }
+        inputs
+    }
+
+    pub fn handle_ready_worker(&mut self, context: &mut Context<'_>) {
+        self.unready_worker_count -= 1;
+        if self.unready_worker_count == 0 {
+            context.schedule_disk_operation(LocalEvent::FlushEngine);
+        }
+    }
+
+    pub fn handle_flushed_engine(&mut self, context: &mut Context<'_>) {
+        let segment = self.segment.take().expect("a checkpoint has started");
+        context.get_server().log_writer.request_deletion(segment);
+    }
+}
+
+fn schedule_periodic_checkpoint(context: &mut Context<'_>) {
+    let interval = context.environment.config.checkpoint_interval;
+    let delay = context.environment.random.draw_duration(2 * interval);
+    context.schedule_after(delay, LocalEvent::CheckpointTimer);
+}
