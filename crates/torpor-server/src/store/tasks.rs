@@ -1,0 +1,81 @@
+//! Runs the workers' blocking tasks. Client reads and long tasks have separate thread pools, so that
+//! snapshots, measurements and deletions cannot delay a read.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use tokio::runtime::{Builder, Runtime};
+use torpor_store::{Task, TaskOutput, WorkerInput};
+
+use super::Store;
+use super::worker::add_message;
+use crate::metrics::Metric;
+
+/// The number of unfinished client reads at which further ones that need the pool are refused.
+const READ_BACKLOG_LIMIT: usize = 4096;
+/// This many reads of one batch share a thread wake-up. More would serialize too many disk reads.
+const READS_PER_THREAD: usize = 8;
+/// A deletion occupies a thread for a whole engine flush, so even one worker needs several.
+const MIN_LONG_TASK_THREAD_COUNT: usize = 4;
+
+/// Client reads run on the blocking pool of the client runtime.
+pub struct TaskPools {
+    /// The client reads that are queued or running.
+    read_count: AtomicUsize,
+    /// Only its blocking pool is used. The workers bound the number of its tasks.
+    long_task_runtime: Runtime,
+}
+
+impl TaskPools {
+    pub fn new(worker_count: usize) -> Result<Self> {
+        let long_task_runtime = Builder::new_current_thread()
+            .thread_name("long-task")
+            .max_blocking_threads(worker_count.max(MIN_LONG_TASK_THREAD_COUNT))
+            .build()?;
+        Ok(Self { read_count: AtomicUsize::new(0), long_task_runtime })
+    }
+
+    pub fn is_read_queue_full(&self) -> bool {
+        self.read_count.load(Ordering::Relaxed) >= READ_BACKLOG_LIMIT
+    }
+}
+
+impl Store {
+    pub fn spawn_tasks(self: &Arc<Self>, worker_index: usize, tasks: Vec<Task>) {
+        self.node.metrics.add(Metric::BlockingTasks, tasks.len() as u64);
+        let (reads, long_tasks): (Vec<_>, _) = tasks.into_iter().partition(Task::is_client_read);
+        self.task_pools.read_count.fetch_add(reads.len(), Ordering::Relaxed);
+        let mut reads = reads.into_iter();
+        while reads.len() > 0 {
+            let batch: Vec<_> = reads.by_ref().take(READS_PER_THREAD).collect();
+            let store = self.clone();
+            self.client_runtime.spawn_blocking(move || {
+                let read_count = batch.len();
+                store.run_tasks(worker_index, batch);
+                store.task_pools.read_count.fetch_sub(read_count, Ordering::Relaxed);
+            });
+        }
+        for task in long_tasks {
+            let store = self.clone();
+            let run_task = move || store.run_tasks(worker_index, [task]);
+            self.task_pools.long_task_runtime.spawn_blocking(run_task);
+        }
+    }
+
+    fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {
+        let (worker, mut outbox) = (&self.workers[worker_index], self.node.create_outbox());
+        for task in tasks {
+            match task.run(&*self.engine) {
+                TaskOutput::Reply { token, reply } => {
+                    outbox.add_reply(worker.take_target(token), reply);
+                }
+                TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
+                TaskOutput::ToWorker(result) => {
+                    worker.push_input(WorkerInput::TaskFinished(result));
+                }
+            }
+        }
+        outbox.send_output();
+    }
+}
