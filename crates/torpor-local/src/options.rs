@@ -54,7 +54,7 @@ impl ClusterOptions {
 /// Divides a quarter of the machine's memory among the stores.
 pub(crate) fn get_default_memory(store_count: usize) -> String {
     let total_mb = Meminfo::current().map_or(4096, |info| info.mem_total >> 20);
-    format!("{}MB", (total_mb / 4 / store_count as u64).clamp(32, 1024))
+    format!("{}MB", (total_mb / 4 / store_count as u64).max(32))
 }
 
 /// Divides half of the machine's cores among the stores' workers. Their other threads, the

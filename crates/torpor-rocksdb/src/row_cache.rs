@@ -1,7 +1,6 @@
-//! A cache of the newest version of each recently read key, absent keys included.
+//! A cache of the newest version of each recently read or written key, absent keys included.
 //!
-//! It is set-associative: a key's hash picks a small set, with its own lock and byte limit. Writes
-//! update the rows that are cached, and add none.
+//! It is set-associative: a key's hash picks a small set, with its own lock and byte limit.
 
 use std::hash::BuildHasher;
 
@@ -23,6 +22,8 @@ pub struct RowCache {
 #[derive(Default)]
 struct Set {
     write_count: u64,
+    /// No key of this set has a version above it.
+    max_commit_ts: Timestamp,
     /// The least recently used first.
     rows: Vec<Row>,
 }
@@ -68,6 +69,11 @@ impl Set {
         self.rows.iter().rposition(is_match)
     }
 
+    /// A new row enters in the middle, so rows that are used only once displace at most half of a set.
+    fn get_entry_index(&self) -> usize {
+        self.rows.len() - self.rows.len() / 2
+    }
+
     fn insert_row(&mut self, index: usize, row: Row) {
         self.rows.insert(index, row);
         let mut set_bytes = 0;
@@ -82,8 +88,10 @@ impl Set {
 }
 
 impl RowCache {
-    pub fn new(memory_bytes: usize) -> Self {
-        let sets = (0..memory_bytes.div_ceil(SET_BYTES)).map(|_| Mutex::default()).collect();
+    /// `max_commit_ts` is the highest in the engine.
+    pub fn new(memory_bytes: usize, max_commit_ts: Timestamp) -> Self {
+        let create_set = |_| Mutex::new(Set { max_commit_ts, ..Set::default() });
+        let sets = (0..memory_bytes.div_ceil(SET_BYTES)).map(create_set).collect();
         Self { sets, hasher: RandomState::default() }
     }
 
@@ -112,8 +120,7 @@ impl RowCache {
         let Some(row) = Row::new(tag, key, commit_ts, value) else { return };
         let set = &mut *set.lock();
         if set.write_count == permit.write_count && set.find_row(tag, key).is_none() {
-            // Rows that are read only once then displace at most half of a set.
-            set.insert_row(set.rows.len() - set.rows.len() / 2, row);
+            set.insert_row(set.get_entry_index(), row);
         }
     }
 
@@ -132,12 +139,18 @@ impl RowCache {
         let set = &mut *set.lock();
         set.write_count += 1;
         // Versions arrive in any order, so this one may not be the newest.
-        let is_older = |index: &usize| set.rows[*index].commit_ts < commit_ts;
-        if let Some(index) = set.find_row(tag, key).filter(is_older) {
-            set.rows.remove(index);
-            if let Some(row) = Row::new(tag, key, commit_ts, value) {
-                set.insert_row(index, row);
+        let is_newest = commit_ts > set.max_commit_ts;
+        set.max_commit_ts = set.max_commit_ts.max(commit_ts);
+        let index = match set.find_row(tag, key) {
+            Some(index) if set.rows[index].commit_ts < commit_ts => {
+                set.rows.remove(index);
+                index
             }
+            None if is_newest => set.get_entry_index(),
+            _ => return,
+        };
+        if let Some(row) = Row::new(tag, key, commit_ts, value) {
+            set.insert_row(index, row);
         }
     }
 }
@@ -148,7 +161,7 @@ mod tests {
 
     #[test]
     fn write_between_miss_and_fill_prevents_the_fill() {
-        let cache = RowCache::new(SET_BYTES);
+        let cache = RowCache::new(SET_BYTES, Timestamp(1));
         let permit = cache.get_newest(b"a").unwrap_err();
         cache.record_write(b"a", Timestamp(1), None);
         cache.fill_row(permit, b"a", None);
@@ -160,7 +173,7 @@ mod tests {
 
     #[test]
     fn rows_read_once_do_not_evict_a_row_read_twice() {
-        let cache = RowCache::new(SET_BYTES);
+        let cache = RowCache::new(SET_BYTES, Timestamp(1));
         let read_key = |key: &[u8]| {
             cache.get_newest(key).map_err(|permit| cache.fill_row(permit, key, None)).is_ok()
         };

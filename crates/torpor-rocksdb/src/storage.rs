@@ -56,7 +56,7 @@ impl Storage {
         let collection_point = AtomicCollectionPoint::default();
         collection_point.raise_to(database.filter_state.durable_point.get_point());
         Ok(Self {
-            row_cache: RowCache::new(budget.row_cache_bytes),
+            row_cache: RowCache::new(budget.row_cache_bytes, summary.max_commit_ts),
             layers: RwLock::new(Arc::new(layers)),
             database,
             collection_point,

@@ -25,6 +25,7 @@ mod metrics;
 mod node;
 mod options;
 mod outbox;
+mod pacer;
 mod placement;
 mod process;
 mod store;

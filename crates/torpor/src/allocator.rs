@@ -14,3 +14,16 @@ pub fn start_background_purging() {
         tracing::debug!(%error, "jemalloc has no background thread on this platform");
     }
 }
+
+/// Makes jemalloc ask for transparent huge pages. [`allow_huge_pages`] decides whether it gets them.
+// SAFETY: jemalloc defines this symbol weakly, as a pointer to a string that ends with a zero byte.
+#[allow(unsafe_code)]
+#[unsafe(export_name = "malloc_conf")]
+static CONFIGURATION: &u8 = &b"thp:always,metadata_thp:auto\0"[0];
+
+/// Huge pages avoid most TLB misses in a large cache, but cost each thread several megabytes.
+pub fn allow_huge_pages(is_allowed: bool) {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
+        tracing::debug!(%error, "cannot control transparent huge pages");
+    }
+}

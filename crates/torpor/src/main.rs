@@ -83,6 +83,7 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages(false);
     torpor_local::raise_open_file_limit();
     match run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
@@ -18,6 +19,10 @@ use crate::inbox::Inbox;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
+use crate::pacer::Pacer;
+
+/// A read passes through three batches, and a one-region commit through five.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(700);
 
 pub enum WorkerItem {
     Request { target: ReplyTarget, request: RegionRequest },
@@ -92,6 +97,7 @@ impl WorkerThread {
         let store = self.store.clone();
         let handle = &store.workers[self.index];
         let (mut items, mut window) = (Vec::new(), RequestWindow::new());
+        let mut pacer = Pacer::new(MAX_BATCH_INTERVAL);
         loop {
             let (now, item_count) = (clock::get_time(), items.len());
             items.drain(..).for_each(|item| self.handle_item(handle, now, item));
@@ -108,7 +114,9 @@ impl WorkerThread {
             drop(samples);
 
             let deadline = self.worker.poll_timeout().map(clock::convert_to_instant);
+            pacer.finish_batch();
             handle.inbox.take_items(&mut items, deadline);
+            pacer.start_batch();
         }
     }
 

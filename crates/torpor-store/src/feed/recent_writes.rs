@@ -17,8 +17,15 @@ pub(crate) struct RecentWrites {
     /// `writes` holds every applied write above this timestamp.
     floor_ts: Timestamp,
     /// Ascending by commit timestamp, which locks make differ from log order.
-    writes: VecDeque<Arc<CommittedWrite>>,
+    writes: VecDeque<RecentWrite>,
     byte_count: usize,
+}
+
+/// The copied fields save a cache miss for each write that is only compared or dropped.
+struct RecentWrite {
+    commit_ts: Timestamp,
+    byte_count: usize,
+    write: Arc<CommittedWrite>,
 }
 
 impl RecentWrites {
@@ -31,11 +38,12 @@ impl RecentWrites {
     }
 
     pub fn insert(&mut self, write: &Arc<CommittedWrite>) {
-        if write.commit_ts > self.floor_ts {
-            let later =
-                self.writes.iter().rev().take_while(|other| other.commit_ts > write.commit_ts);
-            self.writes.insert(self.writes.len() - later.count(), Arc::clone(write));
-            self.byte_count += write.count_bytes();
+        let (commit_ts, byte_count) = (write.commit_ts, write.count_bytes());
+        if commit_ts > self.floor_ts {
+            let later = self.writes.iter().rev().take_while(|other| other.commit_ts > commit_ts);
+            let index = self.writes.len() - later.count();
+            self.writes.insert(index, RecentWrite { commit_ts, byte_count, write: Arc::clone(write) });
+            self.byte_count += byte_count;
         }
     }
 
@@ -45,22 +53,21 @@ impl RecentWrites {
         from: Timestamp,
         to: Timestamp,
     ) -> Option<impl Iterator<Item = &Arc<CommittedWrite>>> {
-        let first_index = self.writes.partition_point(|write| write.commit_ts <= from);
-        let writes =
-            self.writes.range(first_index..).take_while(move |write| write.commit_ts <= to);
-        (from >= self.floor_ts).then_some(writes)
+        let first_index = self.writes.partition_point(|recent| recent.commit_ts <= from);
+        let writes = self.writes.range(first_index..).take_while(move |recent| recent.commit_ts <= to);
+        (from >= self.floor_ts).then_some(writes.map(|recent| &recent.write))
     }
 
     /// Returns the first key of up to about `count` evenly spaced writes.
     pub fn sample_keys(&self, count: usize) -> Vec<&Key> {
         let writes = self.writes.iter().step_by(self.writes.len() / count + 1);
-        writes.map(|write| write.mutations[0].key()).collect()
+        writes.map(|recent| recent.write.mutations[0].key()).collect()
     }
 
     fn drop_through(&mut self, timestamp: Timestamp) {
-        while let Some(write) = self.writes.pop_front_if(|write| write.commit_ts <= timestamp) {
-            self.floor_ts = write.commit_ts;
-            self.byte_count -= write.count_bytes();
+        while let Some(recent) = self.writes.pop_front_if(|recent| recent.commit_ts <= timestamp) {
+            self.floor_ts = recent.commit_ts;
+            self.byte_count -= recent.byte_count;
         }
     }
 }

@@ -104,6 +104,7 @@ impl WorkloadArgs {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    crate::allocator::allow_huge_pages(true);
     if let Some(Subcommand::Scenario(scenario)) = args.subcommand {
         return scenario::run(scenario).await;
     }

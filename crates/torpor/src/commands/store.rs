@@ -4,6 +4,7 @@ use crate::allocator;
 use crate::node_args::{self, NodeArgs};
 
 const DEFAULT_BASE_PORT: u16 = 7400;
+const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 2 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,5 +29,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     node_args::start_logging();
     allocator::start_background_purging();
+    allocator::allow_huge_pages(options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES);
     match torpor_server::run_store(&options)? {}
 }
