@@ -14,6 +14,7 @@ use crate::feed::{CatchUp, CatchUpResult};
 use crate::io::Token;
 use crate::lifecycle::Coverage;
 use crate::read::Lookup;
+use crate::txn::Prefetch;
 
 pub struct Task {
     pub(crate) job: Job,
@@ -30,6 +31,7 @@ pub(crate) enum Job {
     CatchUp(CatchUp),
     Export(Export),
     Measure(MeasureJob),
+    Prefetch(Prefetch),
     /// Deletes the ranges durably, and gives up the hold on them.
     Delete {
         ranges: Vec<KeyRange>,
@@ -53,6 +55,7 @@ pub struct TaskResult(pub(crate) JobResult);
 pub(crate) enum JobResult {
     CatchUp(CatchUpResult),
     Measure(MeasureResult),
+    Prefetched(Prefetch),
     Deleted,
 }
 
@@ -85,6 +88,10 @@ impl Task {
             Job::Export(export) => return export.run(engine),
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
             Job::Measure(job) => JobResult::Measure(job.run(engine)),
+            Job::Prefetch(prefetch) => {
+                prefetch.run(engine);
+                JobResult::Prefetched(prefetch)
+            }
             Job::Delete { ranges, coverage } => {
                 ranges.iter().for_each(|range| engine.delete_range(range));
                 engine.flush();
@@ -98,7 +105,7 @@ impl Task {
     /// Returns whether a client waits for the task. The others can take long, and should not hold
     /// up these.
     pub fn is_client_read(&self) -> bool {
-        matches!(self.job, Job::Read { .. })
+        matches!(self.job, Job::Read { .. } | Job::Prefetch(_))
     }
 
     /// Refuses a client's read, for a driver whose queue is full. Returns any other task, which must

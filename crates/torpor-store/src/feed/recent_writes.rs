@@ -37,12 +37,17 @@ impl RecentWrites {
         self.byte_count
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
     pub fn insert(&mut self, write: &Arc<CommittedWrite>) {
         let (commit_ts, byte_count) = (write.commit_ts, write.count_bytes());
         if commit_ts > self.floor_ts {
             let later = self.writes.iter().rev().take_while(|other| other.commit_ts > commit_ts);
             let index = self.writes.len() - later.count();
-            self.writes.insert(index, RecentWrite { commit_ts, byte_count, write: Arc::clone(write) });
+            self.writes
+                .insert(index, RecentWrite { commit_ts, byte_count, write: Arc::clone(write) });
             self.byte_count += byte_count;
         }
     }
@@ -52,10 +57,13 @@ impl RecentWrites {
         &self,
         from: Timestamp,
         to: Timestamp,
-    ) -> Option<impl Iterator<Item = &Arc<CommittedWrite>>> {
-        let first_index = self.writes.partition_point(|recent| recent.commit_ts <= from);
-        let writes = self.writes.range(first_index..).take_while(move |recent| recent.commit_ts <= to);
-        (from >= self.floor_ts).then_some(writes.map(|recent| &recent.write))
+    ) -> Option<impl ExactSizeIterator<Item = &Arc<CommittedWrite>>> {
+        if from < self.floor_ts {
+            return None;
+        }
+        let count_through = |timestamp| self.writes.partition_point(|it| it.commit_ts <= timestamp);
+        let writes = self.writes.range(count_through(from)..count_through(to.max(from)));
+        Some(writes.map(|recent| &recent.write))
     }
 
     /// Returns the first key of up to about `count` evenly spaced writes.

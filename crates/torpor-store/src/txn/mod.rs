@@ -7,6 +7,7 @@
 
 mod locks;
 mod pipeline;
+mod prefetch;
 mod proposer;
 mod validation;
 
@@ -17,10 +18,12 @@ use torpor_proto::{Epoch, Error, Timestamp};
 
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
+pub(crate) use self::prefetch::Prefetch;
 use self::proposer::Proposer;
 use crate::io::Token;
 use crate::region::RegionState;
 use crate::replica::{Activity, Replica};
+use crate::task::Job;
 use crate::worker::{Context, Ticket};
 
 pub(crate) enum Proposal {
@@ -116,6 +119,19 @@ impl Replica {
     }
 
     pub(crate) fn submit(&mut self, token: Token, proposal: Proposal, context: &mut Context) {
+        if self.is_leader() && proposal.needs_prefetch(&*context.engine) {
+            let region = self.get_region_id();
+            return context.run_task(Job::Prefetch(Prefetch { region, token, proposal }));
+        }
+        self.submit_prefetched(token, proposal, context);
+    }
+
+    pub(crate) fn submit_prefetched(
+        &mut self,
+        token: Token,
+        proposal: Proposal,
+        context: &mut Context,
+    ) {
         match self.admit(&proposal, context) {
             Ok(()) => self.get_proposer(context).expect("admitted").submit(token, proposal),
             Err(error) => context.reply(token, Err(error)),

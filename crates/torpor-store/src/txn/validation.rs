@@ -10,6 +10,9 @@ use super::proposer::Proposer;
 use crate::Counter;
 use crate::engine::Version;
 
+/// With more writes since a read, one engine lookup is cheaper than searching them for a key.
+const MAX_SEARCHED_WRITES: usize = 8;
+
 impl Proposer<'_> {
     pub fn find_outcome(&self, key: &RetryKey) -> Option<Outcome> {
         if self.pipeline.keys.contains(&key.anchor_key) {
@@ -75,32 +78,38 @@ impl Proposer<'_> {
             })
     }
 
+    /// A read is usually milliseconds old, so the few writes since then are still in memory.
     fn is_written_after(&self, span: &KeyRange, read_ts: Timestamp) -> bool {
-        if let Some(key) = span.as_single_key() {
-            return self
-                .find_newest_version(key)
-                .is_some_and(|version| version.commit_ts > read_ts);
-        }
         let is_conflict = |write: &CommittedWrite| {
             write.commit_ts > read_ts && !slice_mutations(&write.mutations, span).is_empty()
         };
-        if self.list_unapplied_writes().any(is_conflict) {
-            return true;
-        }
         let newest_ts = self.pipeline.newest_commit_ts;
-        match self.recent_writes.list_writes(read_ts, newest_ts) {
-            Some(mut writes) => writes.any(|write| is_conflict(write)),
-            None => {
-                let mut from = read_ts;
-                while from < newest_ts {
-                    let page = self.context.engine.read_changes(span, from, newest_ts, 1);
-                    if !page.writes.is_empty() {
-                        return true;
-                    }
-                    from = page.to;
-                }
-                false
-            }
+        let recent_writes = self.recent_writes.list_writes(read_ts, newest_ts);
+        if let Some(key) = span.as_single_key() {
+            let version = match recent_writes.filter(|writes| writes.len() <= MAX_SEARCHED_WRITES) {
+                Some(mut writes) => match writes.any(|write| is_conflict(write)) {
+                    true => return true,
+                    false => self.find_unapplied_version(key),
+                },
+                None => self.find_newest_version(key),
+            };
+            return version.is_some_and(|version| version.commit_ts > read_ts);
         }
+        self.list_unapplied_writes().any(is_conflict)
+            || match recent_writes {
+                Some(mut writes) => writes.any(|write| is_conflict(write)),
+                None => self.has_stored_changes(span, read_ts, newest_ts),
+            }
+    }
+
+    fn has_stored_changes(&self, span: &KeyRange, mut from: Timestamp, to: Timestamp) -> bool {
+        while from < to {
+            let page = self.context.engine.read_changes(span, from, to, 1);
+            if !page.writes.is_empty() {
+                return true;
+            }
+            from = page.to;
+        }
+        false
     }
 }

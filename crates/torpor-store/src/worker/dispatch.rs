@@ -12,7 +12,7 @@ use crate::io::Token;
 use crate::lifecycle::Offer;
 use crate::replica::Replica;
 use crate::task::JobResult;
-use crate::txn::Proposal;
+use crate::txn::{Prefetch, Proposal};
 
 impl Worker {
     pub(super) fn handle_request(&mut self, token: Token, request: RegionRequest) {
@@ -112,6 +112,12 @@ impl Worker {
                 self.with_replica(result.region, |replica, context| {
                     replica.handle_measurement(result, context)
                 });
+            }
+            JobResult::Prefetched(Prefetch { region, token, proposal }) => {
+                match self.replicas.get_mut(&region) {
+                    Some(replica) => replica.submit_prefetched(token, proposal, &mut self.context),
+                    None => self.context.reply(token, Err(Error::StaleRoute(region))),
+                }
             }
             JobResult::Deleted => {}
         }

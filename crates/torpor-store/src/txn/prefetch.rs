@@ -1,0 +1,41 @@
+//! Loads the keys of a transaction's conditions into the engine's cache, on a thread that may block,
+//! so that validation does not make the worker wait for the disk.
+
+use std::fmt;
+
+use torpor_proto::{RegionId, Timestamp};
+
+use super::Proposal;
+use crate::engine::Engine;
+use crate::io::Token;
+
+/// Looking up more keys takes long enough to belong on another thread, even if all are cached.
+const MAX_PROBED_KEYS: usize = 16;
+
+pub(crate) struct Prefetch {
+    pub region: RegionId,
+    pub token: Token,
+    pub proposal: Proposal,
+}
+
+impl fmt::Debug for Prefetch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Prefetch({:?})", self.token)
+    }
+}
+
+impl Proposal {
+    pub(super) fn needs_prefetch(&self, engine: &dyn Engine) -> bool {
+        let conditions = self.get_txn().map_or(&[][..], |txn| &txn.conditions);
+        conditions.len() > MAX_PROBED_KEYS
+            || conditions.iter().any(|it| engine.get_cached(&it.key, Timestamp::MAX).is_err())
+    }
+}
+
+impl Prefetch {
+    pub fn run(&self, engine: &dyn Engine) {
+        for condition in self.proposal.get_txn().iter().flat_map(|txn| &txn.conditions) {
+            engine.get(&condition.key, Timestamp::MAX);
+        }
+    }
+}
