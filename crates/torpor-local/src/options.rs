@@ -61,5 +61,5 @@ pub(crate) fn get_default_memory(store_count: usize) -> String {
 /// placement service and the clients need the rest.
 pub(crate) fn get_default_worker_count(store_count: usize) -> usize {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (core_count / 2 / store_count).clamp(1, 4)
+    (core_count / 2 / store_count).clamp(1, 8)
 }

@@ -37,10 +37,6 @@ impl RecentWrites {
         self.byte_count
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.writes.is_empty()
-    }
-
     pub fn insert(&mut self, write: &Arc<CommittedWrite>) {
         let (commit_ts, byte_count) = (write.commit_ts, write.count_bytes());
         if commit_ts > self.floor_ts {
