@@ -45,8 +45,9 @@ impl Pacer {
         let busy_time = end - self.batch_start;
         let period = end - std::mem::replace(&mut self.previous_batch_end, end);
         let total_time = (AVERAGING_TIME + period).as_secs_f64();
-        self.utilization =
-            (self.utilization * AVERAGING_TIME.as_secs_f64() + busy_time.as_secs_f64()) / total_time;
+        self.utilization = (self.utilization * AVERAGING_TIME.as_secs_f64()
+            + busy_time.as_secs_f64())
+            / total_time;
         let (low, high) = PACED_UTILIZATION;
         let factor = ((self.utilization - low) / (high - low)).clamp(0.0, 1.0);
         self.max_interval.mul_f64(factor).saturating_sub(busy_time)

@@ -274,7 +274,10 @@ impl Cluster {
             }
             Action::Send { message: NodeMessage::FromPlacement(answer), .. } => {
                 let (FromPlacement::Timestamps { id, .. } | FromPlacement::Decisions { id, .. }) =
-                    answer;
+                    answer
+                else {
+                    return;
+                };
                 assert!(
                     self.answers.insert(id.sequence, answer).is_none(),
                     "{id:?} answered twice"

@@ -51,7 +51,10 @@ async fn stream_answers_pings_refuses_internal_operations_and_ends_at_a_malforme
     assert_eq!(stream.receive_batch().await.unwrap(), []);
 
     let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
-    stream.send_batch(RegionOperation::Resolve { attempt, commit_ts: None }, 1);
+    stream.send_batch(
+        RegionOperation::Resolve { attempt, epoch: torpor_proto::Epoch(1), commit_ts: None },
+        1,
+    );
     let replies = stream.receive_batch().await.unwrap();
     assert!(matches!(replies[..], [(0, Err(Error::InvalidArgument(_)))]), "{replies:?}");
 
