@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::placement::{BatchId, FromPlacement};
+use torpor_proto::placement::{BatchId, FromPlacement, RegionReport};
 use torpor_proto::request::Response;
 use torpor_proto::{Error, NodeId, Term, Timestamp};
 
@@ -18,22 +18,24 @@ const MAX_BATCHES_IN_FLIGHT: usize = 4;
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
 const MAX_MERGED_ATTEMPTS: usize = 4096;
+const MAX_MERGED_REPORTS: usize = 512;
 /// An older batch takes no further request, since the request would expire with it.
 const MAX_MERGE_AGE: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Requester {
     Store { store: NodeId, id: BatchId },
     Local(Token),
 }
 
 impl BatchRequest {
-    /// Returns the number of timestamps or decisions in the result.
+    /// Returns the number of timestamps, decisions or flags in the result.
     fn count_results(&self) -> usize {
         match self {
             Self::Timestamps { count } => *count as usize,
             Self::Decisions(batch) => batch.requests.len(),
             Self::Directory(_) => 1,
+            Self::Regions(reports) => reports.len(),
         }
     }
 
@@ -45,6 +47,7 @@ impl BatchRequest {
                     size_of_val(&batch.requests[..]) + size_of_val(&batch.finalized[..])
                 }
                 Self::Directory(request) => request.count_bytes(),
+                Self::Regions(reports) => reports.iter().map(count_report_bytes).sum(),
             }
     }
 
@@ -64,9 +67,20 @@ impl BatchRequest {
                 batch.finalized.extend(&other.finalized);
                 true
             }
+            (Self::Regions(reports), Self::Regions(other))
+                if reports.len() < MAX_MERGED_REPORTS =>
+            {
+                reports.extend_from_slice(other);
+                true
+            }
             _ => false,
         }
     }
+}
+
+pub(crate) fn count_report_bytes(report: &RegionReport) -> usize {
+    let range = &report.descriptor.range;
+    size_of::<RegionReport>() + range.start.len() + range.end.len()
 }
 
 struct Batch {
@@ -107,15 +121,20 @@ impl Queue {
 
 pub(crate) struct Batcher {
     next_id: BatchId,
-    /// Timestamps, decisions and directory requests. None of them waits behind another kind.
-    queues: [Queue; 3],
+    /// Timestamps, decisions, directory requests and region reports. None waits behind another kind.
+    queues: [Queue; 4],
 }
 
 impl Batcher {
     pub fn new(incarnation: u64) -> Self {
         Self {
             next_id: BatchId { incarnation, sequence: 0 },
-            queues: [Queue::new(100, 1000), Queue::new(250, 1000), Queue::new(500, 3000)],
+            queues: [
+                Queue::new(100, 1000),
+                Queue::new(250, 1000),
+                Queue::new(500, 3000),
+                Queue::new(250, 1000),
+            ],
         }
     }
 
@@ -129,6 +148,7 @@ impl Batcher {
             BatchRequest::Timestamps { .. } => 0,
             BatchRequest::Decisions(_) => 1,
             BatchRequest::Directory(_) => 2,
+            BatchRequest::Regions(_) => 3,
         }];
         if queue.byte_count >= MAX_QUEUE_BYTES {
             return Err(Error::Overloaded(format!(
@@ -174,6 +194,12 @@ impl Batcher {
             }
         }
         due_batches
+    }
+
+    /// Returns whether a batch with the request `id` of `store` still waits for the leader's answer.
+    pub fn has_region_reports(&self, store: NodeId, id: BatchId) -> bool {
+        let mut requesters = self.queues[3].batches.iter().flat_map(|batch| &batch.requesters);
+        requesters.any(|(requester, _)| *requester == Requester::Store { store, id })
     }
 
     pub fn has_sendable_batch(&self) -> bool {
@@ -238,6 +264,9 @@ fn make_answer(requester: Requester, result: &BatchResult, part: std::ops::Range
         }
         (Requester::Store { store, id }, BatchResult::Decisions(decisions)) => {
             send(store, FromPlacement::Decisions { id, decisions: decisions[part].to_vec() })
+        }
+        (Requester::Store { store, id }, BatchResult::Regions { is_removed }) => {
+            send(store, FromPlacement::Regions { id, is_removed: is_removed[part].to_vec() })
         }
         (Requester::Local(token), BatchResult::Timestamps { first }) => {
             Action::Reply { token, reply: Ok(Response::Timestamp(get_timestamp(first))) }

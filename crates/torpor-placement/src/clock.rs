@@ -1,5 +1,6 @@
 //! A member's view of time: its own running time for timeouts, and the members' median wall clock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_proto::{MonotonicTime, NodeId};
@@ -47,15 +48,23 @@ pub(crate) struct PeerSample {
 
 /// The latest sample of each other member.
 #[derive(Default)]
-pub(crate) struct PeerSamples([Option<PeerSample>; 3]);
+pub(crate) struct PeerSamples {
+    samples: BTreeMap<NodeId, PeerSample>,
+    /// The voters of the other two zones. Only their clocks and disks count.
+    pub voters: [NodeId; 2],
+}
 
 impl PeerSamples {
     pub fn record(&mut self, member: NodeId, sample: PeerSample) {
-        self.0[member.0 as usize - 1] = Some(sample);
+        self.samples.insert(member, sample);
     }
 
     pub fn get(&self, member: NodeId) -> Option<PeerSample> {
-        self.0[member.0 as usize - 1]
+        self.samples.get(&member).copied()
+    }
+
+    fn list_voter_samples(&self) -> impl Iterator<Item = &PeerSample> {
+        self.voters.iter().filter_map(|voter| self.samples.get(voter))
     }
 
     /// Returns the sync latencies of the members that were heard within `max_age`.
@@ -64,7 +73,7 @@ impl PeerSamples {
         now: MonotonicTime,
         max_age: Duration,
     ) -> impl Iterator<Item = Duration> {
-        let recent = self.0.iter().flatten().filter(move |peer| now - peer.received_at < max_age);
+        let recent = self.list_voter_samples().filter(move |peer| now - peer.received_at < max_age);
         recent.map(|peer| peer.sync_latency)
     }
 
@@ -74,7 +83,7 @@ impl PeerSamples {
     /// is ignored, so the estimate is never ahead. Of only two clocks the lower one counts, because
     /// a timestamp that is too high cannot be taken back.
     pub fn get_median_unix_ms(&self, clock: &Clock) -> u64 {
-        let mut estimates = self.0.iter().flatten().map(|peer| {
+        let mut estimates = self.list_voter_samples().map(|peer| {
             peer.unix_ms.saturating_add((clock.monotonic - peer.received_at).as_millis() as u64)
         });
         match (estimates.next(), estimates.next()) {

@@ -5,13 +5,13 @@ use std::time::Duration;
 use torpor_proto::placement::NodeInfo;
 use torpor_proto::{ClusterId, NodeId, ReplicaId};
 
-/// The node IDs of the three members. Stores get the IDs that follow.
+/// The node IDs of the three founding members. Stores and later members get the IDs that follow.
 pub const MEMBER_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 #[derive(Clone, Debug)]
 pub struct MemberConfig {
     pub cluster: ClusterId,
-    /// In the order of [`MEMBER_IDS`].
+    /// The founding members in the order of [`MEMBER_IDS`], also after they have been replaced.
     pub members: [NodeInfo; 3],
     pub id: NodeId,
     /// Different at every start of this member.
@@ -38,6 +38,58 @@ pub struct Tuning {
     pub log_tail_bytes: usize,
     /// The size of one chunk of a checkpoint, a snapshot or the staged split keys.
     pub chunk_bytes: usize,
+    /// The least step of the collection point that stores get.
+    pub collection_interval: Duration,
+    pub scheduling: SchedulerTuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct SchedulerTuning {
+    /// Two neighbors merge if their sum is at most this. Keep it well below the stores' split size.
+    pub merge_bytes: u64,
+    /// A region does not merge for this long after it has split or been busy.
+    pub merge_delay: Duration,
+    /// Balancing leaves a region alone for this long after a split or a failed operation.
+    pub settle_delay: Duration,
+    /// A move whose learner has not caught up after this long is canceled.
+    pub move_timeout: Duration,
+    /// A store with fewer log entries per second sheds no write load.
+    pub min_hot_write_rate: u64,
+    /// The most operations in progress in the cluster.
+    pub max_operations: usize,
+    /// No repair or drain starts a move that involves a store at this limit.
+    pub repair_limit: MoveLimit,
+    /// The same for balancing and merging, which must leave room for foreground traffic.
+    pub balance_limit: MoveLimit,
+}
+
+/// A bound on the moves in progress in which one store takes part, as a voter or as the learner.
+#[derive(Clone, Copy, Debug)]
+pub struct MoveLimit {
+    pub move_count: u32,
+    pub size_bytes: u64,
+}
+
+impl SchedulerTuning {
+    /// Returns the defaults for stores that split a region above `split_bytes`.
+    pub fn from_split_bytes(split_bytes: u64) -> Self {
+        Self { merge_bytes: split_bytes / 4, ..Self::default() }
+    }
+}
+
+impl Default for SchedulerTuning {
+    fn default() -> Self {
+        Self {
+            merge_bytes: 10_000_000,
+            merge_delay: Duration::from_secs(5 * 60),
+            settle_delay: Duration::from_secs(3),
+            move_timeout: Duration::from_secs(10 * 60),
+            min_hot_write_rate: 2000,
+            max_operations: 2048,
+            repair_limit: MoveLimit { move_count: 256, size_bytes: 256 << 20 },
+            balance_limit: MoveLimit { move_count: 48, size_bytes: 96 << 20 },
+        }
+    }
 }
 
 impl Default for Tuning {
@@ -50,19 +102,12 @@ impl Default for Tuning {
             checkpoint_log_bytes: 8 << 20,
             log_tail_bytes: 32 << 20,
             chunk_bytes: 256 << 10,
+            collection_interval: Duration::from_secs(3),
+            scheduling: SchedulerTuning::default(),
         }
     }
 }
 
-/// Returns the two members other than `member`.
-pub(crate) fn get_peer_ids(member: NodeId) -> [NodeId; 2] {
-    [NodeId(member.0 % 3 + 1), NodeId((member.0 + 1) % 3 + 1)]
-}
-
 pub(crate) fn to_replica_id(member: NodeId) -> ReplicaId {
     ReplicaId(member.0)
-}
-
-pub(crate) fn get_configuration() -> torpor_raft::Configuration {
-    torpor_raft::Configuration::from_voters(MEMBER_IDS.map(to_replica_id))
 }

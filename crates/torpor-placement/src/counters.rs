@@ -36,6 +36,22 @@ pub enum Counter {
     Checkpoints,
     /// Snapshots installed from the leader.
     SnapshotsInstalled,
+    /// Region reports that this member examined as the leader.
+    RegionReports,
+    /// Region reports that changed the directory.
+    RegionUpdates,
+    /// Splits that this member ordered as the leader.
+    SplitsOrdered,
+    /// Merges that this member ordered as the leader.
+    MergesOrdered,
+    /// Replica moves that this member ordered as the leader.
+    MovesOrdered,
+    /// Changes of the preferred leader that this member ordered as the leader.
+    LeaderChangesOrdered,
+    /// Moves that were canceled for a timeout or an unusable learner.
+    MovesCanceled,
+    /// Operations that the region's leader did not start in time.
+    OperationsExpired,
 }
 
 impl Counter {

@@ -7,7 +7,8 @@ use rand::{Rng, SeedableRng};
 use torpor_proto::{NodeId, Term};
 
 use crate::clock::RunningTime;
-use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
+use crate::config::{MemberConfig, Tuning};
+use crate::directory::Membership;
 
 /// Lets a resignation reach both followers before one of them asks the other for a pre-vote.
 const RESIGNATION_DELAY: Duration = Duration::from_millis(10);
@@ -22,6 +23,7 @@ pub(crate) struct SyncLatencies {
 
 pub(crate) struct ElectionTimer {
     id: NodeId,
+    pub membership: Membership,
     tuning: Tuning,
     /// The other member that leads the current term, and when it was last heard.
     leader: Option<(NodeId, RunningTime)>,
@@ -37,9 +39,10 @@ pub(crate) struct ElectionTimer {
 
 impl ElectionTimer {
     /// A starting member campaigns early. If there is a leader, the others ignore its pre-vote.
-    pub fn new(config: &MemberConfig) -> Self {
+    pub fn new(config: &MemberConfig, membership: Membership) -> Self {
         let mut timer = Self {
             id: config.id,
+            membership,
             tuning: config.tuning.clone(),
             leader: None,
             deadline: RunningTime::ZERO,
@@ -48,7 +51,7 @@ impl ElectionTimer {
             announce_resignation_at: None,
             rng: SmallRng::seed_from_u64(config.seed ^ u64::from(config.id.0)),
         };
-        timer.deadline = timer.tuning.rank_delay + timer.get_rank_delay(MEMBER_IDS[2]);
+        timer.deadline = timer.tuning.rank_delay + timer.get_rank_delay(membership.voters[2]);
         timer
     }
 
@@ -129,8 +132,9 @@ impl ElectionTimer {
         }
     }
 
-    /// The members rank in the cyclic order of their IDs, starting after the previous leader.
+    /// The members rank in the cyclic order of their zones, starting after the previous leader.
     fn get_rank_delay(&self, previous_leader: NodeId) -> Duration {
-        self.tuning.rank_delay * ((self.id.0 + 2 - previous_leader.0) % 3)
+        let get_index = |id| self.membership.get_zone_index(id) as u32;
+        self.tuning.rank_delay * ((get_index(self.id) + 2 - get_index(previous_leader)) % 3)
     }
 }

@@ -24,6 +24,8 @@ pub enum Input {
     LogSynced { sequence: u64 },
     /// The new log segment that [`Action::RequestCheckpoint`] asked for has been started.
     Checkpoint,
+    /// The process is about to stop. The member never campaigns again, and hands over leadership.
+    HandOver,
 }
 
 #[derive(Debug)]
@@ -40,6 +42,6 @@ pub enum Action {
     RequestCheckpoint,
     /// The checkpoint is durable. The driver deletes the segments before the new one.
     CheckpointReady,
-    /// [`Member::get_topology`](crate::Member::get_topology) may list new stores or addresses.
+    /// [`Member::get_topology`](crate::Member::get_topology) may list other nodes or addresses.
     TopologyChanged,
 }

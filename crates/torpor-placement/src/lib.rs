@@ -1,4 +1,4 @@
-//! One member of the placement service: timestamps, commit decisions and the region directory.
+//! One member of the placement service: timestamps, commit decisions, the directory and the scheduler.
 //!
 //! A [`Member`] is a deterministic state machine without I/O. [`Recovery`] builds it from the records
 //! of its log. `docs/placement.md` describes the protocols and why they are safe.
@@ -16,10 +16,11 @@ mod log;
 mod member;
 mod message;
 mod recovery;
+mod scheduler;
 mod state;
 mod status;
 
-pub use config::{MEMBER_IDS, MemberConfig, Tuning};
+pub use config::{MEMBER_IDS, MemberConfig, MoveLimit, SchedulerTuning, Tuning};
 pub use counters::{Counter, Counters};
 pub use io::{Action, Input, Token};
 pub use member::Member;

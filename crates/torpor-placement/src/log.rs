@@ -13,7 +13,7 @@ use crate::clock::RunningTime;
 use crate::io::Action;
 
 /// The first byte of every record. It also covers the commands and chunks inside.
-pub(crate) const FORMAT_VERSION: u8 = 1;
+pub(crate) const FORMAT_VERSION: u8 = 2;
 /// One long stall that has ended must not keep a member from campaigning.
 const MAX_REMEMBERED_SYNC_LATENCY: Duration = Duration::from_secs(1);
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::message::Lane;
-use torpor_proto::placement::{BatchId, Decision, DecisionRequest, PlacementResponse};
+use torpor_proto::placement::{
+    BatchId, Decision, DecisionRequest, PlacementResponse, RegionReport,
+};
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, NodeId, Term, Timestamp};
@@ -63,6 +65,8 @@ pub(crate) enum Body {
         transfer: LeaderSequence,
         chunk_index: u64,
     },
+    /// The sender has applied the removal of the receiver.
+    Removal,
 }
 
 impl Body {
@@ -70,7 +74,9 @@ impl Body {
         match self {
             Self::SnapshotChunk(_)
             | Self::Batch {
-                request: BatchRequest::Directory(DirectoryRequest::StageSplitKeys { .. }),
+                request:
+                    BatchRequest::Directory(DirectoryRequest::StageSplitKeys { .. })
+                    | BatchRequest::Regions(_),
                 ..
             } => Lane::Bulk,
             _ => Lane::Interactive,
@@ -86,6 +92,7 @@ pub(crate) enum BatchRequest {
     Timestamps { count: u32 },
     Decisions(DecisionBatch),
     Directory(DirectoryRequest),
+    Regions(Vec<RegionReport>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +106,7 @@ pub(crate) enum BatchResult {
     Timestamps { first: Timestamp },
     Decisions(Vec<Decision>),
     Directory(Result<PlacementResponse, Error>),
+    Regions { is_removed: Vec<bool> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,7 +21,9 @@ pub enum RecoveryError {
     Corrupt(#[from] codec::DecodeError),
     #[error("placement log is incomplete: it lacks a checkpoint, or entries after its last one")]
     Incomplete,
-    #[error("placement member IDs are {members:?} and the own ID is {id}; expected IDs 1, 2 and 3")]
+    #[error(
+        "founding member IDs are {members:?} and the own ID is {id}; expected 1, 2, 3 and not 0"
+    )]
     InvalidMembers { members: [NodeId; 3], id: NodeId },
 }
 
@@ -103,7 +105,7 @@ impl Recovery {
         unix_ms: u64,
     ) -> Result<Member, RecoveryError> {
         let members = config.members.each_ref().map(|member| member.id);
-        if members != MEMBER_IDS || !members.contains(&config.id) {
+        if members != MEMBER_IDS || config.id == NodeId(0) {
             return Err(RecoveryError::InvalidMembers { members, id: config.id });
         }
         let recovered = match self.log_bytes {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
-use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage};
+use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage, Page, PageId};
 
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub(crate) enum Command {
     Advance { timestamp_bound: Timestamp, collection_point: Timestamp },
     Decide { records: Vec<DecisionRecord>, finalized: Vec<AttemptId> },
     Directory(DirectoryCommand),
+    Collect(CollectionPoint),
 }
 
 impl Command {
@@ -28,15 +30,24 @@ impl Command {
 /// One part of an image. The header comes first.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Chunk {
-    Header { timestamp_bound: Timestamp, collection_point: Timestamp, directory: DirectoryHeader },
+    Header {
+        timestamp_bound: Timestamp,
+        collection_point: Timestamp,
+        store_collection_point: CollectionPoint,
+        directory: DirectoryHeader,
+    },
     SplitKeys(Vec<Arc<KeyPage>>),
     Decisions(Vec<DecisionPage>),
+    /// These follow the split keys, which they refer to.
+    Regions(Vec<(PageId, Page)>),
 }
 
 pub(crate) struct State {
     /// No timestamp above this one has been issued.
     pub timestamp_bound: Timestamp,
     pub decisions: DecisionTable,
+    /// The history that stores may drop. `decisions` has a collection point of its own.
+    pub store_collection_point: CollectionPoint,
     pub directory: Directory,
 }
 
@@ -45,6 +56,7 @@ impl Default for State {
         Self {
             timestamp_bound: Timestamp::ZERO,
             decisions: DecisionTable::new(Timestamp::ZERO),
+            store_collection_point: CollectionPoint::default(),
             directory: Directory::default(),
         }
     }
@@ -62,6 +74,9 @@ impl State {
                 finalized.into_iter().for_each(|attempt| self.decisions.finalize(attempt));
             }
             Command::Directory(command) => self.directory.apply_command(command),
+            Command::Collect(point) => {
+                self.store_collection_point = self.store_collection_point.merge(point);
+            }
         }
     }
 
@@ -70,6 +85,7 @@ impl State {
         let header = Chunk::Header {
             timestamp_bound: self.timestamp_bound,
             collection_point: self.decisions.get_collection_point(),
+            store_collection_point: self.store_collection_point,
             directory: self.directory.get_header(),
         };
         let key_chunks =
@@ -77,22 +93,35 @@ impl State {
         let decision_chunks = group_pages(self.decisions.list_pages(), chunk_bytes, |page| {
             size_of::<DecisionPage>() + size_of_val(&page.1[..])
         });
+        let region_chunks = group_pages(self.directory.regions.list_pages(), chunk_bytes, |page| {
+            page.1.count_bytes()
+        });
         let mut chunks = VecDeque::from([header]);
         chunks.extend(key_chunks.into_iter().map(Chunk::SplitKeys));
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
+        chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         Image(chunks)
     }
 
     /// Adds the next chunk of an image to a state that started as the default.
     pub fn load_chunk(&mut self, encoded_chunk: &[u8]) -> Result<(), codec::DecodeError> {
         match codec::decode(encoded_chunk)? {
-            Chunk::Header { timestamp_bound, collection_point, directory } => {
+            Chunk::Header {
+                timestamp_bound,
+                collection_point,
+                store_collection_point,
+                directory,
+            } => {
+                self.store_collection_point = store_collection_point;
                 self.timestamp_bound = timestamp_bound;
                 self.decisions = DecisionTable::new(collection_point);
                 self.directory = Directory::from_header(directory);
             }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
+            Chunk::Regions(pages) => {
+                pages.into_iter().for_each(|(id, page)| self.directory.regions.push_page(id, page));
+            }
         }
         Ok(())
     }

@@ -1,53 +1,107 @@
-//! The stores' latest reports, and the cluster status that a member derives from them.
+//! Which nodes a member hears, and the region counts that it derives from their reports.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::placement::{NodeInfo, NodeStatus, RegionCounts, StoreReport};
+use torpor_proto::check::Health;
+use torpor_proto::placement::{CollectionPoint, RegionCounts, StoreReport};
 use torpor_proto::{MonotonicTime, NodeId};
 
+use crate::clock::{Clock, PeerSamples};
 use crate::directory::Directory;
 
 /// A node that has been silent for this long is down. Stores report once a second.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(2500);
 
+pub(crate) struct ReportedStore {
+    received_at: MonotonicTime,
+    report: StoreReport,
+    /// The first of the healthy reports that have followed each other without a timeout.
+    healthy_since: Option<MonotonicTime>,
+    pub sent_collection_point: CollectionPoint,
+}
+
 /// Not replicated: every store reports to every member.
 #[derive(Default)]
-pub(crate) struct StoreReports(FxHashMap<NodeId, (MonotonicTime, StoreReport)>);
+pub(crate) struct StoreReports(FxHashMap<NodeId, ReportedStore>);
 
 impl StoreReports {
-    pub fn record(&mut self, now: MonotonicTime, store: NodeId, report: StoreReport) {
-        self.0.insert(store, (now, report));
+    pub fn record(
+        &mut self,
+        now: MonotonicTime,
+        store: NodeId,
+        report: StoreReport,
+    ) -> &mut ReportedStore {
+        let previous = self.0.get(&store).filter(|it| now - it.received_at < NODE_TIMEOUT);
+        let healthy_since = previous.and_then(|it| it.healthy_since).unwrap_or(now);
+        let reported = ReportedStore {
+            received_at: now,
+            report,
+            healthy_since: (report.health == Health::Healthy).then_some(healthy_since),
+            sent_collection_point: previous.map(|it| it.sent_collection_point).unwrap_or_default(),
+        };
+        self.0.entry(store).insert_entry(reported).into_mut()
+    }
+}
+
+/// One member's view of the other nodes at one time.
+#[derive(Clone, Copy)]
+pub(crate) struct Liveness<'a> {
+    now: MonotonicTime,
+    observer: NodeId,
+    stores: &'a StoreReports,
+    members: &'a PeerSamples,
+}
+
+impl<'a> Liveness<'a> {
+    pub fn new(
+        clock: &Clock,
+        observer: NodeId,
+        stores: &'a StoreReports,
+        members: &'a PeerSamples,
+    ) -> Self {
+        Self { now: clock.monotonic, observer, stores, members }
     }
 
-    pub fn get_store_status(&self, now: MonotonicTime, store: &NodeInfo) -> NodeStatus {
-        NodeStatus {
-            info: store.clone(),
-            is_up: self.get_recent_report(now, store.id).is_some(),
-            report: self.0.get(&store.id).map(|(_, report)| *report),
-        }
+    /// Returns `None` for a node that this process has never heard.
+    pub fn get_silence(self, node: NodeId) -> Option<Duration> {
+        let received_at = match self.stores.0.get(&node) {
+            _ if node == self.observer => self.now,
+            Some(store) => store.received_at,
+            None => self.members.get(node)?.received_at,
+        };
+        Some(self.now - received_at)
     }
 
-    pub fn count_regions(&self, now: MonotonicTime, directory: &Directory) -> RegionCounts {
+    pub fn is_up(self, node: NodeId) -> bool {
+        self.get_silence(node).is_some_and(|silence| silence < NODE_TIMEOUT)
+    }
+
+    /// Returns for how long a store has been up and healthy, if it is.
+    pub fn get_healthy_duration(self, store: NodeId) -> Option<Duration> {
+        Some(self.now - self.stores.0.get(&store).filter(|_| self.is_up(store))?.healthy_since?)
+    }
+
+    pub fn get_latest_report(self, store: NodeId) -> Option<StoreReport> {
+        self.stores.0.get(&store).map(|store| store.report)
+    }
+
+    pub fn count_regions(self, directory: &Directory) -> RegionCounts {
         let total = directory.count_regions();
         let (mut leader_count, mut awake_count) = (0, 0);
-        for report in directory.list_stores().filter_map(|s| self.get_recent_report(now, s.id)) {
+        let live_stores = directory.list_stores().map(|it| it.info.id).filter(|id| self.is_up(*id));
+        for report in live_stores.filter_map(|store| self.get_latest_report(store)) {
             leader_count += report.leader_count;
             awake_count += report.awake_leader_count;
         }
         // The reports differ in age, so two stores can both count a region whose leader has moved.
         let active = awake_count.min(total);
-        let is_up = |store| self.get_recent_report(now, store).is_some();
+        let totals = &directory.regions.totals;
         RegionCounts {
             total,
             active,
             hibernated: leader_count.min(total).saturating_sub(active),
-            under_replicated: directory.count_under_replicated(is_up),
+            under_replicated: totals.count_regions(|it| !it.iter().all(|store| self.is_up(*store))),
         }
-    }
-
-    fn get_recent_report(&self, now: MonotonicTime, store: NodeId) -> Option<&StoreReport> {
-        let (received_at, report) = self.0.get(&store)?;
-        (now - *received_at < NODE_TIMEOUT).then_some(report)
     }
 }

@@ -33,6 +33,8 @@ pub enum OperatorRequest {
     TransferLeader { key: Key, to: NodeId },
     /// Applies the changes, of which there may be none, and gives `Settings`.
     UpdateSettings(Vec<Setting>),
+    /// Gives a complete `Progress` with the key's region, from the leader's directory.
+    Locate(Key),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,8 +12,8 @@ const LAYER_COUNT: usize = 7;
 /// How often each layer occurs in the cycle. A longer cycle has smaller rounding errors.
 const REPETITION_COUNT: usize = 18;
 
-/// Three stores, one per zone.
-pub(crate) type Copyset = [NodeId; 3];
+/// Three stores, in the order of their zones.
+type Copyset = [NodeId; 3];
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Slot {
@@ -79,15 +79,8 @@ impl Layout {
         })
     }
 
-    /// Returns each copyset with the number of regions that it holds.
-    pub fn count_copyset_regions(&self, region_count: u64) -> Vec<(Copyset, u64)> {
-        let cycle_length = self.cycle.len() as u64;
-        let mut counts: Vec<_> = self.copysets.iter().map(|copyset| (*copyset, 0)).collect();
-        for (slot_index, slot) in (0..region_count).zip(&self.cycle) {
-            counts[slot.copyset_index as usize].1 +=
-                (region_count - slot_index).div_ceil(cycle_length);
-        }
-        counts
+    pub fn get_cycle_length(&self) -> u64 {
+        self.cycle.len() as u64
     }
 }
 
@@ -208,18 +201,15 @@ mod tests {
     }
 
     #[test]
-    fn store_listing_and_copyset_counts_match_the_voters() {
+    fn store_listing_matches_the_voters() {
         let (zones, layout) = make_layout([2, 3, 5]);
         let region_count = 2000;
-        let copyset_counts = layout.count_copyset_regions(region_count);
         for store in zones.concat() {
             let expected: Vec<u64> = (0..region_count)
                 .filter(|index| layout.get_voters(*index).contains(&store))
                 .collect();
             let listed = layout.list_region_indexes(store, 5).take_while(|i| *i < region_count);
             assert_eq!(listed.collect::<Vec<_>>(), expected[5..]);
-            let counts = copyset_counts.iter().filter(|(copyset, _)| copyset.contains(&store));
-            assert_eq!(counts.map(|pair| pair.1).sum::<u64>(), expected.len() as u64);
         }
         assert_eq!(layout.list_region_indexes(NodeId(99), 0).next(), None);
     }

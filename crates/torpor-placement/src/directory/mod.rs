@@ -1,35 +1,79 @@
-//! The directory: the cluster's stores and regions.
+//! The directory: the cluster's nodes, settings and regions.
 
+mod initial;
+mod join;
 mod layout;
+mod membership;
+mod page;
+mod record;
 mod request;
 mod split_keys;
+mod table;
+#[cfg(test)]
+mod tests;
+mod totals;
+mod update;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_proto::placement::NodeInfo;
-use torpor_proto::region::{Peer, RegionDescriptor};
-use torpor_proto::{Epoch, Error, Key, KeyRange, NodeId, RegionId, ReplicaId, limits};
+use torpor_proto::operator::ClusterSettings;
+use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, limits};
 
-use self::layout::{Copyset, Layout};
+pub(crate) use self::join::JoinRequest;
+use self::layout::Layout;
+pub(crate) use self::membership::Membership;
+pub(crate) use self::page::{Page, PageId};
+pub(crate) use self::record::{Copyset, Region, to_copyset};
 pub(crate) use self::request::{DirectoryRequest, Step};
 pub(crate) use self::split_keys::KeyPage;
-use self::split_keys::SplitKeys;
+pub(crate) use self::table::RegionTable;
+pub(crate) use self::totals::CopysetTotals;
+use self::totals::RegionTotals;
+pub(crate) use self::update::RegionUpdate;
+use crate::config::{MEMBER_IDS, MemberConfig};
 
 const MAX_PAGE_REGIONS: u32 = 8192;
 /// A page ends with the region whose keys take it past this size.
 const MAX_PAGE_KEY_BYTES: usize = 2 << 20;
 
+/// A node that has joined. The founding members have no record. A record is never deleted, so that
+/// its ID is not reused and its token stays refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StoreRecord {
+pub(crate) struct NodeRecord {
     token: u64,
-    info: NodeInfo,
+    pub info: NodeInfo,
+    /// Only for a store. [`Membership`] has the state of the members.
+    pub state: StoreState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StoreState {
+    Active,
+    Draining,
+    /// Removed, but still in the topology, because its process may serve its remaining replicas.
+    Removing,
+    Removed,
+}
+
+impl StoreState {
+    pub fn is_removed(self) -> bool {
+        matches!(self, Self::Removing | Self::Removed)
+    }
+}
+
+impl NodeRecord {
+    pub fn with_state(&self, state: StoreState) -> Self {
+        Self { state, ..self.clone() }
+    }
 }
 
 /// A change that the leader has validated against the state that it applies to.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum DirectoryCommand {
-    PutStore(StoreRecord),
+    PutNodes(Vec<NodeRecord>),
     /// Replaces the staged keys from `offset` on.
     StageSplitKeys {
         offset: u64,
@@ -39,90 +83,136 @@ pub(crate) enum DirectoryCommand {
         region_count: u64,
         layout: Layout,
     },
+    /// One step from the current membership. `joined` is the new learner, if the step adds one.
+    SetMembership {
+        membership: Membership,
+        joined: Option<NodeRecord>,
+    },
+    SetSettings(ClusterSettings),
+    /// Gives the IDs after the current `last_region_id`, up to this one, to the proposing leader.
+    ReserveRegionIds(RegionId),
+    FixBoundary(Key),
+    /// Valid in any state, and in any order.
+    UpdateRegions(Vec<RegionUpdate>),
 }
 
-/// The regions that the cluster was created with. The region with index `i` has the ID `i + 1`, and
-/// ends at split key `i`. It never changes, so a store can fetch its initial regions at any time.
-#[derive(Serialize, Deserialize)]
-struct InitialRegions {
-    region_count: u64,
-    layout: Layout,
-    copyset_region_counts: Vec<(Copyset, u64)>,
-}
-
-/// Everything but the split keys. Its size follows the store count.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Everything whose size follows the store count rather than the region count.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DirectoryHeader {
-    /// Ascending by ID.
-    stores: Arc<Vec<StoreRecord>>,
-    regions: Option<Arc<InitialRegions>>,
+    nodes: Arc<Vec<NodeRecord>>,
+    membership: Membership,
+    settings: ClusterSettings,
+    last_region_id: RegionId,
+    layout: Option<Arc<Layout>>,
+    totals: RegionTotals,
 }
 
 #[derive(Default)]
 pub(crate) struct Directory {
-    header: DirectoryHeader,
-    /// The staged keys, and once the regions exist, their boundaries.
-    split_keys: SplitKeys,
+    /// Ascending by ID.
+    nodes: Arc<Vec<NodeRecord>>,
+    pub membership: Membership,
+    pub settings: ClusterSettings,
+    /// The highest ID that was created or reserved.
+    pub last_region_id: RegionId,
+    pub regions: RegionTable,
 }
 
 impl Directory {
     pub fn from_header(header: DirectoryHeader) -> Self {
-        Self { header, split_keys: SplitKeys::default() }
+        let DirectoryHeader { nodes, membership, settings, last_region_id, layout, totals } =
+            header;
+        let mut regions = RegionTable::default();
+        regions.totals = totals;
+        layout.into_iter().for_each(|layout| regions.initial.set_layout(layout));
+        Self { nodes, membership, settings, last_region_id, regions }
     }
 
     pub fn get_header(&self) -> DirectoryHeader {
-        self.header.clone()
+        DirectoryHeader {
+            nodes: self.nodes.clone(),
+            membership: self.membership,
+            settings: self.settings,
+            last_region_id: self.last_region_id,
+            layout: self.regions.initial.get_layout().cloned(),
+            totals: self.regions.totals.clone(),
+        }
     }
 
     pub fn list_key_pages(&self) -> impl Iterator<Item = Arc<KeyPage>> {
-        self.split_keys.list_pages()
+        self.regions.initial.split_keys.list_pages()
     }
 
     pub fn load_key_pages(&mut self, pages: Vec<Arc<KeyPage>>) {
-        pages.into_iter().for_each(|page| self.split_keys.push_page(page));
+        pages.into_iter().for_each(|page| self.regions.initial.split_keys.push_page(page));
     }
 
     pub fn apply_command(&mut self, command: DirectoryCommand) {
         match command {
-            DirectoryCommand::PutStore(record) => {
-                let stores = Arc::make_mut(&mut self.header.stores);
-                match stores.binary_search_by_key(&record.info.id, |store| store.info.id) {
-                    Ok(index) => stores[index] = record,
-                    Err(index) => stores.insert(index, record),
-                }
-            }
+            DirectoryCommand::PutNodes(records) => self.put_nodes(records),
             DirectoryCommand::StageSplitKeys { offset, keys } => {
-                self.split_keys.truncate(offset);
-                self.split_keys.push_page(Arc::new(keys));
+                self.regions.initial.split_keys.truncate(offset);
+                self.regions.initial.split_keys.push_page(Arc::new(keys));
             }
             DirectoryCommand::CreateRegions { region_count, layout } => {
-                self.split_keys.truncate(region_count - 1);
-                let copyset_region_counts = layout.count_copyset_regions(region_count);
-                let regions = InitialRegions { region_count, layout, copyset_region_counts };
-                self.header.regions = Some(Arc::new(regions));
+                self.regions.create_regions(region_count, layout);
+                self.last_region_id = RegionId(region_count);
+            }
+            DirectoryCommand::SetMembership { membership, joined } => {
+                self.membership = membership;
+                self.put_nodes(joined);
+            }
+            DirectoryCommand::SetSettings(settings) => self.settings = settings,
+            DirectoryCommand::ReserveRegionIds(last_id) => self.last_region_id = last_id,
+            DirectoryCommand::FixBoundary(key) => self.regions.fix_boundary(&key),
+            DirectoryCommand::UpdateRegions(updates) => {
+                updates.iter().for_each(|update| self.regions.apply_update(update));
             }
         }
     }
 
-    /// Returns the stores in ascending order of ID.
-    pub fn list_stores(&self) -> impl Iterator<Item = &NodeInfo> {
-        self.header.stores.iter().map(|store| &store.info)
+    /// Lists the stores in ascending order of ID, the removed ones included.
+    pub fn list_stores(&self) -> impl Iterator<Item = &NodeRecord> {
+        self.nodes.iter().filter(|node| node.info.role == NodeRole::Store)
+    }
+
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeRecord> {
+        let index = self.nodes.binary_search_by_key(&id, |node| node.info.id).ok()?;
+        Some(&self.nodes[index])
+    }
+
+    pub fn get_last_node_id(&self) -> NodeId {
+        self.nodes.last().map_or(MEMBER_IDS[2], |node| node.info.id)
+    }
+
+    /// Lists the nodes that have not been removed, in ascending order of ID.
+    pub fn list_nodes<'a>(
+        &'a self,
+        config: &'a MemberConfig,
+    ) -> impl Iterator<Item = &'a NodeInfo> {
+        let joined = self.nodes.iter().filter(|node| node.state != StoreState::Removed);
+        let nodes = config.members.iter().chain(joined.map(|node| &node.info));
+        nodes.filter(|node| node.role == NodeRole::Store || self.membership.has_member(node.id))
+    }
+
+    /// A member whose join this state does not reflect yet is unknown, and not removed.
+    pub fn is_member_removed(&self, id: NodeId) -> bool {
+        id <= self.get_last_node_id() && !self.membership.has_member(id)
+    }
+
+    pub fn get_topology(&self, config: &MemberConfig) -> Topology {
+        let nodes = self.list_nodes(config).cloned().collect();
+        Topology { cluster: config.cluster, nodes, region_count: self.count_regions() }
     }
 
     pub fn count_regions(&self) -> u64 {
-        self.header.regions.as_ref().map_or(0, |regions| regions.region_count)
-    }
-
-    /// Counts the regions that have a voter on a store that is down, in O(copysets).
-    pub fn count_under_replicated(&self, is_up: impl Fn(NodeId) -> bool) -> u64 {
-        let counts = self.header.regions.iter().flat_map(|regions| &regions.copyset_region_counts);
-        let degraded = counts.filter(|(copyset, _)| !copyset.iter().copied().all(&is_up));
-        degraded.map(|(_, region_count)| region_count).sum()
+        self.regions.totals.region_count
     }
 
     /// Returns the first regions that overlap `range`.
     pub fn get_routes(&self, range: &KeyRange, limit: u32) -> Result<Vec<RegionDescriptor>, Error> {
-        Ok(collect_page(self.list_overlapping_regions(range)?, limit))
+        limits::check_range(range)?;
+        Ok(collect_page(self.get_created_regions()?.list_overlapping(range), limit))
     }
 
     /// Returns the last regions that overlap `range`, in ascending order.
@@ -131,7 +221,9 @@ impl Directory {
         range: &KeyRange,
         limit: u32,
     ) -> Result<Vec<RegionDescriptor>, Error> {
-        let mut page = collect_page(self.list_overlapping_regions(range)?.rev(), limit);
+        limits::check_range(range)?;
+        let regions = self.get_created_regions()?.list_regions_before(&range.end);
+        let mut page = collect_page(regions.take_while(|it| it.range.overlaps(range)), limit);
         page.reverse();
         Ok(page)
     }
@@ -142,57 +234,33 @@ impl Directory {
         offset: u64,
         limit: u32,
     ) -> Result<Vec<RegionDescriptor>, Error> {
-        let regions = self.get_created_regions()?;
-        let descriptors = (regions.layout.list_region_indexes(store, offset))
-            .take_while(|index| *index < regions.region_count)
-            .map(|index| self.describe_region(regions, index));
-        Ok(collect_page(descriptors, limit))
+        let initial = &self.get_created_regions()?.initial;
+        Ok(collect_page(initial.list_store_regions(store, offset), limit))
     }
 
-    fn list_overlapping_regions(
-        &self,
-        range: &KeyRange,
-    ) -> Result<impl DoubleEndedIterator<Item = RegionDescriptor>, Error> {
-        limits::check_range(range)?;
-        let regions = self.get_created_regions()?;
-        let first_index = self.split_keys.find_partition_point(|key| key <= &range.start[..]);
-        let last_index = self.split_keys.find_partition_point(|key| range.ends_after(key));
-        let indexes = if range.is_empty() { 0..0 } else { first_index..last_index + 1 };
-        Ok(indexes.map(|index| self.describe_region(regions, index)))
-    }
-
-    fn get_created_regions(&self) -> Result<&InitialRegions, Error> {
-        self.header.regions.as_deref().ok_or_else(|| {
+    pub fn get_created_regions(&self) -> Result<&RegionTable, Error> {
+        (self.count_regions() > 0).then_some(&self.regions).ok_or_else(|| {
             Error::Unavailable("the cluster has no regions yet; `torpor init` creates them".into())
         })
     }
 
-    fn describe_region(&self, regions: &InitialRegions, index: u64) -> RegionDescriptor {
-        let get_boundary = |index: u64| match index {
-            0 => Key::new(),
-            _ if index == regions.region_count => Key::new(),
-            _ => self.split_keys.share_key(index - 1),
-        };
-        let voters = (1..).zip(regions.layout.get_voters(index));
-        RegionDescriptor {
-            id: RegionId(index + 1),
-            epoch: Epoch(1),
-            range: KeyRange::new(get_boundary(index), get_boundary(index + 1)),
-            voters: voters.map(|(id, store)| Peer { replica: ReplicaId(id), store }).collect(),
-            replica_move: None,
+    fn put_nodes(&mut self, records: impl IntoIterator<Item = NodeRecord>) {
+        for record in records {
+            let nodes = Arc::make_mut(&mut self.nodes);
+            match nodes.binary_search_by_key(&record.info.id, |node| node.info.id) {
+                Ok(index) => nodes[index] = record,
+                Err(index) => nodes.insert(index, record),
+            }
         }
     }
 }
 
-fn collect_page(
-    regions: impl Iterator<Item = RegionDescriptor>,
-    limit: u32,
-) -> Vec<RegionDescriptor> {
+fn collect_page(regions: impl Iterator<Item = Region>, limit: u32) -> Vec<RegionDescriptor> {
     let mut key_bytes = 0;
     let page = regions.take(limit.min(MAX_PAGE_REGIONS) as usize).take_while(|region| {
         let has_space = key_bytes < MAX_PAGE_KEY_BYTES;
         key_bytes += region.range.start.len() + region.range.end.len();
         has_space
     });
-    page.collect()
+    page.map(Region::into_descriptor).collect()
 }

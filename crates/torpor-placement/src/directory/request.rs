@@ -4,36 +4,48 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::limits::{check_key, check_limit};
-use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, PlacementResponse};
-use torpor_proto::{ClusterId, Error, Key, NodeId};
+use torpor_proto::operator::OperatorRequest;
+use torpor_proto::placement::PlacementResponse;
+use torpor_proto::{Error, Key, NodeId};
 
+use super::join::{JoinRequest, MAX_NAME_BYTES};
 use super::layout::Layout;
-use super::{Directory, DirectoryCommand, KeyPage, StoreRecord};
-use crate::config::{MEMBER_IDS, MemberConfig};
+use super::{Directory, DirectoryCommand, KeyPage, StoreState};
 
-const MAX_STORES: usize = 10_000;
-const MAX_NAME_BYTES: usize = 512;
+const MAX_OPERATOR_ARGUMENTS: usize = 10_000;
 const MAX_STAGED_KEYS_PER_REQUEST: usize = 1 << 16;
 const MAX_STAGED_BYTES_PER_REQUEST: usize = 8 << 20;
 
 /// Every request is idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DirectoryRequest {
-    Join { token: u64, zone: String, addresses: NodeAddresses },
+    JoinStore(JoinRequest),
+    JoinMember(JoinRequest),
+    Operate(OperatorRequest),
     StageSplitKeys { offset: u64, keys: KeyPage },
     CreateRegions { split_key_count: u64 },
 }
 
 impl DirectoryRequest {
-    pub fn new_join(token: u64, zone: String, addresses: NodeAddresses) -> Result<Self, Error> {
-        if zone.is_empty() {
-            return Err(Error::InvalidArgument("zone is empty; a store needs a zone name".into()));
+    pub fn new_operator_request(request: OperatorRequest) -> Result<Self, Error> {
+        match &request {
+            OperatorRequest::Split(key)
+            | OperatorRequest::Merge(key)
+            | OperatorRequest::Locate(key)
+            | OperatorRequest::Move { key, .. }
+            | OperatorRequest::TransferLeader { key, .. } => check_key(key)?,
+            OperatorRequest::CheckStop(nodes) => {
+                check_limit("node count", nodes.len(), MAX_OPERATOR_ARGUMENTS)?;
+            }
+            OperatorRequest::UpdateSettings(settings) => {
+                check_limit("setting count", settings.len(), MAX_OPERATOR_ARGUMENTS)?;
+            }
+            OperatorRequest::ListNodes
+            | OperatorRequest::Drain(_)
+            | OperatorRequest::UndoDrain(_)
+            | OperatorRequest::Remove(_) => {}
         }
-        check_limit("zone name size in bytes", zone.len(), MAX_NAME_BYTES)?;
-        for address in [&addresses.client, &addresses.peer, &addresses.http] {
-            check_limit("address size in bytes", address.len(), MAX_NAME_BYTES)?;
-        }
-        Ok(Self::Join { token, zone, addresses })
+        Ok(Self::Operate(request))
     }
 
     pub fn new_stage_split_keys(offset: u64, keys: &[Key]) -> Result<Self, Error> {
@@ -48,7 +60,7 @@ impl DirectoryRequest {
     pub fn count_bytes(&self) -> usize {
         match self {
             Self::StageSplitKeys { keys, .. } => keys.count_bytes(),
-            Self::Join { .. } | Self::CreateRegions { .. } => 4 * MAX_NAME_BYTES,
+            _ => 4 * MAX_NAME_BYTES,
         }
     }
 }
@@ -62,66 +74,20 @@ pub(crate) enum Step {
 }
 
 impl Directory {
-    /// `matched_key_count` starts at zero for each request, and remembers how many of its split keys
-    /// are known to be staged.
-    pub fn plan_request(
-        &self,
-        request: &DirectoryRequest,
-        matched_key_count: &mut usize,
-        config: &MemberConfig,
-    ) -> Result<Step, Error> {
-        match request {
-            DirectoryRequest::Join { token, zone, addresses } => {
-                self.plan_join(config.cluster, *token, zone, addresses)
-            }
-            DirectoryRequest::StageSplitKeys { offset, keys } => {
-                self.plan_staging(*offset, keys, matched_key_count, config.tuning.chunk_bytes)
-            }
-            DirectoryRequest::CreateRegions { split_key_count } => {
-                self.plan_creation(*split_key_count)
-            }
-        }
-    }
-
-    fn plan_join(
-        &self,
-        cluster: ClusterId,
-        token: u64,
-        zone: &str,
-        addresses: &NodeAddresses,
-    ) -> Result<Step, Error> {
-        let stores = &self.header.stores;
-        let id = match stores.iter().find(|store| store.token == token).map(|store| &store.info) {
-            Some(info) if info.zone != zone => {
-                return Err(Error::InvalidArgument(format!(
-                    "store {} joined in zone {:?} and cannot move to zone {zone:?}",
-                    info.id, info.zone
-                )));
-            }
-            Some(info) if info.addresses == *addresses => {
-                return Ok(Step::Respond(PlacementResponse::Joined { cluster, store: info.id }));
-            }
-            Some(info) => info.id,
-            None => {
-                check_limit("store count", stores.len() + 1, MAX_STORES)?;
-                NodeId(stores.last().map_or(MEMBER_IDS[2], |store| store.info.id).0 + 1)
-            }
-        };
-        let info =
-            NodeInfo { id, role: NodeRole::Store, zone: zone.into(), addresses: addresses.clone() };
-        Ok(Step::Propose(DirectoryCommand::PutStore(StoreRecord { token, info })))
-    }
-
     /// Keys that are already staged change nothing, so a late duplicate of a request discards no
     /// later keys. The first key that differs replaces everything from its index on.
-    fn plan_staging(
+    ///
+    /// `matched_key_count` starts at zero for each request, and remembers how many of its keys are
+    /// known to be staged.
+    pub fn plan_staging(
         &self,
         offset: u64,
         keys: &KeyPage,
         matched_key_count: &mut usize,
         chunk_bytes: usize,
     ) -> Result<Step, Error> {
-        let staged_count = self.split_keys.count_keys();
+        let split_keys = &self.regions.initial.split_keys;
+        let staged_count = split_keys.count_keys();
         if offset > staged_count {
             return Err(Error::InvalidArgument(format!(
                 "split key offset is {offset}, but only {staged_count} keys are staged"
@@ -129,28 +95,27 @@ impl Directory {
         }
         let is_staged = |index: usize| {
             let staged_index = offset + index as u64;
-            staged_index < staged_count
-                && self.split_keys.get_key(staged_index) == keys.get_key(index)
+            staged_index < staged_count && split_keys.get_key(staged_index) == keys.get_key(index)
         };
         let Some(index) = (*matched_key_count..keys.count_keys()).find(|index| !is_staged(*index))
         else {
             return Ok(Step::Respond(PlacementResponse::Done));
         };
         *matched_key_count = index;
-        if self.header.regions.is_some() {
+        if self.count_regions() > 0 {
             return Err(self.make_already_created_error());
         }
         let offset = offset + index as u64;
         if offset > 0 {
-            check_ascending(self.split_keys.get_key(offset - 1), keys.get_key(index))?;
+            check_ascending(split_keys.get_key(offset - 1), keys.get_key(index))?;
         }
         let keys = keys.copy_keys(index, chunk_bytes);
         Ok(Step::Propose(DirectoryCommand::StageSplitKeys { offset, keys }))
     }
 
-    fn plan_creation(&self, split_key_count: u64) -> Result<Step, Error> {
-        let staged_count = self.split_keys.count_keys();
-        match self.header.regions {
+    pub fn plan_creation(&self, split_key_count: u64) -> Result<Step, Error> {
+        let staged_count = self.regions.initial.split_keys.count_keys();
+        match self.regions.initial.get_layout() {
             Some(_) if split_key_count == staged_count => {
                 return Ok(Step::Respond(PlacementResponse::Done));
             }
@@ -163,8 +128,8 @@ impl Directory {
             None => {}
         }
         let mut zones: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
-        for store in self.list_stores() {
-            zones.entry(&store.zone).or_default().push(store.id);
+        for store in self.list_stores().filter(|store| store.state == StoreState::Active) {
+            zones.entry(&store.info.zone).or_default().push(store.info.id);
         }
         let zone_stores: Vec<&[NodeId]> = zones.values().map(Vec::as_slice).collect();
         let Ok(zone_stores) = zone_stores.try_into() else {
@@ -182,7 +147,7 @@ impl Directory {
     fn make_already_created_error(&self) -> Error {
         Error::InvalidArgument(format!(
             "the cluster's {} regions have already been created, with different split keys",
-            self.count_regions()
+            self.regions.initial.count_regions()
         ))
     }
 }

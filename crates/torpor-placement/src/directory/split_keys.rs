@@ -23,7 +23,7 @@ impl KeyPage {
                 u32::try_from(bytes.len()).expect("a page is smaller than 4 GiB")
             })
             .collect();
-        Self { bytes: bytes.into(), end_offsets }
+        Self { bytes: bytes.into_boxed_slice().into(), end_offsets }
     }
 
     pub fn count_keys(&self) -> usize {
@@ -36,6 +36,25 @@ impl KeyPage {
 
     pub fn get_key(&self, index: usize) -> &[u8] {
         &self.bytes[self.get_byte_range(index)]
+    }
+
+    /// Returns a key that shares this page's buffer.
+    pub fn share_key(&self, index: usize) -> Key {
+        self.bytes.slice(self.get_byte_range(index))
+    }
+
+    pub fn list_keys(&self, indexes: Range<usize>) -> impl Iterator<Item = &[u8]> {
+        indexes.map(|index| self.get_key(index))
+    }
+
+    /// Returns the index of the first key that fails `predicate`, which holds for a prefix.
+    pub fn find_partition_point(&self, predicate: impl Fn(&[u8]) -> bool) -> usize {
+        let (mut low, mut high) = (0, self.count_keys());
+        while low < high {
+            let middle = low.midpoint(high);
+            if predicate(self.get_key(middle)) { low = middle + 1 } else { high = middle }
+        }
+        low
     }
 
     /// Copies the keys from `first_index` on, up to the one that reaches `max_bytes`.
@@ -71,19 +90,14 @@ impl SplitKeys {
     /// Returns a key that shares the buffer of its page.
     pub fn share_key(&self, index: u64) -> Key {
         let (page, index_in_page) = self.find_page(index);
-        page.bytes.slice(page.get_byte_range(index_in_page))
+        page.share_key(index_in_page)
     }
 
     /// Returns the index of the first key that fails `predicate`, which holds for a prefix.
     pub fn find_partition_point(&self, predicate: impl Fn(&[u8]) -> bool) -> u64 {
         let page_count = self.pages.partition_point(|(_, page)| predicate(page.get_key(0)));
         let Some((first_index, page)) = self.pages[..page_count].last() else { return 0 };
-        let (mut low, mut high) = (0, page.count_keys());
-        while low < high {
-            let middle = low.midpoint(high);
-            if predicate(page.get_key(middle)) { low = middle + 1 } else { high = middle }
-        }
-        first_index + low as u64
+        first_index + page.find_partition_point(predicate) as u64
     }
 
     /// `page` has at least one key, and its keys are above the present ones.

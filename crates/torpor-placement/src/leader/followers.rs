@@ -7,7 +7,8 @@ use torpor_raft::RaftGroup;
 
 use super::snapshot::SnapshotSender;
 use crate::clock::RunningTime;
-use crate::config::{get_peer_ids, to_replica_id};
+use crate::config::to_replica_id;
+use crate::directory::Membership;
 use crate::message::{Body, LeaderSequence, Outbox};
 use crate::state::Image;
 
@@ -19,10 +20,14 @@ const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_ACKNOWLEDGED_BROADCASTS: usize = 8;
 const RESPONSIVENESS_WINDOW: Duration = Duration::from_secs(1);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
+/// A learner this close to the commit index is promoted.
+const MAX_LEARNER_LAG: u64 = 64;
 
 struct Follower {
     id: NodeId,
     acknowledged_at: RunningTime,
+    /// The follower was at the leader's term after this heartbeat was sent.
+    acknowledged_sequence: u64,
     /// When the newest acknowledged broadcasts were sent, in ascending order.
     broadcast_times: [RunningTime; MIN_ACKNOWLEDGED_BROADCASTS],
     matched_index: LogIndex,
@@ -64,41 +69,72 @@ impl Follower {
 
 pub(crate) struct Followers {
     term: Term,
-    followers: [Follower; 2],
+    leader: NodeId,
+    /// The applied membership.
+    membership: Membership,
+    followers: Vec<Follower>,
     /// The sequence of the latest heartbeat or snapshot.
     last_sequence: u64,
-    /// The leader's term is confirmed as of the sending of this heartbeat.
-    confirmed_sequence: u64,
-    /// The follower that acknowledged the latest confirmed heartbeat first.
+    /// The voter that acknowledged the newest heartbeat first.
     fastest_follower: NodeId,
     is_confirmation_requested: bool,
     broadcast_at: RunningTime,
 }
 
 impl Followers {
-    pub fn new(now: RunningTime, leader: NodeId, term: Term) -> Self {
-        let followers = get_peer_ids(leader).map(|id| Follower {
-            id,
-            acknowledged_at: now,
-            broadcast_times: [now; MIN_ACKNOWLEDGED_BROADCASTS],
-            matched_index: LogIndex::default(),
-            retransmit_at: None,
-            snapshot: None,
-        });
-        Self {
+    pub fn new(now: RunningTime, leader: NodeId, term: Term, membership: Membership) -> Self {
+        let mut followers = Self {
             term,
-            fastest_follower: followers[0].id,
-            followers,
+            leader,
+            membership,
+            followers: Vec::new(),
             last_sequence: 0,
-            confirmed_sequence: 0,
+            fastest_follower: leader,
             is_confirmation_requested: false,
             broadcast_at: now,
+        };
+        followers.set_membership(now, membership);
+        followers
+    }
+
+    pub fn set_membership(&mut self, now: RunningTime, membership: Membership) {
+        self.membership = membership;
+        self.fastest_follower = membership.get_peer_voters(self.leader)[0];
+        self.followers.retain(|follower| membership.has_member(follower.id));
+        for id in membership.list_members() {
+            if id != self.leader && self.find_follower(id).is_none() {
+                self.followers.push(Follower {
+                    id,
+                    acknowledged_at: now,
+                    acknowledged_sequence: 0,
+                    broadcast_times: [now; MIN_ACKNOWLEDGED_BROADCASTS],
+                    matched_index: LogIndex::default(),
+                    retransmit_at: None,
+                    snapshot: None,
+                });
+            }
         }
+        self.request_broadcast();
+    }
+
+    /// Returns whether the reachable followers are a majority without the leader.
+    pub fn can_elect_successor(&self, now: RunningTime) -> bool {
+        self.membership
+            .has_quorum(|id| self.find_follower(id).is_some_and(|it| it.is_reachable(now)))
     }
 
     pub fn has_responsive_majority(&self, now: RunningTime) -> bool {
-        self.followers.iter().any(|follower| {
+        self.has_quorum(|follower| {
             follower.is_reachable(now) && now < follower.broadcast_times[0] + RESPONSIVENESS_WINDOW
+        })
+    }
+
+    pub fn is_caught_up(&self, now: RunningTime, id: NodeId, commit_index: LogIndex) -> bool {
+        self.find_follower(id).is_some_and(|follower| {
+            let matched_index = follower.matched_index.0;
+            follower.is_reachable(now)
+                && matched_index > 0
+                && matched_index + MAX_LEARNER_LAG >= commit_index.0
         })
     }
 
@@ -106,22 +142,27 @@ impl Followers {
         self.broadcast_at
     }
 
-    /// Returns the sequence that confirms the term as of this call. Its heartbeat is not yet sent.
-    pub fn request_confirmation(&mut self) -> u64 {
-        self.is_confirmation_requested = true;
-        self.last_sequence + 1
+    /// Returns the sequence of the next heartbeat, for a batch that has just arrived from `origin`.
+    /// It is sent at once, unless the batch's own message confirms the term.
+    pub fn request_confirmation(&mut self, origin: NodeId) -> u64 {
+        let sequence = self.last_sequence + 1;
+        self.is_confirmation_requested |= !self.is_confirmed(origin, sequence);
+        sequence
     }
 
-    pub fn is_confirmed(&self, sequence: u64) -> bool {
-        sequence <= self.confirmed_sequence
+    /// The quorum rule, in the membership that is applied now. That can be newer than the batch: any
+    /// later leader's log holds its entry, so that leader's majority still intersects this one.
+    pub fn is_confirmed(&self, origin: NodeId, sequence: u64) -> bool {
+        self.has_quorum(|it| it.id == origin || it.acknowledged_sequence >= sequence)
     }
 
-    /// Makes the next heartbeat go to both followers at once, to tell them the commit index.
+    /// Makes the next heartbeat go to all followers at once, to tell them the commit index.
     pub fn request_broadcast(&mut self) {
         self.broadcast_at = RunningTime::ZERO;
     }
 
-    /// One follower suffices for a confirmation. If it has failed, the next broadcast confirms.
+    /// One voter suffices for a confirmation, except during a replacement. If it has failed, the next
+    /// broadcast confirms.
     pub fn send_heartbeats(&mut self, now: RunningTime, raft: &RaftGroup, outbox: &mut Outbox) {
         let is_broadcast = now >= self.broadcast_at;
         if !std::mem::take(&mut self.is_confirmation_requested) && !is_broadcast {
@@ -132,8 +173,9 @@ impl Followers {
         }
         let (id, commit) = (self.allocate_sequence(), raft.get_commit());
         let broadcast_at = is_broadcast.then_some(now);
+        let is_replacing = self.membership.replacement.is_some();
         for follower in &self.followers {
-            if is_broadcast || follower.id == self.fastest_follower {
+            if is_broadcast || is_replacing || follower.id == self.fastest_follower {
                 outbox.push((follower.id, Body::Heartbeat { id, commit, broadcast_at }));
             }
         }
@@ -149,14 +191,16 @@ impl Followers {
         if id.term != self.term {
             return;
         }
-        let follower = self.get_follower(from);
+        let is_first = self.followers.iter().all(|it| it.acknowledged_sequence < id.sequence);
+        let Some(follower) = self.find_follower_mut(from) else { return };
         follower.acknowledged_at = now;
+        follower.acknowledged_sequence = follower.acknowledged_sequence.max(id.sequence);
         if let Some(time) = broadcast_at.filter(|time| *time > follower.broadcast_times[0]) {
             follower.broadcast_times[0] = time;
             follower.broadcast_times.sort_unstable();
         }
-        if id.sequence > self.confirmed_sequence {
-            (self.confirmed_sequence, self.fastest_follower) = (id.sequence, from);
+        if is_first {
+            self.fastest_follower = from;
         }
     }
 
@@ -167,11 +211,13 @@ impl Followers {
     /// `image` is the state at the applied position of `raft`.
     pub fn start_snapshot(&mut self, now: RunningTime, to: NodeId, raft: &RaftGroup, image: Image) {
         let sender = SnapshotSender::new(now, self.allocate_sequence(), raft.get_applied(), image);
-        self.get_follower(to).snapshot = Some(sender);
+        if let Some(follower) = self.find_follower_mut(to) {
+            follower.snapshot = Some(sender);
+        }
     }
 
     pub fn get_snapshot(&mut self, to: NodeId) -> Option<&mut SnapshotSender> {
-        self.get_follower(to).snapshot.as_mut()
+        self.find_follower_mut(to)?.snapshot.as_mut()
     }
 
     /// Returns the last entry that no reachable follower still needs.
@@ -189,7 +235,17 @@ impl Followers {
         LeaderSequence { term: self.term, sequence: self.last_sequence }
     }
 
-    fn get_follower(&mut self, id: NodeId) -> &mut Follower {
-        self.followers.iter_mut().find(|follower| follower.id == id).expect("id is another member")
+    /// Returns whether the leader and the followers that satisfy `predicate` are a majority.
+    fn has_quorum(&self, predicate: impl Fn(&Follower) -> bool) -> bool {
+        self.membership
+            .has_quorum(|id| id == self.leader || self.find_follower(id).is_some_and(&predicate))
+    }
+
+    fn find_follower(&self, id: NodeId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.id == id)
+    }
+
+    fn find_follower_mut(&mut self, id: NodeId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.id == id)
     }
 }

@@ -1,25 +1,30 @@
 //! Everything that a member keeps while it leads one term.
 
+mod collection;
 mod decisions;
+mod directory;
 mod followers;
+mod reports;
 mod snapshot;
 mod timestamps;
 
 use std::collections::VecDeque;
 
-use torpor_proto::placement::BatchId;
+use torpor_proto::placement::{BatchId, CollectionPoint};
 use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
 use self::decisions::DecisionPipeline;
 use self::followers::Followers;
+use self::reports::ReportPipeline;
 pub(crate) use self::snapshot::SNAPSHOT_TIMEOUT;
 use self::timestamps::TimestampAllocator;
 use crate::clock::RunningTime;
 use crate::config::MemberConfig;
 use crate::counters::{Counter, Counters};
-use crate::directory::{DirectoryRequest, Step};
+use crate::directory::{DirectoryRequest, Membership};
 use crate::message::{BatchRequest, BatchResult};
+use crate::scheduler::Scheduler;
 use crate::state::{Command, State};
 
 const MAX_QUEUED_JOBS: usize = 64;
@@ -31,8 +36,7 @@ const MAX_UNAPPLIED_ENTRIES: u64 = 4096;
 pub(crate) struct Origin {
     pub member: NodeId,
     pub id: BatchId,
-    /// The heartbeat that confirms the term as of the batch. Zero for a follower's batch, whose
-    /// message is itself the confirmation.
+    /// The first heartbeat that was sent after the batch arrived.
     required_sequence: u64,
 }
 
@@ -59,13 +63,15 @@ impl<Job> JobQueue<Job> {
 
 pub(crate) struct Leadership {
     pub followers: Followers,
-    id: NodeId,
+    pub scheduler: Scheduler,
     /// The entry that opened this term. Nothing is answered before it is applied, because only then
     /// does the state reflect all earlier terms.
     first_index: LogIndex,
     allocator: Option<TimestampAllocator>,
     timestamp_queue: JobQueue<u32>,
     decisions: DecisionPipeline,
+    reports: ReportPipeline,
+    proposed_collection_point: CollectionPoint,
     /// Each request with the number of its split keys that are known to be staged.
     directory_queue: JobQueue<(DirectoryRequest, usize)>,
     /// The latest directory entry. One is in flight at a time, so each applies to the state that it
@@ -77,14 +83,16 @@ pub(crate) struct Leadership {
 
 impl Leadership {
     /// `raft` has just won its election.
-    pub fn new(now: RunningTime, id: NodeId, raft: &RaftGroup) -> Self {
+    pub fn new(now: RunningTime, id: NodeId, raft: &RaftGroup, membership: Membership) -> Self {
         Self {
-            followers: Followers::new(now, id, raft.get_term()),
-            id,
+            followers: Followers::new(now, id, raft.get_term(), membership),
+            scheduler: Scheduler::default(),
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),
             decisions: DecisionPipeline::default(),
+            reports: ReportPipeline::default(),
+            proposed_collection_point: CollectionPoint::default(),
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
             answers: Vec::new(),
@@ -92,17 +100,17 @@ impl Leadership {
     }
 
     pub fn add_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {
-        let required_sequence =
-            if member == self.id { self.followers.request_confirmation() } else { 0 };
+        let required_sequence = self.followers.request_confirmation(member);
         let origin = Origin { member, id, required_sequence };
         match request {
             BatchRequest::Timestamps { count } => self.timestamp_queue.push_job(origin, count),
             BatchRequest::Decisions(batch) => self.decisions.queue.push_job(origin, batch),
             BatchRequest::Directory(request) => self.directory_queue.push_job(origin, (request, 0)),
+            BatchRequest::Regions(reports) => self.reports.add_batch(origin, reports),
         }
     }
 
-    /// Runs the queued batches as far as the applied state allows.
+    /// Runs the queued timestamp and decision batches as far as the applied state allows.
     pub fn run_batches(
         &mut self,
         raft: &mut RaftGroup,
@@ -136,35 +144,14 @@ impl Leadership {
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         self.decisions.propose_decisions(raft, &state.decisions, allocator, counters);
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
-        self.run_directory_requests(raft, state, config);
+        let last_issued = allocator.get_last_issued();
+        self.advance_collection_point(raft, state, last_issued, &config.tuning);
     }
 
     pub fn take_confirmed_answers(&mut self) -> impl Iterator<Item = Answer> {
         let followers = &self.followers;
-        self.answers.extract_if(.., |(origin, _)| followers.is_confirmed(origin.required_sequence))
-    }
-
-    fn run_directory_requests(
-        &mut self,
-        raft: &mut RaftGroup,
-        state: &State,
-        config: &MemberConfig,
-    ) {
-        while raft.get_applied().index >= self.directory_index
-            && let Some((origin, (request, matched_key_count))) = self.directory_queue.0.front_mut()
-        {
-            let result = match state.directory.plan_request(request, matched_key_count, config) {
-                Ok(Step::Propose(command)) => {
-                    self.directory_index = raft.propose(Command::Directory(command).encode());
-                    return;
-                }
-                Ok(Step::Respond(response)) => Ok(response),
-                Err(error) => Err(error),
-            };
-            self.answers.push((*origin, BatchResult::Directory(result)));
-            self.directory_queue.0.pop_front();
-            // The followers answer directory reads from their own state.
-            self.followers.request_broadcast();
-        }
+        self.answers.extract_if(.., |(origin, _)| {
+            followers.is_confirmed(origin.member, origin.required_sequence)
+        })
     }
 }

@@ -7,7 +7,7 @@ use torpor_proto::NodeId;
 
 use super::Member;
 use crate::clock::RunningTime;
-use crate::config::{get_configuration, to_replica_id};
+use crate::config::to_replica_id;
 use crate::counters::Counter;
 use crate::io::Action;
 use crate::leader::SNAPSHOT_TIMEOUT;
@@ -38,7 +38,7 @@ enum Phase {
         image: Option<Image>,
         sequence: u64,
     },
-    ReceivingSnapshot(IncomingSnapshot),
+    ReceivingSnapshot(Box<IncomingSnapshot>),
 }
 
 struct IncomingSnapshot {
@@ -100,11 +100,12 @@ impl Member {
         let SnapshotChunk { transfer, applied, index, data } = chunk;
         if applied.index <= self.raft.get_commit().index {
             // Raft refuses the snapshot, and tells the leader how far this log is.
+            let configuration = self.state.directory.membership.to_configuration();
             let is_installed = self.raft.install_snapshot(
                 to_replica_id(leader),
                 transfer.term,
                 applied,
-                get_configuration(),
+                configuration,
             );
             return assert!(!is_installed, "committed snapshot at {applied:?} replaced the log");
         }
@@ -119,11 +120,12 @@ impl Member {
             let Some(data) = data else {
                 let state = std::mem::take(&mut snapshot.state);
                 self.images.phase = Phase::Idle;
+                let configuration = state.directory.membership.to_configuration();
                 if self.raft.install_snapshot(
                     to_replica_id(leader),
                     transfer.term,
                     applied,
-                    get_configuration(),
+                    configuration,
                 ) {
                     self.replace_state(state);
                 }
@@ -147,7 +149,7 @@ impl Member {
         if can_start {
             let (state, progressed_at) = (State::default(), self.clock.running);
             let snapshot = IncomingSnapshot { transfer, next_index: 0, state, progressed_at };
-            self.images.phase = Phase::ReceivingSnapshot(snapshot);
+            self.images.phase = Phase::ReceivingSnapshot(Box::new(snapshot));
             self.write_record(&Record::SnapshotStart);
         }
     }
@@ -158,6 +160,7 @@ impl Member {
         self.write_record(&Record::SnapshotEnd { applied, hard_state });
         self.state = state;
         self.discarded_index = applied.index;
+        self.adopt_membership();
         self.actions.push(Action::TopologyChanged);
         self.counters.add(Counter::SnapshotsInstalled, 1);
     }

@@ -5,8 +5,10 @@ mod peers;
 mod replication;
 mod requests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::placement::FromPlacement;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
 use torpor_raft::RaftGroup;
 
@@ -21,8 +23,9 @@ use crate::leader::Leadership;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, Outbox};
 use crate::recovery::RecoveredState;
+use crate::scheduler::Context;
 use crate::state::State;
-use crate::status::StoreReports;
+use crate::status::{Liveness, StoreReports};
 
 /// The driver calls [`Self::handle_input`] any number of times, then [`Self::flush`], and then
 /// performs [`Self::drain_actions`]. Batching comes from handling many inputs per flush.
@@ -45,9 +48,13 @@ pub struct Member {
     leadership: Option<Leadership>,
     batcher: Batcher,
     peer_samples: PeerSamples,
-    /// When each member is due to get a message, by index in [`MEMBER_IDS`].
-    presence_deadlines: [RunningTime; 3],
+    /// When each member is due to get a message.
+    presence_deadlines: BTreeMap<NodeId, RunningTime>,
     store_reports: StoreReports,
+    /// Another member has applied the removal of this one.
+    is_removal_reported: bool,
+    /// Set once the process is stopping: when a leader next asks a follower to take over.
+    hand_over_at: Option<RunningTime>,
     /// The last flush stopped early to stay short.
     has_unfinished_work: bool,
     outbox: Outbox,
@@ -63,28 +70,35 @@ impl Member {
         log_bytes: usize,
     ) -> Self {
         let discarded_index = recovered.raft.applied.index;
-        let voters = crate::config::get_configuration();
+        let membership = recovered.state.directory.membership;
         let mut member = Self {
             clock,
-            raft: RaftGroup::new(to_replica_id(config.id), voters, recovered.raft),
+            raft: RaftGroup::new(
+                to_replica_id(config.id),
+                membership.to_configuration(),
+                recovered.raft,
+            ),
             state: recovered.state,
             log: LogWriter::default(),
             synced_index: discarded_index,
             discarded_index,
             unsynced_messages: VecDeque::new(),
             images: Images::new(log_bytes, recovered.image_bytes),
-            election: ElectionTimer::new(&config),
+            election: ElectionTimer::new(&config, membership),
             leadership: None,
             batcher: Batcher::new(config.incarnation),
             peer_samples: PeerSamples::default(),
             presence_deadlines: Default::default(),
             store_reports: StoreReports::default(),
+            is_removal_reported: false,
+            hand_over_at: None,
             has_unfinished_work: true,
             outbox: Outbox::new(),
             actions: Vec::new(),
             counters: Counters::default(),
             config,
         };
+        member.peer_samples.voters = membership.get_peer_voters(member.config.id);
         if log_bytes == 0 {
             member.write_record(&Record::Genesis);
         }
@@ -102,6 +116,7 @@ impl Member {
             Input::GetTimestamp { token } => self.handle_timestamp_request(token),
             Input::LogSynced { sequence } => self.handle_log_synced(sequence),
             Input::Checkpoint => self.start_checkpoint(),
+            Input::HandOver => self.hand_over_at = Some(self.clock.running),
         }
     }
 
@@ -111,6 +126,7 @@ impl Member {
         self.write_raft_log();
         let has_unapplied_entries = self.apply_committed_entries();
         self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
+        self.hand_over_leadership();
         self.send_batches();
         self.run_leader();
         self.write_raft_log();
@@ -132,7 +148,8 @@ impl Member {
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let deadline = match &self.leadership {
             _ if self.has_unfinished_work => RunningTime::ZERO,
-            Some(leadership) => leadership.followers.get_deadline(),
+            Some(leadership) => leadership.get_deadline(self.raft.get_applied().index),
+            None if self.hand_over_at.is_some() => RunningTime::MAX,
             None => self.election.get_deadline(self.get_sync_latencies()),
         };
         Some(self.clock.get_poll_time(deadline))
@@ -148,6 +165,11 @@ impl Member {
 
     pub fn is_leader(&self) -> bool {
         self.leadership.is_some()
+    }
+
+    /// Returns whether another member has replaced this one. Its process should then exit.
+    pub fn is_removed(&self) -> bool {
+        self.is_removal_reported || self.state.directory.is_member_removed(self.config.id)
     }
 
     /// Returns the leader that this member knows of. No majority has confirmed it.
@@ -171,6 +193,23 @@ impl Member {
         let (now, raft) = (self.clock.running, &mut self.raft);
         let physical_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         leadership.run_batches(raft, &self.state, physical_ms, &self.config, &mut self.counters);
+        let mut context = Context {
+            now,
+            directory: &self.state.directory,
+            liveness: Liveness::new(
+                &self.clock,
+                self.config.id,
+                &self.store_reports,
+                &self.peer_samples,
+            ),
+            config: &self.config,
+            counters: &mut self.counters,
+        };
+        leadership.run_directory(raft, &mut context);
+        for (to, commands) in leadership.scheduler.take_commands() {
+            let message = NodeMessage::FromPlacement(FromPlacement::Commands(commands));
+            self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
+        }
         leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
         for (origin, result) in leadership.take_confirmed_answers() {
             if origin.member == self.config.id {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use torpor_proto::message::NodeMessage;
 use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::region::MovePhase;
 use torpor_proto::{NodeId, Term, codec};
 
 use super::Member;
 use crate::clock::PeerSample;
-use crate::config::{get_peer_ids, to_replica_id};
+use crate::config::to_replica_id;
 use crate::counters::Counter;
 use crate::election::SyncLatencies;
 use crate::io::Action;
@@ -17,15 +18,22 @@ use crate::message::{Body, Envelope};
 
 /// The longest silence toward another member, which needs this one's liveness and clock.
 const PRESENCE_INTERVAL: Duration = Duration::from_millis(500);
+const HAND_OVER_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 
 impl Member {
     pub(super) fn handle_member_message(&mut self, from: NodeId, payload: &[u8]) {
         let envelope = match codec::decode::<Envelope>(payload) {
-            Ok(envelope) if get_peer_ids(self.config.id).contains(&from) => envelope,
+            Ok(envelope) if from != self.config.id => envelope,
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
         let Envelope { term, unix_ms, sync_latency, body } = envelope;
+        // An unknown sender is heard, since it may have joined after what this member has applied.
+        if matches!(body, Body::Removal) {
+            self.is_removal_reported = true;
+        } else if self.state.directory.is_member_removed(from) {
+            return self.outbox.push((from, Body::Removal));
+        }
         let sample = PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency };
         self.peer_samples.record(from, sample);
         if term > self.get_term() {
@@ -67,7 +75,7 @@ impl Member {
                     snapshot.handle_ack(now, transfer, chunk_index);
                 }
             }
-            (Body::Presence, _)
+            (Body::Presence | Body::Removal, _)
             | (Body::Resignation { .. }, Some(_))
             | (Body::HeartbeatAck { .. } | Body::Batch { .. } | Body::SnapshotAck { .. }, None) => {
             }
@@ -91,6 +99,7 @@ impl Member {
         let now = self.clock.running;
         match message.body {
             RaftBody::Append { .. } => _ = self.accept_leader(from, message.term),
+            RaftBody::TimeoutNow if self.hand_over_at.is_some() => return,
             RaftBody::PreVoteRequest { last } => {
                 if self.is_leader() || self.election.has_live_leader(now) {
                     return;
@@ -106,7 +115,8 @@ impl Member {
             self.election.restart_election(now);
         }
         if self.raft.is_leader() && !self.is_leader() {
-            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft));
+            let membership = self.state.directory.membership;
+            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft, membership));
             self.counters.add(Counter::ElectionsWon, 1);
         }
     }
@@ -115,13 +125,15 @@ impl Member {
     pub(super) fn check_leadership(&mut self) {
         let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
         if let Some(Leadership { followers, .. }) = &self.leadership {
-            if !followers.has_responsive_majority(now) || self.is_only_slow_disk() {
-                self.raft.step_down();
-                self.leadership = None;
-                self.election.handle_resignation(now, id, term);
-                self.counters.add(Counter::Resignations, 1);
+            if !followers.has_responsive_majority(now)
+                || self.is_only_slow_disk()
+                || (followers.can_elect_successor(now) && self.is_successor_ready())
+            {
+                self.resign_leadership();
             }
-        } else if now >= self.election.get_deadline(self.get_sync_latencies()) {
+        } else if self.hand_over_at.is_none()
+            && now >= self.election.get_deadline(self.get_sync_latencies())
+        {
             self.election.restart_election(now);
             self.raft.campaign();
             self.counters.add(Counter::Campaigns, 1);
@@ -129,6 +141,59 @@ impl Member {
         if self.election.take_resignation_announcement(now) {
             self.announce_resignation(id, term);
         }
+    }
+
+    /// The leader that is being replaced leaves the joint configuration to another one.
+    fn is_successor_ready(&self) -> bool {
+        let replacement = self.state.directory.membership.replacement;
+        replacement.zip(self.leadership.as_ref()).is_some_and(|(change, leadership)| {
+            let (now, commit_index) = (self.clock.running, self.raft.get_commit().index);
+            (change.from, change.phase) == (self.config.id, MovePhase::Learning)
+                && leadership.followers.is_caught_up(now, change.to, commit_index)
+        })
+    }
+
+    /// Keeps serving until the successor's election deposes this leader. Both voters are asked in
+    /// turn, since one may be stopping too.
+    pub(super) fn hand_over_leadership(&mut self) {
+        let now = self.clock.running;
+        if !self.is_leader() || self.hand_over_at.is_none_or(|time| now < time) {
+            return;
+        }
+        let mut voters = self.state.directory.membership.get_peer_voters(self.config.id);
+        voters.rotate_left((now.as_millis() / HAND_OVER_INTERVAL.as_millis() % 2) as usize);
+        let has_log = |voter: &NodeId| {
+            self.raft.get_matched_index(to_replica_id(*voter)) >= self.raft.get_commit().index
+        };
+        if let Some(successor) = voters.into_iter().find(has_log) {
+            self.hand_over_at = Some(now + HAND_OVER_INTERVAL);
+            let message = RaftMessage { term: self.get_term(), body: RaftBody::TimeoutNow };
+            self.outbox.push((successor, Body::Raft(message)));
+        }
+    }
+
+    fn resign_leadership(&mut self) {
+        self.raft.step_down();
+        self.leadership = None;
+        self.election.handle_resignation(self.clock.running, self.config.id, self.get_term());
+        self.counters.add(Counter::Resignations, 1);
+    }
+
+    /// Gives the applied membership, which Raft already has, to the other parts of this member.
+    pub(super) fn adopt_membership(&mut self) {
+        let membership = self.state.directory.membership;
+        self.election.membership = membership;
+        self.peer_samples.voters = membership.get_peer_voters(self.config.id);
+        match &mut self.leadership {
+            Some(_) if !membership.can_lead(self.config.id) => self.resign_leadership(),
+            Some(leadership) => leadership.followers.set_membership(self.clock.running, membership),
+            None => {}
+        }
+    }
+
+    fn list_peers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let id = self.config.id;
+        self.state.directory.membership.list_members().filter(move |member| *member != id)
     }
 
     fn handle_resignation(&mut self, leader: NodeId, term: Term) {
@@ -139,7 +204,7 @@ impl Member {
     }
 
     fn announce_resignation(&mut self, leader: NodeId, term: Term) {
-        let followers = get_peer_ids(self.config.id).into_iter().filter(|peer| *peer != leader);
+        let followers = self.list_peers().filter(|peer| *peer != leader);
         self.outbox.extend(followers.map(|to| (to, Body::Resignation { leader, term })));
     }
 
@@ -163,8 +228,8 @@ impl Member {
 
     pub(super) fn send_messages(&mut self) {
         let now = self.clock.running;
-        for peer in get_peer_ids(self.config.id) {
-            let deadline = &mut self.presence_deadlines[peer.0 as usize - 1];
+        for peer in self.list_peers() {
+            let deadline = self.presence_deadlines.entry(peer).or_default();
             let has_message = self.outbox.iter().any(|(to, _)| *to == peer);
             if !has_message && now >= *deadline {
                 self.outbox.push((peer, Body::Presence));

@@ -12,6 +12,8 @@ use crate::message::Body;
 use crate::state::Command;
 
 const MAX_APPLIED_BYTES_PER_FLUSH: usize = 128 << 10;
+/// What an entry of region updates counts toward that bound, since it is slow to apply for its size.
+const REGION_ENTRY_BYTES: usize = 64 << 10;
 const MAX_UNSYNCED_MESSAGES: usize = 4096;
 const MAX_LOG_TAIL_ENTRIES: u64 = 1 << 16;
 /// How much the tail may exceed its limit for a reachable follower that is catching up.
@@ -85,12 +87,27 @@ impl Member {
             applied_bytes += entry.data.len();
             let command = codec::decode(&entry.data)
                 .unwrap_or_else(|error| panic!("committed placement entry {index}: {error}"));
-            if matches!(command, Command::Directory(DirectoryCommand::PutStore(_))) {
-                self.actions.push(Action::TopologyChanged);
+            if let Command::Directory(DirectoryCommand::UpdateRegions(_)) = command {
+                applied_bytes += REGION_ENTRY_BYTES;
             }
-            self.state.apply_command(command);
+            self.apply_command(command);
         }
         true
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        let is_membership_change =
+            matches!(command, Command::Directory(DirectoryCommand::SetMembership { .. }));
+        if is_membership_change
+            || matches!(command, Command::Directory(DirectoryCommand::PutNodes(_)))
+        {
+            self.actions.push(Action::TopologyChanged);
+        }
+        self.state.apply_command(command);
+        if is_membership_change {
+            self.raft.set_configuration(self.state.directory.membership.to_configuration());
+            self.adopt_membership();
+        }
     }
 
     pub(super) fn discard_log_tail(&mut self) {

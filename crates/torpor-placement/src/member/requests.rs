@@ -1,8 +1,9 @@
 //! Requests from stores and clients: answered from this member's state, or batched for the leader.
 
+use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{
-    ClusterStatus, MAX_BATCH_LENGTH, NodeInfo, NodeStatus, PlacementRequest, PlacementResponse,
-    ToPlacement, Topology,
+    ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
+    PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
 use torpor_proto::request::Response;
 use torpor_proto::{Error, NodeId};
@@ -10,26 +11,26 @@ use torpor_proto::{Error, NodeId};
 use super::Member;
 use crate::batcher::Requester;
 use crate::counters::Counter;
-use crate::directory::DirectoryRequest;
+use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
-use crate::status::NODE_TIMEOUT;
+use crate::status::Liveness;
 
 impl Member {
     /// Returns the nodes that this member knows of, which can be stale.
     pub fn get_topology(&self) -> Topology {
-        let directory = &self.state.directory;
-        Topology {
-            cluster: self.config.cluster,
-            nodes: self.config.members.iter().chain(directory.list_stores()).cloned().collect(),
-            region_count: directory.count_regions(),
-        }
+        self.state.directory.get_topology(&self.config)
     }
 
     pub(super) fn handle_store_message(&mut self, store: NodeId, message: ToPlacement) {
         let (id, request) = match message {
-            ToPlacement::Report(report) => {
-                return self.store_reports.record(self.clock.monotonic, store, report);
+            ToPlacement::Report(report) => return self.handle_store_report(store, report),
+            ToPlacement::Regions { id, .. } if self.batcher.has_region_reports(store, id) => return,
+            ToPlacement::Regions { id, reports }
+                if reports.len() <= MAX_BATCH_LENGTH as usize
+                    && reports.iter().all(is_valid_report) =>
+            {
+                (id, BatchRequest::Regions(reports))
             }
             ToPlacement::Timestamps { id, count: count @ 1..=MAX_BATCH_LENGTH } => {
                 (id, BatchRequest::Timestamps { count })
@@ -42,6 +43,16 @@ impl Member {
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
         self.add_request(Requester::Store { store, id }, request);
+    }
+
+    /// A collection point that is lost is made up for by the next one.
+    fn handle_store_report(&mut self, store: NodeId, report: StoreReport) {
+        let point = self.state.store_collection_point;
+        let reported = self.store_reports.record(self.clock.monotonic, store, report);
+        if std::mem::replace(&mut reported.sent_collection_point, point) != point {
+            let message = NodeMessage::FromPlacement(FromPlacement::CollectionPoint(point));
+            self.actions.push(Action::Send { to: store, lane: Lane::Interactive, message });
+        }
     }
 
     pub(super) fn handle_timestamp_request(&mut self, token: Token) {
@@ -62,16 +73,24 @@ impl Member {
             PlacementRequest::GetInitialRegions { store, offset, limit } => {
                 directory.get_initial_regions(store, offset, limit).map(PlacementResponse::Regions)
             }
-            PlacementRequest::Join { token: store_token, zone, addresses, .. } => {
-                let request = DirectoryRequest::new_join(store_token, zone, addresses);
+            PlacementRequest::Join { token: node_token, zone, addresses, replaces } => {
+                let request =
+                    JoinRequest { token: node_token, zone, addresses, replaces }.validate();
+                return self.add_directory_request(token, request.map(DirectoryRequest::JoinStore));
+            }
+            PlacementRequest::JoinMember { token: node_token, zone, addresses, replaces } => {
+                let request =
+                    JoinRequest { token: node_token, zone, addresses, replaces }.validate();
+                return self
+                    .add_directory_request(token, request.map(DirectoryRequest::JoinMember));
+            }
+            PlacementRequest::Operate(request) => {
+                let request = DirectoryRequest::new_operator_request(request);
                 return self.add_directory_request(token, request);
             }
             PlacementRequest::StageSplitKeys { offset, keys } => {
                 let request = DirectoryRequest::new_stage_split_keys(offset, &keys);
                 return self.add_directory_request(token, request);
-            }
-            PlacementRequest::JoinMember { .. } | PlacementRequest::Operate(_) => {
-                Err(Error::InvalidArgument("this member does not support the request".into()))
             }
             PlacementRequest::CreateRegions { split_key_count } => {
                 let request = DirectoryRequest::CreateRegions { split_key_count };
@@ -101,25 +120,27 @@ impl Member {
     }
 
     fn get_status(&self) -> ClusterStatus {
-        let (now, directory) = (self.clock.monotonic, &self.state.directory);
-        let members = self.config.members.iter().map(|member| self.get_member_status(member));
-        let stores =
-            directory.list_stores().map(|store| self.store_reports.get_store_status(now, store));
+        let directory = &self.state.directory;
+        let liveness =
+            Liveness::new(&self.clock, self.config.id, &self.store_reports, &self.peer_samples);
+        let nodes = directory.list_nodes(&self.config).map(|node| NodeStatus {
+            info: node.clone(),
+            is_up: liveness.is_up(node.id),
+            report: liveness.get_latest_report(node.id),
+        });
         ClusterStatus {
             cluster: self.config.cluster,
             placement_leader: self.get_leader(),
-            nodes: members.chain(stores).collect(),
-            regions: self.store_reports.count_regions(now, directory),
+            nodes: nodes.collect(),
+            regions: liveness.count_regions(directory),
         }
     }
+}
 
-    fn get_member_status(&self, member: &NodeInfo) -> NodeStatus {
-        let is_heard = (self.peer_samples.get(member.id))
-            .is_some_and(|sample| self.clock.monotonic - sample.received_at < NODE_TIMEOUT);
-        NodeStatus {
-            info: member.clone(),
-            is_up: is_heard || member.id == self.config.id,
-            report: None,
-        }
-    }
+fn is_valid_report(report: &RegionReport) -> bool {
+    let descriptor = &report.descriptor;
+    let [first, second, third] = descriptor.voters[..] else { return false };
+    let has_three_stores =
+        first.store != second.store && second.store != third.store && third.store != first.store;
+    has_three_stores && !descriptor.range.is_empty()
 }

@@ -51,6 +51,8 @@ pub struct Cluster {
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
     /// The answers to stores, by the sequence of their batch ID.
     pub answers: BTreeMap<u64, FromPlacement>,
+    /// Every other message to a store.
+    pub store_messages: Vec<(NodeId, FromPlacement)>,
     replies: BTreeMap<Token, Reply>,
     nodes: [Node; 3],
     tuning: Tuning,
@@ -69,6 +71,7 @@ impl Cluster {
             degraded_member: None,
             cut_links: BTreeSet::new(),
             answers: BTreeMap::new(),
+            store_messages: Vec::new(),
             replies: BTreeMap::new(),
             nodes: Default::default(),
             tuning,
@@ -272,11 +275,11 @@ impl Cluster {
                     self.in_transit.insert(key, (to, Input::FromMember { from, payload }));
                 }
             }
-            Action::Send { message: NodeMessage::FromPlacement(answer), .. } => {
+            Action::Send { to, message: NodeMessage::FromPlacement(answer), .. } => {
                 let (FromPlacement::Timestamps { id, .. } | FromPlacement::Decisions { id, .. }) =
                     answer
                 else {
-                    return;
+                    return self.store_messages.push((to, answer));
                 };
                 assert!(
                     self.answers.insert(id.sequence, answer).is_none(),

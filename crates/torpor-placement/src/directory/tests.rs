@@ -1,0 +1,149 @@
+//! Compares the table with a model, for histories whose reports arrive in random order.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use torpor_proto::placement::RegionReport;
+use torpor_proto::region::Peer;
+use torpor_proto::{Epoch, ReplicaId};
+
+use super::*;
+use crate::state::State;
+
+const KEY_COUNT: u16 = 2000;
+
+fn make_key(index: u16) -> Key {
+    index.to_be_bytes().to_vec().into()
+}
+
+fn create_state(split_key_count: u16) -> State {
+    let mut state = State::default();
+    let keys: Vec<Key> = (1..=split_key_count).map(|index| make_key(index * 5)).collect();
+    if !keys.is_empty() {
+        let keys = KeyPage::new(keys.iter().map(|key| &key[..]));
+        state.directory.apply_command(DirectoryCommand::StageSplitKeys { offset: 0, keys });
+    }
+    let zones = [[4, 5], [6, 7], [8, 9]].map(|ids| ids.map(NodeId));
+    let layout = Layout::new([&zones[0], &zones[1], &zones[2]]);
+    let region_count = u64::from(split_key_count) + 1;
+    state.directory.apply_command(DirectoryCommand::CreateRegions { region_count, layout });
+    state
+}
+
+fn list_routes(state: &State) -> Vec<RegionDescriptor> {
+    state.directory.get_routes(&KeyRange::default(), u32::MAX).unwrap()
+}
+
+/// Changes `regions` at random, and returns every descriptor that they have had.
+fn make_history(regions: &mut Vec<RegionDescriptor>, rng: &mut SmallRng) -> Vec<RegionDescriptor> {
+    let mut history = regions.clone();
+    for step in 0..1500 {
+        let key = make_key(rng.random_range(1..KEY_COUNT));
+        let index = regions.partition_point(|region| region.range.start <= key) - 1;
+        let merge_probability = if step < 900 { 0.1 } else { 0.8 };
+        regions[index].epoch.0 += 1;
+        if index + 1 < regions.len() && rng.random_bool(merge_probability) {
+            let source = regions.remove(index + 1);
+            regions[index].epoch = regions[index].epoch.max(Epoch(source.epoch.0 + 1));
+            regions[index].range.end = source.range.end;
+        } else if key > regions[index].range.start && rng.random_bool(0.7) {
+            let mut child = regions[index].clone();
+            (child.id, child.range.start) = (RegionId(10_000 + step), key.clone());
+            regions[index].range.end = key;
+            history.push(child.clone());
+            regions.insert(index + 1, child);
+        } else {
+            let replica = ReplicaId(regions[index].epoch.0 + 3);
+            let voter = &mut regions[index].voters[rng.random_range(0..3)];
+            *voter = Peer { replica, store: NodeId(voter.store.0 ^ 1) };
+        }
+        history.push(regions[index].clone());
+    }
+    history
+}
+
+fn copy_through_image(state: &State) -> State {
+    let (mut image, mut copy) = (state.take_image(4096), State::default());
+    while let Some(chunk) = image.encode_next_chunk() {
+        copy.load_chunk(&chunk).unwrap();
+    }
+    copy
+}
+
+fn assert_indexes_match(state: &State) {
+    let table = &state.directory.regions;
+    let mut expected: BTreeMap<Copyset, Vec<Key>> = BTreeMap::new();
+    for region in table.list_regions_from(&[]) {
+        expected.entry(region.record.get_copyset()).or_default().push(region.range.start);
+    }
+    assert!(expected.keys().eq(table.totals.copysets.keys()));
+    for (copyset, start_keys) in expected {
+        let find_page = |min_id| table.find_copyset_page(copyset, min_id);
+        let mut found = Vec::new();
+        for id in std::iter::successors(find_page(PageId(0)), |id| find_page(id.next())) {
+            assert!(table.list_copyset_regions(id, copyset).next().is_some());
+            found.extend(table.list_copyset_regions(id, copyset).map(|region| region.range.start));
+        }
+        found.sort();
+        assert_eq!(found, start_keys);
+        assert_eq!(table.totals.copysets[&copyset].count_regions(), found.len() as u64);
+    }
+}
+
+fn assert_routes_partition_the_keys(state: &State) {
+    let routes = list_routes(state);
+    assert!(routes[0].range.start.is_empty() && routes[routes.len() - 1].range.end.is_empty());
+    for pair in routes.windows(2) {
+        assert!(
+            pair[0].range.start < pair[0].range.end && pair[0].range.end == pair[1].range.start
+        );
+    }
+    let range = KeyRange::new(make_key(333), make_key(1280));
+    assert_eq!(
+        state.directory.get_last_routes(&range, 8192),
+        state.directory.get_routes(&range, 8192)
+    );
+}
+
+#[test]
+fn reports_in_any_order_converge_and_never_remove_a_live_replica() {
+    for seed in 0..20 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let mut state = create_state(if seed % 2 == 0 { 0 } else { 390 });
+        let mut regions = list_routes(&state);
+        let mut history = make_history(&mut regions, rng);
+        let is_live = |report: &RegionReport| {
+            regions.iter().any(|it| it.id == report.descriptor.id && it.has_voter(report.replica))
+        };
+        let make_report = |descriptor: &RegionDescriptor| RegionReport {
+            descriptor: descriptor.clone(),
+            replica: descriptor.voters[0].replica,
+            statistics: None,
+        };
+        history.shuffle(rng);
+        for (index, report) in history.iter().map(make_report).enumerate() {
+            let table = &mut state.directory.regions;
+            table.plan_update(&report).into_iter().for_each(|update| table.apply_update(&update));
+            let range = &report.descriptor.range;
+            assert!(
+                table.list_overlapping(range).all(|it| it.record.epoch >= report.descriptor.epoch)
+            );
+            assert!(!(table.is_replica_removed(&report) && is_live(&report)), "{report:?}");
+            if index % 97 == 3 {
+                state = copy_through_image(&state);
+            }
+            if index % 31 == 0 {
+                assert_routes_partition_the_keys(&state);
+                assert_indexes_match(&state);
+            }
+        }
+        assert_eq!(list_routes(&state), regions, "seed {seed}");
+        let table = &state.directory.regions;
+        assert!(table.list_regions_from(&[]).all(|region| !region.record.is_fragment));
+        for report in history.iter().map(make_report) {
+            assert_eq!(table.is_replica_removed(&report), !is_live(&report), "{report:?}");
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The leader's changes to the directory: its own, and those that requests ask for.
+
+use torpor_proto::LogIndex;
+use torpor_proto::region::MovePhase;
+use torpor_raft::RaftGroup;
+
+use super::Leadership;
+use crate::clock::RunningTime;
+use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
+use crate::message::BatchResult;
+use crate::scheduler::Context;
+use crate::state::Command;
+
+impl Leadership {
+    /// Does a bounded amount of work.
+    pub fn run_directory(&mut self, raft: &mut RaftGroup, context: &mut Context) {
+        let applied_index = raft.get_applied().index;
+        if applied_index < self.first_index {
+            return;
+        }
+        self.reports.run_round(raft, &mut self.scheduler, context, &mut self.answers);
+        if applied_index >= self.directory_index
+            && let Some(command) = (self.continue_replacement(raft, context))
+                .or_else(|| self.scheduler.take_directory_command(context))
+                .or_else(|| self.run_requests(context))
+        {
+            self.directory_index = raft.propose(Command::Directory(command).encode());
+        }
+        self.scheduler.run_due_work(context);
+    }
+
+    /// Returns when this leader has work to do without any input.
+    pub fn get_deadline(&self, applied_index: LogIndex) -> RunningTime {
+        match self.followers.get_deadline() {
+            deadline if applied_index < self.first_index => deadline,
+            _ if self.reports.can_run(applied_index) => RunningTime::ZERO,
+            deadline => deadline.min(self.scheduler.get_deadline()),
+        }
+    }
+
+    /// The previous step and an entry of this term are applied, as Raft requires for the next step.
+    fn continue_replacement(
+        &self,
+        raft: &RaftGroup,
+        context: &Context,
+    ) -> Option<DirectoryCommand> {
+        let membership = context.directory.membership;
+        let change = membership.replacement?;
+        let is_ready = change.phase != MovePhase::Learning
+            || self.followers.is_caught_up(context.now, change.to, raft.get_commit().index);
+        let membership = membership.advance_replacement();
+        is_ready.then_some(DirectoryCommand::SetMembership { membership, joined: None })
+    }
+
+    /// Answers requests until one needs a command.
+    fn run_requests(&mut self, context: &mut Context) -> Option<DirectoryCommand> {
+        let (directory, config, liveness) = (context.directory, context.config, context.liveness);
+        while let Some((origin, (request, matched_key_count))) = self.directory_queue.0.front_mut()
+        {
+            let step = match request {
+                DirectoryRequest::JoinStore(join) => {
+                    directory.plan_store_join(join, config.cluster)
+                }
+                DirectoryRequest::JoinMember(join) => {
+                    directory.plan_member_join(join, config, |member| liveness.is_up(member))
+                }
+                DirectoryRequest::Operate(request) => self.scheduler.plan_request(request, context),
+                DirectoryRequest::StageSplitKeys { offset, keys } => {
+                    let chunk_bytes = config.tuning.chunk_bytes;
+                    directory.plan_staging(*offset, keys, matched_key_count, chunk_bytes)
+                }
+                DirectoryRequest::CreateRegions { split_key_count } => {
+                    directory.plan_creation(*split_key_count)
+                }
+            };
+            let result = match step {
+                Ok(Step::Propose(command)) => return Some(command),
+                Ok(Step::Respond(response)) => Ok(response),
+                Err(error) => Err(error),
+            };
+            self.answers.push((*origin, BatchResult::Directory(result)));
+            self.directory_queue.0.pop_front();
+            // The followers answer directory reads from their own state.
+            self.followers.request_broadcast();
+        }
+        None
+    }
+}

@@ -1,0 +1,244 @@
+//! Decides which regions split, merge, move or change their leader. It lives for one term.
+//!
+//! Nothing here is replicated, and safety does not depend on it: a command applies only in the epoch
+//! that it names, and the result is learned from the directory. A *pass* plans against a [`View`] of
+//! the totals of each copyset. It runs only after an event, and visits only regions that it may change.
+
+mod balance;
+mod conditions;
+mod evacuation;
+mod hot_regions;
+mod leaders;
+mod merges;
+mod node_requests;
+mod operations;
+mod pass;
+mod region_requests;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
+use torpor_proto::placement::{PlacementResponse, RegionReport};
+use torpor_proto::region::{RegionAction, RegionCommand};
+use torpor_proto::{Error, Key, NodeId, RegionId};
+
+use self::balance::Imbalances;
+use self::conditions::StoreConditions;
+use self::hot_regions::HotRegions;
+use self::merges::Merges;
+use self::operations::Operations;
+use self::pass::Pass;
+use self::view::View;
+use crate::clock::RunningTime;
+use crate::config::{MemberConfig, SchedulerTuning};
+use crate::counters::Counters;
+use crate::directory::{Copyset, Directory, DirectoryCommand, PageId, Region, Step, StoreState};
+use crate::status::Liveness;
+
+/// How often the stores' conditions and the timers of the operations in progress are checked.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The least time between two passes, so that a pass serves many events.
+const PASS_INTERVAL: Duration = Duration::from_millis(50);
+/// The same after a pass that has used its whole budget.
+const CONTINUATION_INTERVAL: Duration = Duration::from_millis(5);
+/// When to try again what could not be started, or has been dropped.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REGION_ID_BLOCK: u64 = 1024;
+
+/// What the scheduler reads during one flush.
+pub(crate) struct Context<'a> {
+    pub now: RunningTime,
+    /// It reflects every entry of earlier terms.
+    pub directory: &'a Directory,
+    pub liveness: Liveness<'a>,
+    pub config: &'a MemberConfig,
+    pub counters: &'a mut Counters,
+}
+
+impl<'a> Context<'a> {
+    fn get_tuning(&self) -> &'a SchedulerTuning {
+        &self.config.tuning.scheduling
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    conditions: StoreConditions,
+    operations: Operations,
+    merges: Merges,
+    hot_regions: HotRegions,
+    imbalances: Imbalances,
+    /// Balancing leaves these regions alone until then.
+    cooldowns: FxHashMap<RegionId, RunningTime>,
+    /// Where the next search in each copyset starts.
+    cursors: FxHashMap<Copyset, PageId>,
+    /// The stores for which no balancing step was found since the last retry.
+    stalled_stores: BTreeSet<NodeId>,
+    /// IDs that a committed entry has reserved for this term, and that no command has named.
+    region_ids: Range<u64>,
+    is_reserving_ids: bool,
+    /// A store whose removal is complete once no region names it.
+    emptied_store: Option<NodeId>,
+    /// Something has happened that the last pass did not see.
+    is_pass_needed: bool,
+    /// The last pass left something undone that no event may bring up again.
+    is_retry_needed: bool,
+    next_tick_at: RunningTime,
+    next_pass_at: RunningTime,
+    next_retry_at: RunningTime,
+}
+
+impl Scheduler {
+    pub fn get_deadline(&self) -> RunningTime {
+        if self.is_pass_needed { self.next_pass_at } else { RunningTime::MAX }
+    }
+
+    pub fn take_commands(&mut self) -> BTreeMap<NodeId, Vec<RegionCommand>> {
+        self.operations.take_commands()
+    }
+
+    /// The caller has applied every command that this returned before, and proposes this one.
+    pub fn take_directory_command(&mut self, context: &Context) -> Option<DirectoryCommand> {
+        let directory = context.directory;
+        let next_id = directory.last_region_id.0 + 1;
+        if mem::take(&mut self.is_reserving_ids) {
+            // Only this leader has reserved since its first block, so its blocks are adjacent.
+            let start = if self.region_ids.is_empty() {
+                next_id - REGION_ID_BLOCK
+            } else {
+                self.region_ids.start
+            };
+            self.region_ids = start..next_id;
+        }
+        if directory.count_regions() > 0
+            && self.region_ids.end - self.region_ids.start < REGION_ID_BLOCK / 2
+        {
+            self.is_reserving_ids = true;
+            let last_id = RegionId(directory.last_region_id.0 + REGION_ID_BLOCK);
+            return Some(DirectoryCommand::ReserveRegionIds(last_id));
+        }
+        let store = directory.find_node(self.emptied_store.take()?)?;
+        Some(DirectoryCommand::PutNodes(vec![store.with_state(StoreState::Removed)]))
+    }
+
+    /// The directory reflects `report`. `is_split` says that it has shown a new split.
+    pub fn handle_report(&mut self, report: &RegionReport, is_split: bool, context: &mut Context) {
+        let descriptor = &report.descriptor;
+        let region = context.directory.regions.get_region(&descriptor.range.start);
+        self.is_pass_needed = true;
+        self.operations.handle_region_change(descriptor.id, context);
+        if !region.has_range_of(descriptor) {
+            return;
+        }
+        self.operations.adopt_move(&region, &self.conditions, context);
+        if is_split {
+            self.hot_regions.remove_region(descriptor.id);
+            self.start_cooldown(descriptor.id, context.now + context.get_tuning().settle_delay);
+        }
+        let is_hot =
+            self.hot_regions.handle_report(&region, report.statistics.as_ref(), context.now);
+        self.merges.watch_boundaries(&region, is_split || is_hot, context);
+        if let Some(key) = report.statistics.as_ref().and_then(|it| it.split_key.as_ref()) {
+            self.start_split(&region, key, context);
+        }
+    }
+
+    pub fn run_due_work(&mut self, context: &mut Context) {
+        let now = context.now;
+        if context.directory.count_regions() == 0 {
+            return;
+        }
+        if now >= self.next_tick_at {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.run_tick(context);
+        }
+        if self.is_pass_needed && now >= self.next_pass_at {
+            let is_complete = Pass::new(self, context).run_planners();
+            self.is_pass_needed = !is_complete;
+            self.next_pass_at =
+                now + if is_complete { PASS_INTERVAL } else { CONTINUATION_INTERVAL };
+        }
+    }
+
+    /// Every directory entry that this leader has proposed is applied.
+    pub fn plan_request(
+        &mut self,
+        request: &OperatorRequest,
+        context: &mut Context,
+    ) -> Result<Step, Error> {
+        self.is_pass_needed |= self.conditions.refresh(context);
+        match request {
+            OperatorRequest::ListNodes => Ok(self.list_nodes(context)),
+            OperatorRequest::Drain(store) => self.plan_drain(*store, context),
+            OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
+            OperatorRequest::CheckStop(nodes) => node_requests::check_stop(nodes, context),
+            OperatorRequest::Remove(store) => self.plan_removal(*store, context),
+            OperatorRequest::Split(key) => self.plan_split(key, context),
+            OperatorRequest::Merge(key) => self.plan_merge(key, context),
+            OperatorRequest::Move { key, to } => self.plan_move(key, *to, context),
+            OperatorRequest::TransferLeader { key, to } => self.plan_transfer(key, *to, context),
+            OperatorRequest::Locate(key) => region_requests::locate_key(key, context),
+            OperatorRequest::UpdateSettings(changes) => {
+                self.is_pass_needed |= !changes.is_empty();
+                node_requests::plan_settings(changes, context)
+            }
+        }
+    }
+
+    fn run_tick(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.is_pass_needed |= self.conditions.refresh(context);
+        for region in self.operations.check_timers(&self.conditions, context) {
+            self.start_cooldown(region, now + context.get_tuning().settle_delay);
+            self.is_pass_needed = true;
+        }
+        self.merges.scan_directory(context);
+        self.is_pass_needed |= self.merges.has_due_work(context);
+        if now >= self.next_retry_at {
+            self.next_retry_at = now + RETRY_INTERVAL;
+            self.cooldowns.retain(|_, end| now < *end);
+            self.hot_regions.remove_expired(now);
+            self.stalled_stores.clear();
+            self.is_pass_needed |= mem::take(&mut self.is_retry_needed);
+            for region in context.directory.regions.list_moving_regions() {
+                self.operations.adopt_move(&region, &self.conditions, context);
+            }
+        }
+    }
+
+    /// A split that cannot start now is dropped, since its requester asks again.
+    fn start_split(&mut self, region: &Region, key: &Key, context: &mut Context) {
+        if *key > region.range.start
+            && region.range.ends_after(key)
+            && self.operations.is_available(region)
+            // Splits have room of their own, so that a large repair delays none.
+            && self.operations.count_operations() < 2 * context.get_tuning().max_operations
+            && let Some(child) = self.region_ids.next().map(RegionId)
+        {
+            self.operations.start(region, RegionAction::Split { key: key.clone(), child }, context);
+        }
+    }
+
+    fn start_cooldown(&mut self, region: RegionId, end: RunningTime) {
+        let current_end = self.cooldowns.entry(region).or_default();
+        *current_end = end.max(*current_end);
+    }
+
+    /// Returns whether balancing may change `region`.
+    fn is_settled(&self, region: &Region) -> bool {
+        self.operations.is_available(region) && !self.cooldowns.contains_key(&region.record.id)
+    }
+
+    fn build_view(&self, context: &Context) -> View {
+        View::new(context.directory, &self.conditions, &self.operations, &self.hot_regions)
+    }
+}
+
+fn make_response(response: OperatorResponse) -> Step {
+    Step::Respond(PlacementResponse::Operator(response))
+}

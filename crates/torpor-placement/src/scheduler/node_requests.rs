@@ -1,0 +1,268 @@
+//! An operator's requests about nodes and settings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::operator::{
+    NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
+};
+use torpor_proto::placement::{NodeInfo, NodeRole};
+use torpor_proto::region::{MovePhase, RegionAction};
+use torpor_proto::{Error, NodeId};
+
+use super::operations::{Operation, apply_action};
+use super::view::View;
+use super::{Context, Scheduler, make_response};
+use crate::directory::{Copyset, DirectoryCommand, NodeRecord, Step, StoreState};
+
+/// A store that has returned counts toward a majority for `CheckStop` after this long, which gives
+/// its replicas time to catch up.
+const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
+const MIN_SETTING_DURATION: Duration = Duration::from_secs(1);
+const MAX_SETTING_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
+
+pub(super) fn find_store<'a>(id: NodeId, context: &Context<'a>) -> Result<&'a NodeRecord, Error> {
+    let store = context.directory.find_node(id).filter(|node| node.info.role == NodeRole::Store);
+    store.ok_or_else(|| {
+        Error::InvalidArgument(match context.directory.membership.has_member(id) {
+            true => format!("node {id} is a placement member, not a store"),
+            false => format!("the cluster has no store with ID {id}"),
+        })
+    })
+}
+
+fn find_present_store<'a>(id: NodeId, context: &Context<'a>) -> Result<&'a NodeRecord, Error> {
+    match find_store(id, context)? {
+        store if store.state.is_removed() => Err(Error::InvalidArgument(format!(
+            "store {id} has been removed, and cannot come back"
+        ))),
+        store => Ok(store),
+    }
+}
+
+fn propose_state(store: &NodeRecord, state: StoreState) -> Result<Step, Error> {
+    Ok(Step::Propose(DirectoryCommand::PutNodes(vec![store.with_state(state)])))
+}
+
+pub(super) fn plan_undo_drain(id: NodeId, context: &Context) -> Result<Step, Error> {
+    match find_present_store(id, context)? {
+        store if store.state == StoreState::Draining => propose_state(store, StoreState::Active),
+        _ => Ok(make_response(OperatorResponse::Progress(Progress::default()))),
+    }
+}
+
+pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<Step, Error> {
+    let check_duration = |name: &str, value: Duration| {
+        (MIN_SETTING_DURATION..=MAX_SETTING_DURATION).contains(&value).then_some(value).ok_or_else(
+            || {
+                Error::InvalidArgument(format!(
+                    "{name} is {value:?}; expected 1 second to 10 years"
+                ))
+            },
+        )
+    };
+    let mut settings = context.directory.settings;
+    for change in changes {
+        match *change {
+            Setting::StoreDownTimeout(value) => {
+                settings.store_down_timeout = check_duration("the store down timeout", value)?
+            }
+            Setting::HistoryRetention(value) => {
+                settings.history_retention = check_duration("the history retention", value)?
+            }
+            Setting::RetryWindow(value) => {
+                settings.retry_window = check_duration("the retry window", value)?
+            }
+            Setting::Balancing(value) => settings.is_balancing_enabled = value,
+            Setting::Merging(value) => settings.is_merging_enabled = value,
+        }
+    }
+    Ok(match settings == context.directory.settings {
+        true => make_response(OperatorResponse::Settings(settings)),
+        false => Step::Propose(DirectoryCommand::SetSettings(settings)),
+    })
+}
+
+pub(super) fn check_stop(nodes: &[NodeId], context: &Context) -> Result<Step, Error> {
+    let Context { directory, liveness, .. } = *context;
+    let (members, stores): (BTreeSet<NodeId>, BTreeSet<NodeId>) =
+        nodes.iter().partition(|node| directory.membership.has_member(**node));
+    stores.iter().try_for_each(|store| find_store(*store, context).map(drop))?;
+    let mut reasons = Vec::new();
+    if !directory
+        .membership
+        .has_quorum(|member| liveness.is_up(member) && !members.contains(&member))
+    {
+        reasons.push("fewer than 2 of the 3 placement members would be running".into());
+    }
+    let is_usable =
+        |store| liveness.get_healthy_duration(store).is_some_and(|it| it >= MIN_HEALTHY_DURATION);
+    reasons.extend(describe_majority_loss(&stores, is_usable, context));
+    Ok(make_response(OperatorResponse::StopCheck(reasons)))
+}
+
+/// Says which regions on `stopped` would be left with fewer than two usable voters, if any.
+fn describe_majority_loss(
+    stopped: &BTreeSet<NodeId>,
+    is_usable: impl Fn(NodeId) -> bool,
+    context: &Context,
+) -> Option<String> {
+    let table = &context.directory.regions;
+    let mut groups: BTreeMap<Copyset, u64> = table
+        .totals
+        .copysets
+        .iter()
+        .map(|(copyset, totals)| (*copyset, totals.count_regions()))
+        .collect();
+    // A move that cannot be canceled any more also needs a majority of its new voters.
+    for region in table.list_moving_regions() {
+        if let Some(change) =
+            region.record.replica_move.as_ref().filter(|it| it.phase == MovePhase::Joint)
+        {
+            let action = RegionAction::Move { from: change.from.store, to: change.to.store };
+            *groups.entry(apply_action(region.record.get_stores(), &action)).or_default() += 1;
+        }
+    }
+    let (mut region_count, mut lost_stores) = (0, BTreeSet::new());
+    for (stores, count) in
+        groups.into_iter().filter(|(it, _)| it.iter().any(|id| stopped.contains(id)))
+    {
+        let lost = stores.into_iter().filter(|store| stopped.contains(store) || !is_usable(*store));
+        if lost.clone().count() >= 2 {
+            region_count += count;
+            lost_stores.extend(lost);
+        }
+    }
+    let names = Vec::from_iter(lost_stores.iter().map(|store| match stopped.contains(store) {
+        true => store.to_string(),
+        false => format!("{store} (not available)"),
+    }));
+    (region_count > 0).then(|| {
+        format!("{region_count} regions have no majority without stores {}", names.join(", "))
+    })
+}
+
+impl Scheduler {
+    pub(super) fn plan_drain(&mut self, id: NodeId, context: &Context) -> Result<Step, Error> {
+        let store = find_present_store(id, context)?;
+        let progress = self.get_evacuation_progress(store, context);
+        match (store.state, &progress.blocker) {
+            (StoreState::Active, Some(blocker)) => {
+                Err(Error::InvalidArgument(format!("cannot drain store {id}: {blocker}")))
+            }
+            (StoreState::Active, None) => propose_state(store, StoreState::Draining),
+            _ => Ok(make_response(OperatorResponse::Progress(progress))),
+        }
+    }
+
+    /// The store can never join again, so its regions must have a majority without it.
+    pub(super) fn plan_removal(&mut self, id: NodeId, context: &Context) -> Result<Step, Error> {
+        let store = find_store(id, context)?;
+        let progress = self.get_evacuation_progress(store, context);
+        if store.state.is_removed() {
+            return match store.state == StoreState::Removing && progress.remaining_count == 0 {
+                true => propose_state(store, StoreState::Removed),
+                false => Ok(make_response(OperatorResponse::Progress(progress))),
+            };
+        }
+        let is_usable =
+            |other| context.liveness.is_up(other) && find_present_store(other, context).is_ok();
+        if let Some(reason) =
+            describe_majority_loss(&[id].into(), is_usable, context).or(progress.blocker)
+        {
+            return Err(Error::InvalidArgument(format!("cannot remove store {id}: {reason}")));
+        }
+        // A drained store keeps its condition, so no other event would complete its removal.
+        self.is_retry_needed = true;
+        propose_state(store, StoreState::Removing)
+    }
+
+    fn get_evacuation_progress(&self, store: &NodeRecord, context: &Context) -> Progress {
+        let (id, zone, table) = (store.info.id, &store.info.zone, &context.directory.regions);
+        let mut progress = Progress::default();
+        for (_, totals) in table.totals.copysets.iter().filter(|(copyset, _)| copyset.contains(&id))
+        {
+            progress.remaining_count += totals.count_regions();
+            progress.remaining_bytes += totals.size_bytes;
+        }
+        let has_target = context.directory.list_stores().any(|other| {
+            other.info.id != id
+                && other.info.zone == *zone
+                && self.conditions.get(other.info.id).can_receive()
+        });
+        let stuck_count = table
+            .totals
+            .count_regions(|it| it.contains(&id) && !self.conditions.has_live_majority(*it));
+        if progress.remaining_count > 0 && !has_target {
+            progress.blocker = Some(format!(
+                "no other store in zone {zone:?} can take its {} replicas, and each region keeps one \
+                 replica per zone; add a store to that zone",
+                progress.remaining_count
+            ));
+        } else if stuck_count > 0 {
+            progress.blocker = Some(format!("{stuck_count} of its regions have no majority"));
+        }
+        let is_learner = |it: &&Operation| {
+            matches!(it.action, Some(RegionAction::Move { from, to }) if from == id || to == id)
+                && !it.region.record.get_stores().contains(&id)
+        };
+        progress.remaining_count +=
+            self.operations.list_operations().filter(is_learner).count() as u64;
+        progress
+    }
+
+    pub(super) fn list_nodes(&self, context: &Context) -> Step {
+        let Context { directory, config, .. } = *context;
+        let mut view = View::from_directory(directory, &self.conditions);
+        for (_, region) in self.hot_regions.list_regions() {
+            view.add_write_rate(region.stores, region.write_rate.into());
+        }
+        let unfinished = (directory.list_stores()).filter(|it| {
+            it.state == StoreState::Removed && view.get_store(it.info.id).replica_count > 0
+        });
+        let infos = directory.list_nodes(config).chain(unfinished.map(|store| &store.info));
+        let mut nodes: FxHashMap<_, _> =
+            infos.map(|info| (info.id, summarize_node(info, &view, context))).collect();
+        for operation in self.operations.list_operations() {
+            if let Some(RegionAction::Move { from, to }) = operation.action {
+                nodes.entry(from).and_modify(|node| node.outgoing_move_count += 1);
+                nodes.entry(to).and_modify(|node| node.incoming_move_count += 1);
+            }
+        }
+        let mut nodes = Vec::from_iter(nodes.into_values());
+        nodes.sort_unstable_by_key(|node| node.info.id);
+        let operation_count =
+            self.operations.list_operations().filter(|it| it.action.is_some()).count() as u64;
+        make_response(OperatorResponse::Nodes(NodeList {
+            placement_leader: config.id,
+            nodes,
+            operation_count,
+        }))
+    }
+}
+
+fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummary {
+    let Context { now, directory, liveness, .. } = *context;
+    let (id, store) = (info.id, view.get_store(info.id));
+    let is_joining = directory.membership.replacement.is_some_and(|change| change.to == id);
+    let state = match directory.find_node(id).map(|node| node.state) {
+        _ if is_joining => NodeState::Joining,
+        None | Some(StoreState::Active) => NodeState::Active,
+        Some(StoreState::Draining) => NodeState::Draining,
+        Some(StoreState::Removing | StoreState::Removed) => NodeState::Removed,
+    };
+    NodeSummary {
+        info: info.clone(),
+        state,
+        down_duration: (!liveness.is_up(id)).then(|| liveness.get_silence(id).unwrap_or(now)),
+        report: liveness.get_latest_report(id),
+        replica_count: store.replica_count,
+        preferred_leader_count: store.leader_count,
+        size_bytes: store.size_bytes,
+        write_rate: store.write_rate,
+        neighbor_count: store.count_neighbors() as u32,
+        incoming_move_count: 0,
+        outgoing_move_count: 0,
+    }
+}

@@ -1,0 +1,221 @@
+//! The operations in progress: at most one for each region, repeated until the directory shows a result.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_proto::region::{MovePhase, RegionAction, RegionCommand};
+use torpor_proto::{NodeId, RegionId};
+
+use super::Context;
+use super::conditions::StoreConditions;
+use crate::clock::RunningTime;
+use crate::counters::Counter;
+use crate::directory::Region;
+
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// An operation that has not changed its region's epoch after this long is dropped.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// A move is canceled when this leader has found its learner down for this long.
+const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Operation {
+    /// As the directory has it.
+    pub region: Region,
+    /// A move keeps its action through all its phases. `None` for the source of a merge.
+    pub action: Option<RegionAction>,
+    started_at: RunningTime,
+    resend_at: RunningTime,
+    is_canceled: bool,
+}
+
+impl Operation {
+    /// Returns the voters that the region will have, the preferred leader first.
+    pub fn get_final_stores(&self) -> [NodeId; 3] {
+        let stores = self.region.record.get_stores();
+        match &self.action {
+            Some(action) if !self.is_canceled => apply_action(stores, action),
+            _ => stores,
+        }
+    }
+
+    /// Returns the command to repeat. A region's leader continues a move by itself.
+    fn get_command(&self) -> Option<RegionCommand> {
+        let record = &self.region.record;
+        let action = match record.replica_move.as_ref().map(|change| change.phase) {
+            None => self.action.clone()?,
+            Some(MovePhase::Learning) if self.is_canceled => RegionAction::CancelMove,
+            Some(_) => return None,
+        };
+        Some(RegionCommand { region: record.id, epoch: record.epoch, action })
+    }
+
+    fn should_cancel(&self, conditions: &StoreConditions, context: &Context) -> bool {
+        let change = self.region.record.replica_move.as_deref();
+        change.filter(|change| change.phase == MovePhase::Learning).is_some_and(|change| {
+            let learner = conditions.get(change.to.store);
+            learner.is_leaving
+                || learner.is_full
+                || conditions.get_down_duration(change.to.store, context.now)
+                    >= LEARNER_DOWN_TIMEOUT
+                || context.now >= self.started_at + context.get_tuning().move_timeout
+        })
+    }
+}
+
+/// Returns the stores of the voters after `action`, the preferred leader first.
+pub(super) fn apply_action(mut stores: [NodeId; 3], action: &RegionAction) -> [NodeId; 3] {
+    match *action {
+        RegionAction::Move { from, to } => stores.map(|it| if it == from { to } else { it }),
+        RegionAction::PreferLeader(leader) => {
+            let index = stores.iter().position(|store| *store == leader);
+            stores.swap(0, index.unwrap_or(0));
+            stores
+        }
+        _ => stores,
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Operations {
+    operations: BTreeMap<RegionId, Operation>,
+    outbox: BTreeMap<NodeId, Vec<RegionCommand>>,
+}
+
+impl Operations {
+    pub fn count_operations(&self) -> usize {
+        self.operations.len()
+    }
+
+    pub fn list_operations(&self) -> impl Iterator<Item = &Operation> {
+        self.operations.values()
+    }
+
+    pub fn find_operation(&self, region: RegionId) -> Option<&Operation> {
+        self.operations.get(&region)
+    }
+
+    /// Returns whether an operation can start on `region`.
+    pub fn is_available(&self, region: &Region) -> bool {
+        let record = &region.record;
+        !record.is_fragment
+            && record.replica_move.is_none()
+            && !self.operations.contains_key(&record.id)
+    }
+
+    pub fn take_commands(&mut self) -> BTreeMap<NodeId, Vec<RegionCommand>> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// `region` is available. So is the source of a merge.
+    pub fn start(&mut self, region: &Region, action: RegionAction, context: &mut Context) {
+        let counter = match &action {
+            RegionAction::Split { .. } => Counter::SplitsOrdered,
+            RegionAction::Merge { source } => {
+                self.insert(
+                    context.directory.regions.get_region(&source.range.start),
+                    None,
+                    context,
+                );
+                Counter::MergesOrdered
+            }
+            RegionAction::Move { .. } => Counter::MovesOrdered,
+            RegionAction::PreferLeader(_) => Counter::LeaderChangesOrdered,
+            RegionAction::CancelMove => unreachable!("canceling is a part of a move's operation"),
+        };
+        context.counters.add(counter, 1);
+        self.insert(region.clone(), Some(action), context);
+    }
+
+    /// Takes on a move that an earlier leader ordered, or whose operation was dropped.
+    pub fn adopt_move(&mut self, region: &Region, conditions: &StoreConditions, context: &Context) {
+        let record = &region.record;
+        if let Some(change) = &record.replica_move
+            && !record.is_fragment
+            && !self.operations.contains_key(&record.id)
+            && conditions.has_live_majority(record.get_stores())
+        {
+            let action = RegionAction::Move { from: change.from.store, to: change.to.store };
+            self.insert(region.clone(), Some(action), context);
+        }
+    }
+
+    /// Ends the operation of region `id` if its epoch is over, unless a move has only advanced.
+    pub fn handle_region_change(&mut self, id: RegionId, context: &Context) {
+        let Some(operation) = self.operations.get_mut(&id) else { return };
+        let region = context.directory.regions.get_region(&operation.region.range.start);
+        let record = &region.record;
+        let is_same_move = record.replica_move.as_ref().is_some_and(|change| {
+            operation.action
+                == Some(RegionAction::Move { from: change.from.store, to: change.to.store })
+        });
+        let is_same_region = record.id == id && !record.is_fragment;
+        if is_same_region && (record.epoch == operation.region.record.epoch || is_same_move) {
+            // A learner that is promoted before the cancellation arrives completes its move.
+            operation.is_canceled &= record.epoch == operation.region.record.epoch;
+            operation.region = region;
+        } else {
+            self.remove(id);
+        }
+    }
+
+    /// Repeats commands, and returns the regions whose operation has failed.
+    pub fn check_timers(
+        &mut self,
+        conditions: &StoreConditions,
+        context: &mut Context,
+    ) -> Vec<RegionId> {
+        let now = context.now;
+        let due = self.operations.iter().filter(|(_, operation)| now >= operation.resend_at);
+        let mut failed_regions = Vec::new();
+        for id in Vec::from_iter(due.map(|(id, _)| *id)) {
+            self.handle_region_change(id, context);
+            let Some(operation) = self.operations.get_mut(&id) else { continue };
+            let record = &operation.region.record;
+            if !conditions.has_live_majority(record.get_stores())
+                || (record.replica_move.is_none() && now >= operation.started_at + START_TIMEOUT)
+            {
+                context.counters.add(Counter::OperationsExpired, 1);
+                failed_regions.push(id);
+                self.remove(id);
+                continue;
+            }
+            if !operation.is_canceled && operation.should_cancel(conditions, context) {
+                context.counters.add(Counter::MovesCanceled, 1);
+                failed_regions.push(id);
+                operation.is_canceled = true;
+            }
+            self.send_command(id, context);
+        }
+        failed_regions
+    }
+
+    fn insert(&mut self, region: Region, action: Option<RegionAction>, context: &Context) {
+        let (id, now) = (region.record.id, context.now);
+        let operation =
+            Operation { region, action, started_at: now, resend_at: now, is_canceled: false };
+        assert!(self.operations.insert(id, operation).is_none(), "region {id} has two operations");
+        self.send_command(id, context);
+    }
+
+    /// The two operations of a merge end together. Its rollback changes only the source's epoch.
+    fn remove(&mut self, id: RegionId) {
+        match self.operations.remove(&id).map(|operation| operation.action) {
+            Some(Some(RegionAction::Merge { source })) => _ = self.operations.remove(&source.id),
+            Some(None) => self.operations.retain(|_, operation| {
+                !matches!(&operation.action, Some(RegionAction::Merge { source }) if source.id == id)
+            }),
+            _ => {}
+        }
+    }
+
+    fn send_command(&mut self, id: RegionId, context: &Context) {
+        let operation = self.operations.get_mut(&id).expect("the region has an operation");
+        operation.resend_at = context.now + RESEND_INTERVAL;
+        let Some(command) = operation.get_command() else { return };
+        for store in operation.region.record.get_stores() {
+            if context.liveness.is_up(store) {
+                self.outbox.entry(store).or_default().push(command.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! An operator's requests about one region. Each starts the next step, and reports what remains.
+
+use std::time::Duration;
+
+use torpor_proto::operator::{OperatorResponse, Progress};
+use torpor_proto::region::RegionAction;
+use torpor_proto::{Error, Key, NodeId};
+
+use super::merges::find_neighbors;
+use super::node_requests::find_store;
+use super::{Context, Scheduler, make_response};
+use crate::directory::{DirectoryCommand, Region, Step};
+
+/// For how long balancing respects an operator's choice of a store.
+const MANUAL_COOLDOWN: Duration = Duration::from_secs(10 * 60);
+
+fn make_progress(region: Region, step_count: usize) -> Result<Step, Error> {
+    Ok(make_response(OperatorResponse::Progress(Progress {
+        remaining_count: step_count as u64,
+        region: Some(region.into_descriptor()),
+        ..Progress::default()
+    })))
+}
+
+fn find_region(key: &Key, context: &Context) -> Result<Region, Error> {
+    Ok(context.directory.get_created_regions()?.get_region(key))
+}
+
+pub(super) fn locate_key(key: &Key, context: &Context) -> Result<Step, Error> {
+    let region = find_region(key, context)?;
+    if region.record.is_fragment {
+        let message = format!("region {} is changing its range; retry", region.record.id);
+        return Err(Error::Unavailable(message));
+    }
+    make_progress(region, 0)
+}
+
+impl Scheduler {
+    pub(super) fn plan_split(&mut self, key: &Key, context: &mut Context) -> Result<Step, Error> {
+        let region = find_region(key, context)?;
+        if region.range.start != key {
+            self.check_majority(&region)?;
+            self.start_split(&region, key, context);
+            return make_progress(region, 1);
+        }
+        if !region.record.is_fixed {
+            return Ok(Step::Propose(DirectoryCommand::FixBoundary(key.clone())));
+        }
+        self.merges.cancel_merge(key);
+        let operation = self.operations.find_operation(region.record.id);
+        let is_merging = operation.is_some_and(|operation| operation.action.is_none());
+        let step_count = usize::from(is_merging || region.record.is_fragment);
+        make_progress(region, step_count)
+    }
+
+    pub(super) fn plan_merge(&mut self, key: &Key, context: &mut Context) -> Result<Step, Error> {
+        let Some(regions) = find_neighbors(context.directory.get_created_regions()?, key) else {
+            return locate_key(key, context);
+        };
+        let [left_stores, right_stores] = regions.each_ref().map(|it| it.record.get_stores());
+        let purpose =
+            format!("merge regions {} and {}", regions[0].record.id, regions[1].record.id);
+        for store in left_stores.into_iter().chain(right_stores) {
+            self.check_store(store, !right_stores.contains(&store), &purpose)?;
+        }
+        if !self.merges.is_running(key) {
+            self.merges.start_merge(&regions, true, context);
+            self.is_pass_needed = true;
+        }
+        let move_count = right_stores.iter().filter(|store| !left_stores.contains(store)).count();
+        let [_, right] = regions;
+        make_progress(right, move_count + 1)
+    }
+
+    pub(super) fn plan_move(
+        &mut self,
+        key: &Key,
+        to: NodeId,
+        context: &mut Context,
+    ) -> Result<Step, Error> {
+        let (region, zone) = (find_region(key, context)?, &find_store(to, context)?.info.zone);
+        let (id, stores) = (region.record.id, region.record.get_stores());
+        if stores.contains(&to) {
+            let step_count =
+                usize::from(region.record.replica_move.is_some() || region.record.is_fragment);
+            return make_progress(region, step_count);
+        }
+        let is_in_zone =
+            |store: &NodeId| find_store(*store, context).is_ok_and(|it| it.info.zone == *zone);
+        let from = stores.into_iter().find(is_in_zone).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "cannot move region {id} to store {to}: the region has no replica in zone {zone:?}, \
+                 and a replica stays in its zone"
+            ))
+        })?;
+        self.check_store(to, true, &format!("move region {id}"))?;
+        self.start_manual_operation(region, RegionAction::Move { from, to }, context)
+    }
+
+    pub(super) fn plan_transfer(
+        &mut self,
+        key: &Key,
+        to: NodeId,
+        context: &mut Context,
+    ) -> Result<Step, Error> {
+        let region = find_region(key, context)?;
+        let (id, stores) = (region.record.id, region.record.get_stores());
+        if !stores.contains(&to) {
+            let [first, second, third] = stores;
+            return Err(Error::InvalidArgument(format!(
+                "cannot transfer the leadership of region {id} to node {to}: its voters are on \
+                 stores {first}, {second} and {third}"
+            )));
+        }
+        self.check_store(to, false, &format!("transfer the leadership of region {id}"))?;
+        if stores[0] == to && self.operations.is_available(&region) {
+            return make_progress(region, 0);
+        }
+        self.start_manual_operation(region, RegionAction::PreferLeader(to), context)
+    }
+
+    /// Waits for an operation that is in progress, which may be this very one.
+    fn start_manual_operation(
+        &mut self,
+        region: Region,
+        action: RegionAction,
+        context: &mut Context,
+    ) -> Result<Step, Error> {
+        self.check_majority(&region)?;
+        self.start_cooldown(region.record.id, context.now + MANUAL_COOLDOWN);
+        if self.operations.is_available(&region) {
+            self.operations.start(&region, action, context);
+        }
+        make_progress(region, 1)
+    }
+
+    fn check_majority(&self, region: &Region) -> Result<(), Error> {
+        let stores @ [first, second, third] = region.record.get_stores();
+        if !self.conditions.has_live_majority(stores) {
+            return Err(Error::InvalidArgument(format!(
+                "region {} has no majority: fewer than 2 of its stores {first}, {second} and {third} are up",
+                region.record.id
+            )));
+        }
+        Ok(())
+    }
+
+    fn check_store(&self, store: NodeId, is_receiving: bool, purpose: &str) -> Result<(), Error> {
+        let problem = match self.conditions.get(store) {
+            condition if !condition.is_up => "is down",
+            condition if !condition.is_healthy => "is not healthy",
+            condition if condition.is_leaving => "is draining or removed",
+            condition if condition.is_full && is_receiving => "has a nearly full disk",
+            _ => return Ok(()),
+        };
+        Err(Error::InvalidArgument(format!("cannot {purpose}: store {store} {problem}")))
+    }
+}
