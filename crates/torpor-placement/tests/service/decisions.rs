@@ -103,7 +103,7 @@ fn only_unfinalized_commits_outlive_the_collection_point() {
 #[test]
 fn recovery_refuses_unknown_versions_and_malformed_records() {
     assert!(matches!(Recovery::new().replay(&[9, 0]), Err(RecoveryError::UnsupportedVersion(9))));
-    for record in [&[][..], &[1], &[1, 99], &[1, 0, 0]] {
+    for record in [&[][..], &[2], &[2, 99], &[2, 0, 0]] {
         assert!(matches!(Recovery::new().replay(record), Err(RecoveryError::Corrupt(_))));
     }
 }
