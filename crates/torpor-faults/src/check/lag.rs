@@ -25,7 +25,7 @@ pub fn check_lag(
     let mut monitors: HashMap<&str, Monitor> = HashMap::new();
     // `u64::MAX` while the key is exempt.
     let mut exemption_ends_us = vec![records[0].time_us; keys.len()];
-    let mut fault = "no injected fault";
+    let mut fault = "no recorded fault";
     for Record { time_us, event } in records {
         // Each sample is a monitor, a key index and the resolved timestamp that it had until now.
         let mut samples: Vec<(&str, usize, Timestamp)> = Vec::new();

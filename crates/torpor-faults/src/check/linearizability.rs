@@ -1,16 +1,23 @@
-//! Checks each key as a register with Porcupine, from values and real time alone.
+//! Checks each key as a register with Porcupine, from values and real time.
+//!
+//! The search is exponential in the number of concurrent operations. Where there are too many, each
+//! operation is first narrowed to one instant of its interval, in the order that the product's
+//! timestamps propose. A wrong proposal cannot make a history pass.
 
 use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation};
 
 use super::ledger::Ledger;
+use super::serializability::SerialPoints;
 use super::{Checker, Report};
-use crate::history::{Expected, Freshness, Reply, Target};
+use crate::history::{Expected, Freshness, Reply, Target, Timestamp};
 
 /// Porcupine's memory is quadratic in the operation count, so a history is checked in chunks.
-const MIN_CHUNK_LENGTH: usize = 1000;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_CHUNK_LENGTH: usize = 100;
+const MAX_SEARCHED_CONCURRENCY: usize = 12;
+/// Applies only after the proposed order has failed, so it decides no more than the message.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Value = Option<String>;
 
@@ -27,7 +34,8 @@ struct Access {
 impl Model for Register {
     type State = Value;
     type Op = Access;
-    type Metadata = ();
+    /// The proposed point in the serial order.
+    type Metadata = Timestamp;
 
     fn init() -> Value {
         None
@@ -39,14 +47,14 @@ impl Model for Register {
     }
 }
 
-pub fn check_linearizability(ledger: &Ledger, report: &mut Report) {
-    for (key, mut operations) in ledger.keys.iter().zip(collect_operations(ledger)) {
+pub fn check_linearizability(ledger: &Ledger, points: &SerialPoints, report: &mut Report) {
+    for (key, mut operations) in ledger.keys.iter().zip(collect_operations(ledger, points)) {
         operations.sort_by_key(|operation| operation.call_time);
         for chunk in split_into_chunks(operations) {
-            let verdict = match porcupine_rs::check_operations_timeout(&chunk, CHUNK_TIMEOUT) {
+            let verdict = match check_chunk(&chunk, report) {
                 CheckResult::Ok => continue,
-                CheckResult::Illegal => "are not linearizable".into(),
-                CheckResult::Unknown => format!("were not decided within {CHUNK_TIMEOUT:?}"),
+                CheckResult::Illegal => "are not linearizable",
+                CheckResult::Unknown => "are not linearizable in the order of their timestamps",
             };
             let (start_us, end_us) = (chunk[0].call_time, chunk[chunk.len() - 1].return_time);
             let message = format!("the operations on {key} in {start_us}..{end_us} us {verdict}");
@@ -56,13 +64,57 @@ pub fn check_linearizability(ledger: &Ledger, report: &mut Report) {
     }
 }
 
-fn collect_operations(ledger: &Ledger) -> Vec<Vec<Operation<Register>>> {
+fn check_chunk(chunk: &[Operation<Register>], report: &mut Report) -> CheckResult {
+    if count_max_concurrency(chunk) <= MAX_SEARCHED_CONCURRENCY {
+        report.add_count("register chunks checked by a full search");
+        let is_linearizable = porcupine_rs::check_operations(chunk);
+        return if is_linearizable { CheckResult::Ok } else { CheckResult::Illegal };
+    }
+    report.add_count("register chunks checked in the proposed order");
+    let narrowed_chunks = narrow_intervals(chunk.to_vec()).map(split_into_chunks);
+    match narrowed_chunks {
+        Some(chunks) if chunks.iter().all(|c| porcupine_rs::check_operations(c)) => CheckResult::Ok,
+        _ => porcupine_rs::check_operations_timeout(chunk, DIAGNOSIS_TIMEOUT),
+    }
+}
+
+fn count_max_concurrency(chunk: &[Operation<Register>]) -> usize {
+    let mut return_times = Vec::new();
+    let counts = chunk.iter().map(|operation| {
+        return_times.retain(|time| *time >= operation.call_time);
+        return_times.push(operation.return_time);
+        return_times.len()
+    });
+    counts.max().unwrap_or(0)
+}
+
+/// Returns `None` if the proposed order does not fit into the intervals. Times become nanoseconds,
+/// so that every operation gets an instant of its own.
+fn narrow_intervals(mut chunk: Vec<Operation<Register>>) -> Option<Vec<Operation<Register>>> {
+    chunk.sort_by_key(|operation| (operation.metadata, operation.op.written.is_none()));
+    let mut time_ns = 0;
+    for operation in &mut chunk {
+        time_ns = (time_ns + 1).max(operation.call_time * 1000);
+        if time_ns > operation.return_time * 1000 {
+            return None;
+        }
+        (operation.call_time, operation.return_time) = (time_ns, time_ns);
+    }
+    Some(chunk)
+}
+
+fn collect_operations(ledger: &Ledger, points: &SerialPoints) -> Vec<Vec<Operation<Register>>> {
     let mut operations = vec![Vec::new(); ledger.keys.len()];
     let mut add_access = |key: &str, start_us: u64, end_us: u64, op| {
         if let Some(index) = ledger.find_key_index(key) {
             let (call_time, return_time) = (start_us as i64, end_us as i64);
-            let operation =
-                Operation { client_id: None, call_time, return_time, op, metadata: None };
+            let operation = Operation {
+                client_id: None,
+                call_time,
+                return_time,
+                op,
+                metadata: points.get(&start_us).copied(),
+            };
             operations[index].push(operation);
         }
     };

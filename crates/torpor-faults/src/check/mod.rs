@@ -26,7 +26,7 @@ const MAX_VIOLATIONS_PER_CHECKER: usize = 5;
 pub enum Checker {
     /// A transaction has one outcome, in every reply and every feed.
     Outcomes,
-    /// Each key is a linearizable register. This uses no timestamp of the product.
+    /// Each key is a linearizable register.
     Linearizability,
     /// Replaying the transactions in timestamp order explains every reply.
     Serializability,
@@ -87,8 +87,8 @@ pub fn check_history(records: &[Record], lag_limit: Option<Duration>) -> Result<
     };
     let mut report = Report::default();
     let ledger = Ledger::build(records, keys, *final_ts, &mut report)?;
-    linearizability::check_linearizability(&ledger, &mut report);
-    serializability::check_strict_serializability(&ledger, &mut report);
+    let points = serializability::check_strict_serializability(&ledger, &mut report);
+    linearizability::check_linearizability(&ledger, &points, &mut report);
     feed::check_feeds(records, &ledger, &mut report);
     outage::check_outages(records, &ledger, &mut report);
     lag::check_lag(records, keys, lag_limit, &mut report);

@@ -5,7 +5,7 @@
 //! bounds, so choosing the earliest point for each such read finds a valid order if one exists.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, HashMap};
 
 use anyhow::{Context, Result, ensure};
 
@@ -16,6 +16,9 @@ use crate::history::{Expected, Freshness, Reply, Row, Target, Timestamp};
 
 /// Allows for a gRPC store's clock, which sets the bound of a stale read.
 const STALENESS_CLOCK_TOLERANCE_MS: u64 = 250;
+
+/// The point of each operation in the serial order, by the operation's unique start time.
+pub type SerialPoints = HashMap<u64, Timestamp>;
 
 /// Where an operation can take effect in the serial order.
 enum Position<'a> {
@@ -37,7 +40,7 @@ struct Step<'a> {
     operation: &'a dyn std::fmt::Debug,
 }
 
-pub fn check_strict_serializability(ledger: &Ledger, report: &mut Report) {
+pub fn check_strict_serializability(ledger: &Ledger, report: &mut Report) -> SerialPoints {
     let mut steps = Vec::new();
     let mut add_step = |start_us, end_us, operation, position: Result<_>| match position {
         Ok(position) => steps.push(Step { start_us, end_us, position, operation }),
@@ -57,7 +60,7 @@ pub fn check_strict_serializability(ledger: &Ledger, report: &mut Report) {
             add_step(txn.start_us, txn.end_us, txn, position);
         }
     }
-    check_real_time_order(ledger, steps, report);
+    check_real_time_order(ledger, steps, report)
 }
 
 fn check_read<'a>(ledger: &Ledger, operation: &ReadOperation<'a>) -> Result<Position<'a>> {
@@ -147,7 +150,12 @@ fn is_same_row(version: Option<Version>, row: Option<&Row>) -> bool {
             .is_none_or(|ts| version.is_some_and(|v| v.commit_ts == ts))
 }
 
-fn check_real_time_order(ledger: &Ledger, mut steps: Vec<Step>, report: &mut Report) {
+fn check_real_time_order(
+    ledger: &Ledger,
+    mut steps: Vec<Step>,
+    report: &mut Report,
+) -> SerialPoints {
+    let mut points = SerialPoints::new();
     steps.sort_by_key(|step| step.start_us);
     let mut running_steps = BinaryHeap::new();
     // The latest point of any step that has ended, and the index of that step.
@@ -166,7 +174,10 @@ fn check_real_time_order(ledger: &Ledger, mut steps: Vec<Step>, report: &mut Rep
             Position::Observation { key, row } => find_earliest_point(ledger, key, row, bound),
         };
         match point {
-            Some(point) => running_steps.push(Reverse((step.end_us, point, index))),
+            Some(point) => {
+                running_steps.push(Reverse((step.end_us, point, index)));
+                points.insert(step.start_us, point);
+            }
             None => {
                 let (operation, earlier) = (step.operation, steps[bound_index].operation);
                 let current = match step.position {
@@ -181,6 +192,7 @@ fn check_real_time_order(ledger: &Ledger, mut steps: Vec<Step>, report: &mut Rep
             }
         }
     }
+    points
 }
 
 /// Returns the lowest timestamp from `bound` on at which `key` reads as `row`.

@@ -121,7 +121,7 @@ fn stale_read_and_lost_write_fail() {
 
 #[test]
 fn stale_read_fails_at_every_position_of_a_chunked_history() {
-    for correct_read_count in 995..1002 {
+    for correct_read_count in 95..102 {
         let mut history = History::new();
         for _ in 0..correct_read_count {
             history.add_get("a", Some(build_row("a", 2, 20)));
@@ -129,6 +129,24 @@ fn stale_read_fails_at_every_position_of_a_chunked_history() {
         history.clone().add_get("a", Some(build_row("a", 2, 20))).assert_failing_checkers(&[]);
         let expected = [Checker::Linearizability, Checker::RealTimeOrder];
         history.add_get("a", None).assert_failing_checkers(&expected);
+    }
+}
+
+#[test]
+fn stale_read_fails_among_many_concurrent_writes() {
+    let failure = [Checker::Linearizability, Checker::RealTimeOrder];
+    for (row, expected) in [(build_row("a", 30, 30), &[][..]), (build_row("a", 1, 10), &failure)] {
+        let mut history = History::new();
+        for txn in (30..50).rev() {
+            let request = Request::Commit(build_puts(txn, &["a"]));
+            history.add_event(Event::Request { id: txn + 100, request });
+        }
+        history.add_get("a", Some(row));
+        for txn in 30..50 {
+            let reply = Reply::Committed(build_ts(txn));
+            history.add_event(Event::Reply { id: txn + 100, reply });
+        }
+        history.assert_failing_checkers(expected);
     }
 }
 

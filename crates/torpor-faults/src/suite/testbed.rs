@@ -207,8 +207,9 @@ impl Testbed {
                 && !self.cluster.is_node_running(&node.name)?
             {
                 let log = read_log(node)?;
-                let last_lines: Vec<_> = log.lines().rev().take(3).collect();
-                bail!("{} has exited by itself; its last lines are {last_lines:?}", node.name);
+                let cause_offset = log.rfind("panicked").max(log.rfind("error: ")).unwrap_or(0);
+                let cause: Vec<_> = log[cause_offset..].lines().take(2).collect();
+                bail!("{} has exited by itself: {}", node.name, cause.join(" "));
             }
         }
         Ok(())

@@ -1,0 +1,85 @@
+# The fault suite
+
+## Problem
+
+The simulator runs the protocol logic, but not the sockets, threads, files, RocksDB, the gRPC service or the
+Rust client, and its checkers could share a misunderstanding with the code. This suite was written without
+reading those checkers, and judges only what clients receive, the nodes' logs and their metrics.
+
+## The promises
+
+| Source | Promise | Checked by |
+| --- | --- | --- |
+| README | Durability | Every read, and the final read of each key at each replica |
+| README | Fresh reads at any replica; refusal otherwise | `linearizability`, `real_time_order`, `outage` |
+| README | Resolved timestamps never decrease, and nothing commits at or below one | `feed` |
+| README | A lag of at most 3 s with a majority; a stall without, of that region only | `lag`, `outage`, and a wait for every other region |
+| README, architecture | Silence, also with a follower down; reads wake nothing; one check per pair and round | Metrics, in `silence` |
+| README | Strict serializability, with scans | `serializability`, `real_time_order` |
+| README | No safety property depends on a clock | Not here: the nodes share one clock |
+| API | Past reads are exact, stale reads bounded, and all pages of a scan one snapshot | `serializability` |
+| API | A pinned read is served by that store or fails | `serializability` |
+| API | A failed condition returns the actual value | `serializability`, `real_time_order` |
+| API | A resent commit returns its first outcome; a conflict writes nothing | `outcomes` |
+| Rust client | Only `OutcomeUnknown` can have had an effect | `outcomes` |
+| CLI | Each transaction has its own commit timestamp | `outcomes` |
+| API | The feed is complete, ordered and whole, survives failures and resumes exactly | `feed` |
+| API | The 10-minute and 1-hour windows, `Batch`, the size limits | Not here |
+| Architecture | Old and empty disks never vote, acknowledge or answer | `outage`, in the four disk scenarios |
+| Log | A torn tail recovers; a flipped bit stops the store and names the file | `damaged-data` |
+
+## Decisions
+
+**A proxy, not network namespaces.** Namespaces need root or unprivileged user namespaces, which CI often lacks.
+The proxy listens on the nodes' own ports at `127.0.0.2`, and learns both ends of a peer connection from its first
+frame. It holds bytes back during a cut, so every repair also delivers old messages. It cannot show TCP's
+retransmission backoff, and it will need another way to identify the dialer on encrypted connections.
+
+**One clock for each history.** Merging histories from several machines means widening every interval by the clock
+error, which hides exactly the short stale reads. Each recorder instead has its own keys in the shared regions.
+
+**Timestamps as the proposed serial order.** Searching for a serial order is NP-complete, and inferring one from
+dependencies handles scans and deletes poorly. Past reads and the feed make the timestamp order part of the API, so
+the checker verifies that order. Reads without a timestamp take the earliest point that fits.
+
+**Refusal is checked separately.** A cut-off replica that answers with a value that happens to be current passes
+every consistency check. `outage` rejects the answer itself.
+
+**A torn tail needs an isolated store.** Truncating the log of a store that was just killed removes batches that it
+has acknowledged, which is an old disk. The store is first cut off until it has synced batches that nobody has
+heard of.
+
+## Findings
+
+No violation was found in the product: 2 long runs of all scenarios (149,000 acknowledged transactions and 580,000
+reads), and 2 recorders with 200 clients each through the loss of a store and twice of every process.
+
+Cutting a leader's store off costs more lag than killing it: 1.24 s against 0.85 s, and 1.38 s against 0.79 s for a
+zone. The cause was not isolated. The extra 0.4-0.6 s matches the consumer's 500 ms wait before it tries another
+replica, since a cut-off store still answers the consumer.
+
+Two defects were in the suite itself:
+
+- **Porcupine did not finish.** With 24 clients it took seconds. With 200, outages leave dozens of operations pending
+  on one key, and the check was stopped after 300 s. Chunks with more than 12 concurrent operations (68 of 1,501) are
+  now narrowed to the proposed order first. Both histories then took 4.6 s together. A timeout
+  instead would have made the verdict depend on the machine.
+- **SIGSTOP returns before the threads stop**, so a paused store could have served a read inside its declared outage.
+  This was found by review, not by a failure. The suite now waits until every thread is stopped.
+
+## Does it catch bugs?
+
+`check/tests.rs` shows each checker rejecting an altered history. In addition, each of these changes was made to the
+product once, and run against one scenario of the short form. All nine runs failed.
+
+| Change | Scenario | Failure |
+| --- | --- | --- |
+| A leader answers a get without confirming its term | `partitions` | `linearizability`, `real_time_order`, `outage` |
+| A follower does not wait for the read index | `crashes` | `linearizability`, `real_time_order`, `serializability` |
+| Read sets are not validated | `mixed` | `serializability` |
+| Retry records are ignored | `mixed` | `outcomes`, and four other checkers |
+| A leader resolves without an acknowledgement | `partitions` | The isolated replica advanced |
+| Locks do not hold the resolved timestamp back | `mixed` | The store's own assertion |
+| Witnesses never object | `old-store-disk` | The store's own assertion |
+| Witnesses never object | `old-placement-disk` | `outage` |
+| The log's checksums are ignored | `damaged-data` | The store did not recover from a torn tail |
