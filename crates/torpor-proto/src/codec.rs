@@ -2,8 +2,12 @@
 //!
 //! Enum variants are encoded by position. Append new variants, and never reorder them.
 
-use serde::Serialize;
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use postcard::experimental::serialized_size;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -14,7 +18,8 @@ pub enum DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    let size = serialized_size(value).expect("every type has a known length");
+    let mut buffer = Vec::with_capacity(size);
     encode_into(value, &mut buffer);
     buffer
 }
@@ -29,4 +34,24 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
         (value, []) => Ok(value),
         (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
     }
+}
+
+thread_local! {
+    /// The input of the [`decode_shared`] call in progress. Serde has no other way to pass it down.
+    static SHARED_INPUT: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
+
+/// Is [`decode`], except that the keys and values of mutations refer to `bytes` and keep it alive.
+pub fn decode_shared<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, DecodeError> {
+    SHARED_INPUT.set(Some(bytes.clone()));
+    let result = decode(bytes);
+    SHARED_INPUT.set(None);
+    result
+}
+
+pub(crate) fn deserialize_shared<'de, D: Deserializer<'de>>(input: D) -> Result<Bytes, D::Error> {
+    SHARED_INPUT.with_borrow(|shared| match shared {
+        Some(shared) => <&[u8]>::deserialize(input).map(|slice| shared.slice_ref(slice)),
+        None => Bytes::deserialize(input),
+    })
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::deserialize_shared;
 use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
@@ -11,8 +12,15 @@ use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mutation {
-    Put { key: Key, value: Value },
-    Delete { key: Key },
+    Put {
+        #[serde(deserialize_with = "deserialize_shared")]
+        key: Key,
+        #[serde(deserialize_with = "deserialize_shared")]
+        value: Value,
+    },
+    Delete {
+        key: Key,
+    },
 }
 
 impl Mutation {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use torpor_proto::{KeyRange, RegionId, Timestamp, codec};
 use torpor_store::engine::WriteBatch;
 
@@ -23,6 +23,8 @@ use crate::format::{
 };
 
 const VERSIONS_PER_PARTITION: usize = 1024;
+/// Bounds the work of the next reader of a partition, which can be a worker.
+const MAX_UNSORTED_VERSIONS: usize = 2 * VERSIONS_PER_PARTITION;
 const CHUNK_BYTES: usize = 16 << 10;
 /// The memory of one index entry, whose node or table is about two thirds full.
 const VERSION_ENTRY_BYTES: usize = size_of::<(EngineKey, Location)>() * 3 / 2;
@@ -46,6 +48,9 @@ pub struct WriteBuffer {
 struct Partition {
     arena: Arena,
     versions: BTreeMap<EngineKey, Location>,
+    /// The versions that no reader has needed yet. An append touches one cache line, where an
+    /// insertion touches a dozen, and most are first read by the flush, which sorts them together.
+    unsorted_versions: Vec<(EngineKey, Location)>,
     retry_records: HashTable<RetryEntry>,
 }
 
@@ -98,6 +103,23 @@ impl Partition {
     }
 }
 
+/// Locks `partition` for reading, with every version that was inserted before the call in `versions`.
+fn read_sorted(partition: &RwLock<Partition>) -> RwLockReadGuard<'_, Partition> {
+    let guard = partition.read();
+    if guard.unsorted_versions.is_empty() {
+        return guard;
+    }
+    drop(guard);
+    let mut guard = partition.write();
+    let unsorted = std::mem::take(&mut guard.unsorted_versions);
+    if unsorted.len() > guard.versions.len() / 4 {
+        guard.versions.append(&mut unsorted.into_iter().collect());
+    } else {
+        guard.versions.extend(unsorted);
+    }
+    RwLockWriteGuard::downgrade(guard)
+}
+
 impl WriteBuffer {
     pub fn new(flush_number: u64, boundaries: Vec<EngineKey>) -> Self {
         Self {
@@ -117,7 +139,7 @@ impl WriteBuffer {
         let mut boundaries = Vec::new();
         let mut version_count = 0;
         for partition in &self.partitions {
-            for key in partition.read().versions.keys() {
+            for key in read_sorted(partition).versions.keys() {
                 version_count += 1;
                 if version_count % VERSIONS_PER_PARTITION == 0 {
                     boundaries.push(EngineKey::from_slice(&get_row_prefix(key)[1..]));
@@ -143,7 +165,7 @@ impl WriteBuffer {
     }
 
     pub fn count_versions(&self) -> u64 {
-        self.partitions.iter().map(|partition| partition.read().versions.len() as u64).sum()
+        self.partitions.iter().map(|partition| read_sorted(partition).versions.len() as u64).sum()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -173,9 +195,12 @@ impl WriteBuffer {
                 let parts = [&start[..], &encoded, mutation.value().map_or(&[], |value| value)];
                 added_bytes += VERSION_ENTRY_BYTES + if key.spilled() { key.capacity() } else { 0 };
                 let partition = &mut *self.partitions[self.find_partition(&key)].write();
-                partition
-                    .versions
-                    .insert(key, partition.arena.append_parts(&parts, &mut added_bytes));
+                let location = partition.arena.append_parts(&parts, &mut added_bytes);
+                if partition.unsorted_versions.len() < MAX_UNSORTED_VERSIONS {
+                    partition.unsorted_versions.push((key, location));
+                } else {
+                    partition.versions.insert(key, location);
+                }
             }
         }
         for record in &batch.retry_records {
@@ -212,7 +237,7 @@ impl WriteBuffer {
         version_key: &[u8],
         decode: impl FnOnce(&[u8], &[u8]) -> T,
     ) -> Option<T> {
-        let partition = self.partitions[self.find_partition(version_key)].read();
+        let partition = read_sorted(&self.partitions[self.find_partition(version_key)]);
         let mut versions = partition.versions.range::<[u8], _>((Included(version_key), Unbounded));
         let (key, location) = versions.next()?;
         key.starts_with(get_row_prefix(version_key))
@@ -222,7 +247,7 @@ impl WriteBuffer {
     /// Returns the first version key in `bounds`, or the last.
     pub fn find_edge(&self, bounds: &Bounds, is_last: bool) -> Option<EngineKey> {
         let find_in_partition = |partition: &RwLock<Partition>| {
-            let partition = partition.read();
+            let partition = read_sorted(partition);
             let mut versions = partition.versions.range::<[u8], _>(to_range(bounds));
             let (key, _) = if is_last { versions.next_back() } else { versions.next() }?;
             Some(EngineKey::from_slice(key))
@@ -238,7 +263,7 @@ impl WriteBuffer {
     /// Visits the versions in `bounds`, in key order.
     pub fn visit_versions(&self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
         for partition in self.get_partitions(bounds) {
-            let partition = partition.read();
+            let partition = read_sorted(partition);
             for (key, location) in partition.versions.range::<[u8], _>(to_range(bounds)) {
                 visit(key, partition.arena.get_bytes(*location));
             }
@@ -267,7 +292,7 @@ impl WriteBuffer {
     pub fn visit_entries(&self, mut visit: impl FnMut(&[u8], &[u8])) {
         let all_retry_records = Bounds::from_range(RETRY_SPACE, &KeyRange::default());
         for partition in &self.partitions {
-            let partition = partition.read();
+            let partition = read_sorted(partition);
             for (key, location) in &partition.versions {
                 visit(key, partition.arena.get_bytes(*location));
             }

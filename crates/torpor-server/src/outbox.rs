@@ -13,7 +13,7 @@ use crate::transport::{Link, Transport};
 
 /// A frame of this size takes no further message.
 const TARGET_FRAME_BYTES: usize = 1 << 20;
-const INITIAL_BUFFER_BYTES: usize = 1 << 10;
+const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 
 /// Where the reply to a request goes.
 pub enum ReplyTarget {

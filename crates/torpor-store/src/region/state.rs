@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
@@ -98,12 +99,12 @@ impl RegionState {
     }
 
     /// Applies the data of a log entry. A new leader's entry is empty, and has no effect.
-    pub fn apply_entry(&mut self, index: LogIndex, data: &[u8]) -> Effects {
+    pub fn apply_entry(&mut self, index: LogIndex, data: &Bytes) -> Effects {
         if data.is_empty() {
             return Effects::default();
         }
         let region = self.descriptor.id;
-        let (epoch, command): (Epoch, Command) = codec::decode(data)
+        let (epoch, command): (Epoch, Command) = codec::decode_shared(data)
             .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
         assert_eq!(epoch, self.descriptor.epoch, "epoch of entry {index} of region {region}");
         self.apply(command)

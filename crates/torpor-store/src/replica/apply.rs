@@ -1,5 +1,6 @@
 //! Applies committed entries, and releases what waited for them.
 
+use bytes::Bytes;
 use torpor_proto::LogIndex;
 
 use super::{Activity, Replica};
@@ -47,7 +48,7 @@ impl Replica {
     }
 
     /// Returns whether the entry changed the region.
-    fn apply_entry(&mut self, index: LogIndex, data: &[u8], context: &mut Context) -> bool {
+    fn apply_entry(&mut self, index: LogIndex, data: &Bytes, context: &mut Context) -> bool {
         let region = self.get_region_id();
         let effects = self.state.apply_entry(index, data);
         if let Some(commit_ts) = effects.commit_ts {
