@@ -7,7 +7,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut compiler = protox::Compiler::new(["proto"])?;
     // With source information, `grpcurl describe` shows the comments.
     compiler.include_source_info(true).include_imports(true);
-    compiler.open_files(["torpor/v1/torpor.proto", "torpor/v1/direct.proto"])?;
+    compiler
+        .open_files(["torpor", "admin", "direct"].map(|name| format!("torpor/v1/{name}.proto")))?;
 
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(

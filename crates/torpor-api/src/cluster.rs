@@ -1,7 +1,7 @@
 //! Conversions of the cluster's status and of a region's description.
 
 use torpor_proto::placement::{ClusterStatus, NodeRole, NodeStatus};
-use torpor_proto::region::ReplicaStatus;
+use torpor_proto::region::{ReplicaMove, ReplicaStatus};
 use torpor_routing::RegionInfo;
 
 use crate::v1;
@@ -53,7 +53,14 @@ impl From<RegionInfo> for v1::GetRegionResponse {
             replicas: replicas.collect(),
             resolved_ts: region.confirmed_ts.unwrap_or_default().0,
             leader_store_id: region.leader.unwrap_or_default().0,
+            replica_move: region.descriptor.replica_move.map(|change| (*change).into()),
         }
+    }
+}
+
+impl From<ReplicaMove> for v1::ReplicaMove {
+    fn from(ReplicaMove { from, to, phase }: ReplicaMove) -> Self {
+        Self { from_store_id: from.store.0, to_store_id: to.store.0, phase: phase.to_string() }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Torpor's gRPC services: the generated code, and conversions to the types of `torpor-proto`.
 
+mod admin;
 mod cluster;
 pub mod direct;
 pub mod error;
@@ -7,7 +8,7 @@ pub mod feed;
 pub mod read;
 pub mod write;
 
-/// The messages, client and server of the public `torpor.v1.Torpor` service.
+/// The messages, client and server of the public `Torpor` and `Admin` services.
 #[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]
 pub mod v1 {
     tonic::include_proto!("torpor.v1");

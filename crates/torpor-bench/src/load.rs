@@ -1,6 +1,7 @@
 //! Decides when a shard starts its operations.
 
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -83,6 +84,9 @@ async fn start_arrivals<S: Store>(
     let mut wake_offset = Duration::ZERO;
     let mut client_index = 0;
     while arrival < duration {
+        if shard.context.is_load_stopped.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         timer.sleep_until(start_time + arrival.max(wake_offset + MIN_WAKE_INTERVAL)).await?;
         wake_offset = start_time.elapsed();
         let rng = &mut *shard.operation_rng.borrow_mut();

@@ -45,6 +45,15 @@ impl ClusterMetrics {
         increases.sum()
     }
 
+    pub fn sum_nodes(&self, name: &str) -> f64 {
+        self.sum_added_nodes(&Self(Vec::new()), name)
+    }
+
+    /// Returns the sum of the metric `name` over the nodes that were added after `earlier`.
+    pub fn sum_added_nodes(&self, earlier: &Self, name: &str) -> f64 {
+        self.0.iter().skip(earlier.0.len()).flatten().filter_map(|metrics| metrics.get(name)).sum()
+    }
+
     /// Returns the CPU time of all nodes, or `None` if that of any node is unknown.
     pub fn get_cpu_since(&self, earlier: &Self) -> Option<Duration> {
         let increases = self.0.iter().zip(&earlier.0).map(|(now, before)| {

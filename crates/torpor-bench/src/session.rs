@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -89,6 +89,7 @@ impl<S: Store> Session<S> {
             encoder: ValueEncoder::new(&workload.values, workload.seed),
             scan_limit: workload.reads.scan_limit,
             timeout: options.timeout,
+            is_load_stopped: AtomicBool::new(false),
             key_space: key_space.clone(),
         });
         let mut session = Self {
@@ -242,11 +243,18 @@ impl<S: Store> Session<S> {
         };
         timeline.push(self.take_interval());
         Ok(Measurements {
-            duration: sending_durations.into_iter().fold(duration, Duration::max),
+            duration: sending_durations
+                .into_iter()
+                .fold(INTERVAL * timeline.len() as u32 - INTERVAL, Duration::max),
             timeline,
             client_cpu: get_process_cpu() - cpu_before,
             server_cpu: ClusterMetrics::scrape(addresses).await.get_cpu_since(&metrics_before),
         })
+    }
+
+    /// Ends the session's open-loop load before its duration.
+    pub(crate) fn stop_load(&self) {
+        self.context.is_load_stopped.store(true, Ordering::Relaxed);
     }
 
     /// Samples the lag, and closes the current interval if it has ended and is not the last.
@@ -254,7 +262,9 @@ impl<S: Store> Session<S> {
         let checker = &self.context.checker;
         self.recorders[0].lock().resolved_lag.record(compute_lag(checker.get_resolved_ts()));
         let interval_end = INTERVAL * (timeline.len() as u32 + 1);
-        if interval_end < schedule.duration && interval_end <= schedule.start_time.elapsed() {
+        let is_last = interval_end >= schedule.duration
+            || self.context.is_load_stopped.load(Ordering::Relaxed);
+        if !is_last && interval_end <= schedule.start_time.elapsed() {
             let interval = self.take_interval();
             (self.on_progress)(Progress::Load {
                 elapsed: interval_end,

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub struct RunContext {
     pub scan_limit: u32,
     /// A transaction is not repeated after this time, from its scheduled time.
     pub timeout: Duration,
+    /// Ends an open-loop load before its duration.
+    pub is_load_stopped: AtomicBool,
 }
 
 pub struct Shard<S> {

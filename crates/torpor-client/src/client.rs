@@ -23,7 +23,7 @@ pub type Transaction = torpor_routing::Transaction<DirectNetwork>;
 #[derive(Clone)]
 pub struct Client {
     router: Router<DirectNetwork>,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
 }
 
 #[derive(Clone, Copy, Default)]

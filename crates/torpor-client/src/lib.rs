@@ -23,11 +23,15 @@ mod client;
 mod config;
 mod feed;
 mod network;
+mod operate;
 
 pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;
 pub use feed::Feed;
 pub use network::DirectNetwork;
+pub use torpor_proto::operator::{
+    ClusterSettings, NodeList, NodeState, NodeSummary, Progress, Setting,
+};
 pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
 pub use torpor_proto::read::Row;
 pub use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, Txn};
@@ -35,6 +39,7 @@ pub use torpor_proto::{
     Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
 pub use torpor_routing::{
-    Checkpoint, CommitRequest, Delivery, FeedEvent, FeedOptions, FeedStart, Freshness, GetResult,
-    MultiGetResult, ReadOptions, RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
+    Checkpoint, ClusterChange, CommitRequest, Delivery, FeedEvent, FeedOptions, FeedStart,
+    Freshness, GetResult, MultiGetResult, ReadOptions, RegionInfo, RegionTable, Scan, ScanPage,
+    ScanRow,
 };

@@ -20,7 +20,7 @@ pub struct LocalCluster {
     pub(crate) manifest: Manifest,
     /// If false, dropping this value kills the nodes.
     pub(crate) is_detached: bool,
-    pub(crate) _port_reservation: Option<PortReservation>,
+    pub(crate) port_reservations: Vec<PortReservation>,
 }
 
 impl LocalCluster {
@@ -28,7 +28,7 @@ impl LocalCluster {
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let manifest = read_manifest(directory.as_ref())?;
         let directory = directory.as_ref().canonicalize()?;
-        Ok(Self { directory, manifest, is_detached: true, _port_reservation: None })
+        Ok(Self { directory, manifest, is_detached: true, port_reservations: Vec::new() })
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -57,6 +57,13 @@ impl LocalCluster {
     pub async fn kill_node(&self, name: &str) -> Result<()> {
         let has_exited = stop_processes(self.find_process(name)?.as_slice(), Signal::KILL).await?;
         ensure!(has_exited, "{name} has not exited within {EXIT_TIMEOUT:?} of SIGKILL");
+        Ok(())
+    }
+
+    /// Sends SIGTERM, and returns once the node has handed over its leadership and exited.
+    pub async fn stop_node(&self, name: &str) -> Result<()> {
+        let has_exited = stop_processes(self.find_process(name)?.as_slice(), Signal::TERM).await?;
+        ensure!(has_exited, "{name} has not exited within {EXIT_TIMEOUT:?} of SIGTERM");
         Ok(())
     }
 
@@ -90,7 +97,8 @@ impl LocalCluster {
     /// Stops every node, paused ones included, and keeps the data.
     pub async fn down(&self) -> Result<()> {
         let processes = self.find_processes()?;
-        let has_exited = stop_processes(&processes, Signal::TERM).await?
+        // SIGTERM would make each node wait for the others to take over.
+        let has_exited = stop_processes(&processes, Signal::INT).await?
             || stop_processes(&processes, Signal::KILL).await?;
         ensure!(has_exited, "a node has not exited within {EXIT_TIMEOUT:?} of SIGKILL");
 
@@ -118,7 +126,9 @@ impl LocalCluster {
     }
 
     fn find_processes(&self) -> Result<Vec<Process>> {
-        Ok(Process::find_all(&self.manifest.nodes)?.into_iter().flatten().collect())
+        // Another process can have added stores.
+        let manifest = read_manifest(&self.directory).unwrap_or_else(|_| self.manifest.clone());
+        Ok(Process::find_all(&manifest.nodes)?.into_iter().flatten().collect())
     }
 
     /// Kills every node, and blocks until they have exited, so that their files can be deleted.
@@ -143,7 +153,7 @@ impl Drop for LocalCluster {
     }
 }
 
-fn read_manifest(directory: &Path) -> Result<Manifest> {
+pub(crate) fn read_manifest(directory: &Path) -> Result<Manifest> {
     Manifest::read(directory)?.with_context(|| {
         format!(
             "{} holds no local cluster; pass its --data-dir, or create one with `torpor cluster up`",

@@ -10,12 +10,12 @@ use torpor_client::{Client, ClientConfig, ClusterStatus};
 
 use crate::manifest::{DirectoryLock, MANIFEST_FILE, Manifest};
 use crate::ports::check_address_is_free;
-use crate::process::{Process, raise_open_file_limit, read_log_tail};
+use crate::process::{Process, raise_open_file_limit};
 use crate::{ClusterOptions, LocalCluster, Node, PortReservation, Role, ZONES};
 
 /// Enough for hundreds of stores or millions of regions. A node's exit ends the wait at once.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
-const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The paths that an unfinished creation has added. Dropping it deletes them.
 #[derive(Default)]
@@ -78,19 +78,19 @@ impl LocalCluster {
             rollback.add_cluster_files(&directory, &manifest.nodes)?;
         }
 
-        let mut cluster =
-            Self { directory, manifest, is_detached: false, _port_reservation: port_reservation };
-        let mut processes = Vec::new();
-        for node in &mut cluster.manifest.nodes {
+        let port_reservations = Vec::from_iter(port_reservation);
+        let mut cluster = Self { directory, manifest, is_detached: false, port_reservations };
+        let mut started = Vec::new();
+        for node in cluster.manifest.nodes.iter_mut().filter(|node| !node.is_removed()) {
             let process = Process::spawn(node, options.is_detached)?;
             node.pid = process.pid as u32;
-            processes.push(process);
+            started.push((node.clone(), process));
         }
         cluster.manifest.write(&lock)?;
         drop(lock);
 
         let status = tokio::select! {
-            error = wait_for_exit(&cluster.manifest.nodes, &processes) => return Err(error),
+            error = wait_for_exit(&started) => return Err(error),
             status = cluster.start_serving(options, is_new) => status?,
         };
         cluster.record_node_ids(&status)?;
@@ -141,9 +141,9 @@ impl LocalCluster {
             None => client.insert(Client::connect(ClientConfig::new(self.get_endpoints())).await?),
         };
         let status = client.get_status().await?;
-        let up_count = status.nodes.iter().filter(|node| node.is_up).count();
-        let node_count = self.manifest.nodes.len();
-        ensure!(up_count >= node_count, "{up_count} of {node_count} nodes are up");
+        for node in self.manifest.nodes.iter().filter(|node| !node.is_removed()) {
+            find_node_id(&status, node)?;
+        }
         let (led_count, total) =
             (status.regions.active + status.regions.hibernated, status.regions.total);
         ensure!(total > 0 && led_count >= total, "{led_count} of {total} regions have a leader");
@@ -152,17 +152,18 @@ impl LocalCluster {
     }
 
     fn record_node_ids(&mut self, status: &ClusterStatus) -> Result<()> {
-        for node in &mut self.manifest.nodes {
-            // A store that has rejoined has several IDs, of which only the current one is up.
-            node.id = (status.nodes.iter())
-                .find(|other| other.is_up && node.has_client_port(&other.info.addresses.client))
-                .with_context(|| format!("the cluster has no node at {}", node.address))?
-                .info
-                .id
-                .0;
+        for node in self.manifest.nodes.iter_mut().filter(|node| !node.is_removed()) {
+            node.id = find_node_id(status, node)?;
         }
         self.manifest.write(&DirectoryLock::acquire(&self.directory)?)
     }
+}
+
+/// A node that has rejoined has had several IDs, of which only the current one is up.
+fn find_node_id(status: &ClusterStatus, node: &Node) -> Result<u32> {
+    let mut up_nodes = status.nodes.iter().rev().filter(|other| other.is_up);
+    let found = up_nodes.find(|other| node.has_client_port(&other.info.addresses.client));
+    Ok(found.with_context(|| format!("{} is not up", node.name))?.info.id.0)
 }
 
 fn plan_cluster(
@@ -195,18 +196,19 @@ fn check_can_reopen(directory: &Path, manifest: &Manifest) -> Result<()> {
         );
     }
     ensure!(
-        manifest.nodes.iter().all(|node| node.id != 0),
+        manifest.nodes.iter().any(|node| node.id != 0),
         "the creation of the cluster in {directory} was interrupted; delete the directory"
     );
     Ok(())
 }
 
-/// Returns the error to report once any of `processes` has exited.
-async fn wait_for_exit(nodes: &[Node], processes: &[Process]) -> anyhow::Error {
+/// Returns the error to report once any of the processes has exited, unless its node was removed.
+pub(crate) async fn wait_for_exit(started: &[(Node, Process)]) -> anyhow::Error {
     loop {
-        if let Some(index) = processes.iter().position(|process| !process.is_running()) {
-            let node = &nodes[index];
-            return anyhow!("{} exited during startup:\n{}", node.name, read_log_tail(node));
+        if let Some((node, _)) =
+            started.iter().find(|(node, process)| !process.is_running() && !node.is_removed())
+        {
+            return anyhow!("{} exited during startup:\n{}", node.name, node.read_log_tail());
         }
         tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
     }

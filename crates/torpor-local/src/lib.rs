@@ -3,6 +3,7 @@
 //! A cluster lives in one directory: `cluster.json`, and a data directory and a log for each node.
 //! Nothing supervises the nodes, so a node that is killed stays down until it is started again.
 
+mod add_store;
 mod cluster;
 mod launch;
 mod manifest;

@@ -11,6 +11,8 @@ use crate::options::{get_default_memory, get_default_worker_count};
 use crate::{ClusterOptions, PORTS_PER_NODE, ZONES};
 
 pub(crate) const MANIFEST_FILE: &str = "cluster.json";
+/// A removed node leaves this file in its data directory.
+const REMOVAL_FILE: &str = "REMOVED";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -98,6 +100,11 @@ impl Node {
         address.rsplit(':').next() == self.address.rsplit(':').next()
     }
 
+    /// Returns whether the node has learned of its removal from the cluster, and so cannot start.
+    pub fn is_removed(&self) -> bool {
+        self.data_dir.join(REMOVAL_FILE).exists()
+    }
+
     pub(crate) fn get_addresses(&self) -> [&str; PORTS_PER_NODE] {
         [&self.address, &self.peer_address, &self.http_address]
     }
@@ -132,12 +139,33 @@ impl Manifest {
         let member_addresses = manifest.list_addresses(Role::Placement).join(",");
         let memory = get_default_memory(store_count);
         let worker_count = get_default_worker_count(store_count);
-        for store in manifest.nodes.iter_mut().filter(|node| node.role == Role::Store) {
-            store.set_flag("--endpoints", member_addresses.clone());
-            store.set_flag("--memory", memory.clone());
-            store.set_flag("--workers", worker_count.to_string());
+        for node in &mut manifest.nodes {
+            // A member uses them to rejoin after it has lost its disk.
+            node.set_flag("--endpoints", member_addresses.clone());
+            if node.role == Role::Store {
+                node.set_flag("--memory", memory.clone());
+                node.set_flag("--workers", worker_count.to_string());
+            }
         }
         Ok(manifest)
+    }
+
+    /// Appends a store with the settings of the last one.
+    pub fn add_store(
+        &mut self,
+        directory: &Path,
+        zone: &str,
+        first_port: u16,
+    ) -> Result<&mut Node> {
+        let template = self.nodes.last().context("the cluster has no nodes")?;
+        let mut store = Node::new(Role::Store, self.endpoints.len(), first_port.into(), directory)?;
+        let own_flags = std::mem::replace(&mut store.command, template.command.clone());
+        own_flags[2..].chunks(2).for_each(|pair| store.set_flag(&pair[0], pair[1].clone()));
+        store.zone = zone.to_owned();
+        store.set_flag("--zone", zone.to_owned());
+        self.endpoints.push(store.address.clone());
+        self.nodes.push(store);
+        Ok(self.nodes.last_mut().expect("a node was just added"))
     }
 
     /// Points the nodes at their data in `directory`, so that a copy of a cluster never acts on the
@@ -157,6 +185,9 @@ impl Manifest {
             if let Some(host) = &options.advertise_host {
                 node.set_flag("--advertise", host.clone());
             }
+            if let Some(config_file) = &options.config_file {
+                node.set_flag("--config", format_path(config_file)?);
+            }
             if node.role != Role::Store {
                 continue;
             }
@@ -165,9 +196,6 @@ impl Manifest {
             }
             if let Some(worker_count) = options.worker_count {
                 node.set_flag("--workers", worker_count.to_string());
-            }
-            if let Some(config_file) = &options.config_file {
-                node.set_flag("--config", format_path(config_file)?);
             }
         }
         Ok(())

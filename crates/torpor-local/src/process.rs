@@ -112,12 +112,14 @@ impl Process {
     }
 }
 
-/// Returns the last lines of the log of `node`, which hold the cause of its exit.
-pub(crate) fn read_log_tail(node: &Node) -> String {
-    let log = fs::read(node.get_log_path()).unwrap_or_default();
-    let log = String::from_utf8_lossy(&log);
-    let lines: Vec<_> = log.lines().collect();
-    lines[lines.len().saturating_sub(REPORTED_LOG_LINE_COUNT)..].join("\n")
+impl Node {
+    /// Returns the last lines of the node's log, which hold the cause of an exit.
+    pub fn read_log_tail(&self) -> String {
+        let log = fs::read(self.get_log_path()).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(REPORTED_LOG_LINE_COUNT)..].join("\n")
+    }
 }
 
 /// Raises the soft limit of this process and its children to the hard limit. The usual 1,024 files

@@ -15,6 +15,7 @@ pub mod read;
 pub mod region;
 pub mod request;
 pub mod time;
+mod topology;
 pub mod txn;
 
 pub use error::{Error, ErrorCode};

@@ -15,7 +15,7 @@ pub use feed::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, Re
 pub use gateway::{Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{
-    CommitRequest, Freshness, GetResult, MultiGetResult, ReadOptions, RegionInfo, Router, Scan,
-    ScanPage, ScanRow,
+    ClusterChange, CommitRequest, Freshness, GetResult, MultiGetResult, ReadOptions, RegionInfo,
+    Router, Scan, ScanPage, ScanRow,
 };
 pub use transaction::Transaction;

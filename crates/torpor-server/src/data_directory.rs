@@ -6,8 +6,10 @@
 //! | `topology` | The addresses of the other nodes |
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
+//! | `set-aside-*/` | The files of an earlier identity whose disk was old. Nothing deletes them |
+//! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |
 //!
-//! The two files hold a line with the format version and a CRC-32, then JSON.
+//! The first two hold a line with the format version and a CRC-32, then JSON.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -16,7 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::{ClusterId, NodeId};
 
 use crate::bootstrap::FoundingPlan;
@@ -24,6 +26,9 @@ use crate::bootstrap::FoundingPlan;
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity";
 const TOPOLOGY_FILE: &str = "topology";
+const REMOVAL_FILE: &str = "REMOVED";
+const LOG_DIRECTORY: &str = "log";
+const ENGINE_DIRECTORY: &str = "engine";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
@@ -41,8 +46,30 @@ pub struct Identity {
     pub membership: Option<Membership>,
     /// A placement member's copy of the plan that created its group.
     pub plan: Option<FoundingPlan>,
+    /// The first three placement members, for a member that has replaced another.
+    pub founders: Option<[NodeInfo; 3]>,
     /// The log exists, and a store's initial regions are durable in its engine.
     pub is_bootstrapped: bool,
+    /// The node whose files this directory held before they were set aside.
+    pub predecessor: Option<Membership>,
+    /// Set once the disk is known to be old: the next start moves the files to this subdirectory.
+    pub set_aside_name: Option<String>,
+}
+
+impl Identity {
+    fn new(role: NodeRole, zone: &str, predecessor: Option<Membership>) -> Self {
+        Self {
+            role,
+            zone: zone.to_owned(),
+            token: rand::random(),
+            membership: None,
+            plan: None,
+            founders: None,
+            is_bootstrapped: false,
+            predecessor,
+            set_aside_name: None,
+        }
+    }
 }
 
 pub struct DataDirectory {
@@ -74,7 +101,10 @@ impl DataDirectory {
             "data directory {path} belongs to zone {0}, not to {zone}; pass --zone {0}",
             identity.zone
         );
-        if identity.is_bootstrapped {
+        if let Ok(reason) = fs::read_to_string(directory.path.join(REMOVAL_FILE)) {
+            bail!("{}", reason.trim_end());
+        }
+        if identity.is_bootstrapped && identity.set_aside_name.is_none() {
             check_exists(&directory.get_log_path())?;
             if role == NodeRole::Store {
                 check_exists(&directory.get_engine_path())?;
@@ -94,16 +124,38 @@ impl DataDirectory {
             .with_context(|| format!("cannot create data directory {}", path.display()))?;
         let directory = Self::lock(path)?;
         directory.check_is_blank()?;
-        let identity = Identity {
-            role,
-            zone: zone.to_owned(),
-            token: rand::random(),
-            membership: None,
-            plan: None,
-            is_bootstrapped: false,
-        };
+        let identity = Identity::new(role, zone, None);
         directory.write_identity(&identity)?;
         Ok((directory, identity))
+    }
+
+    /// Moves the files of an `identity` whose disk is old to a subdirectory, and returns a new
+    /// identity. The identity file changes last, so the next start completes an interrupted call.
+    pub fn set_old_files_aside(&self, identity: Identity) -> Result<Identity> {
+        let Some(name) = &identity.set_aside_name else { return Ok(identity) };
+        let destination = self.path.join(name);
+        let move_files = || {
+            fs::create_dir_all(&destination)?;
+            for name in [LOG_DIRECTORY, ENGINE_DIRECTORY] {
+                if self.path.join(name).exists() {
+                    fs::rename(self.path.join(name), destination.join(name))?;
+                }
+            }
+            fs::copy(self.path.join(IDENTITY_FILE), destination.join(IDENTITY_FILE))?;
+            File::open(destination.join(IDENTITY_FILE))?.sync_all()?;
+            File::open(&destination)?.sync_all()?;
+            self.handle.sync_all()
+        };
+        move_files().with_context(|| format!("cannot move files to {}", destination.display()))?;
+        tracing::warn!("the old files are in {}; delete them to free space", destination.display());
+        let identity = Identity::new(identity.role, &identity.zone, identity.membership);
+        self.write_identity(&identity)?;
+        Ok(identity)
+    }
+
+    /// Makes later starts fail at once with `reason`. Without the file they learn it again.
+    pub fn record_removal(&self, reason: &str) {
+        let _ = fs::write(self.path.join(REMOVAL_FILE), format!("{reason}\n"));
     }
 
     fn lock(path: &Path) -> Result<Self> {
@@ -134,12 +186,16 @@ impl DataDirectory {
         Ok(())
     }
 
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn get_log_path(&self) -> PathBuf {
-        self.path.join("log")
+        self.path.join(LOG_DIRECTORY)
     }
 
     pub fn get_engine_path(&self) -> PathBuf {
-        self.path.join("engine")
+        self.path.join(ENGINE_DIRECTORY)
     }
 
     pub fn write_identity(&self, identity: &Identity) -> Result<()> {
@@ -241,6 +297,27 @@ mod tests {
             fs::write(&file_path, text.replace(original, replacement)).unwrap();
             assert!(get_open_error(root.path(), NodeRole::Store, "a").contains(expected));
         }
+    }
+
+    #[test]
+    fn interrupted_move_of_old_files_is_completed() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, identity) =
+            DataDirectory::create(root.path(), NodeRole::Store, "a").unwrap();
+        let membership = Some(Membership { cluster: ClusterId(1), node: NodeId(4) });
+        let set_aside_name = Some("old".into());
+        let old = Identity { membership, is_bootstrapped: true, set_aside_name, ..identity };
+        directory.write_identity(&old).unwrap();
+        fs::create_dir_all(root.path().join("old/log")).unwrap();
+        fs::create_dir(directory.get_engine_path()).unwrap();
+        drop(directory);
+
+        let (directory, old) =
+            DataDirectory::open(root.path(), NodeRole::Store, "a").unwrap().unwrap();
+        let new = directory.set_old_files_aside(old.clone()).unwrap();
+        assert_eq!((new.membership, new.predecessor), (None, membership));
+        assert_ne!(new.token, old.token);
+        assert!(root.path().join("old/engine").exists() && !directory.get_engine_path().exists());
     }
 
     #[test]

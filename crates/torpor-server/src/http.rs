@@ -1,6 +1,7 @@
 //! The HTTP endpoints for monitoring: `/metrics`, `/healthz` and `/readyz`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::Router;
 use axum::extract::State;
@@ -33,6 +34,9 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
 
 async fn get_readiness(State(process): State<Arc<Process>>) -> (StatusCode, String) {
     match process.get_core() {
+        Ok(_) if process.is_stopping.load(Ordering::Relaxed) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "the node is stopping\n".into())
+        }
         Ok(_) => (StatusCode::OK, "ready\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }

@@ -9,7 +9,9 @@
 //! | `client` | gRPC, HTTP and the gateway. Client load cannot delay the `peer` threads |
 //! | `worker-N` | One store worker each. A worker writes its own output to the peer sockets |
 //! | `log` | Group commit |
-//! | `checkpoint`, and a blocking pool | Engine flushes, and reads that may wait for the disk |
+//! | `client`'s blocking pool | Reads that may wait for the disk |
+//! | `long-task` | Snapshots, feed catch-up, size measurements and deletions |
+//! | `checkpoint`, `disk` | Engine flushes, and the check for a full disk |
 
 mod api;
 mod bootstrap;
@@ -28,12 +30,13 @@ mod outbox;
 mod pacer;
 mod placement;
 mod process;
+mod shutdown;
 mod store;
 mod topology;
 mod transport;
 
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
-pub use options::{Advertise, NodeOptions, StoreOptions};
+pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use placement::run_placement;
 pub use store::run_store;
 pub use torpor_store::Tuning;

@@ -8,6 +8,7 @@ use torpor_log::{FileDisk, Log, LogError, SegmentId, Stream};
 use crate::fatal;
 use crate::metrics::Metric;
 use crate::node::Node;
+use crate::process::Process;
 
 /// The records of one worker, or of the placement member, up to and including `sequence`.
 #[derive(Clone, Copy)]
@@ -29,13 +30,14 @@ pub enum LogCommand {
     StartSegment,
     /// Syncs every earlier append, then deletes the segments before the one last started.
     DeleteOldSegments,
-    /// Syncs every earlier append, then stops the process.
-    Stop {
+    /// Syncs every earlier append, and no later one. The process then restarts as a new node.
+    Retire {
         reason: String,
     },
 }
 
 pub struct LogWriter {
+    process: Arc<Process>,
     node: Arc<Node>,
     log: Log<FileDisk>,
     newest_segment: Option<SegmentId>,
@@ -44,8 +46,8 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(node: Arc<Node>, log: Log<FileDisk>) -> Self {
-        Self { node, log, newest_segment: None, unsynced_positions: Vec::new() }
+    pub fn new(process: Arc<Process>, node: Arc<Node>, log: Log<FileDisk>) -> Self {
+        Self { process, node, log, newest_segment: None, unsynced_positions: Vec::new() }
     }
 
     /// A failed write or sync stops the process: the kernel may have dropped the dirty pages, so a
@@ -80,9 +82,12 @@ impl LogWriter {
                 self.node.metrics.add(Metric::LogTruncations, 1);
                 self.node.get_core().inspect(|core| core.handle_segments_deleted());
             }
-            LogCommand::Stop { reason } => {
+            LogCommand::Retire { reason } => {
                 self.log.sync()?;
-                fatal::stop_with_error(reason);
+                self.process.retire_identity(reason);
+                loop {
+                    std::thread::park();
+                }
             }
         }
         Ok(())

@@ -47,6 +47,8 @@ pub enum Metric {
     WorkerInputs,
     /// Tasks run on the blocking thread pool.
     BlockingTasks,
+    /// Bytes of snapshots received.
+    SnapshotBytes,
     /// Messages received on Direct streams.
     DirectBatches,
     /// Requests received on Direct streams.

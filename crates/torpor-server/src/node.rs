@@ -25,6 +25,7 @@ use crate::log_writer::{AppendPosition, LogCommand, LogWriter};
 use crate::metrics::{Metrics, Sample};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::process::Process;
+use crate::shutdown::StopMode;
 use crate::topology::TopologyCache;
 use crate::transport::{Frame, FrameHandler, Transport};
 
@@ -54,7 +55,7 @@ pub trait Core: Send + Sync {
     fn handle_segments_deleted(&self) {}
 
     /// Hands over leadership. The future ends within a few seconds, also if that is impossible.
-    fn prepare_stop(&self) -> BoxFuture<'_, ()>;
+    fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()>;
 
     fn collect_samples(&self) -> Vec<Sample>;
 }
@@ -107,16 +108,15 @@ pub struct Node {
 impl Node {
     /// Makes a new incarnation durable, then starts the log thread and the transport.
     pub fn start(
-        process: &Process,
+        process: &Arc<Process>,
         recovered: RecoveredLog,
         config: NodeConfig,
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
         let NodeConfig { membership, topology, neighbors, leader_timeout } = config;
-        let members = topology.nodes.iter().filter(|info| info.role == NodeRole::Placement);
         let witness_config = WitnessConfig {
             node: membership.node,
-            placement_members: members.map(|info| info.id).collect(),
+            placement_members: list_members(&topology),
             neighbors,
             random_id: rand::random(),
             leader_timeout,
@@ -148,14 +148,15 @@ impl Node {
             is_stale: AtomicBool::new(false),
             core: OnceLock::new(),
         });
-        let log_writer = LogWriter::new(node.clone(), log);
+        let log_writer = LogWriter::new(process.clone(), node.clone(), log);
         std::thread::Builder::new().name("log".into()).spawn(|| log_writer.run())?;
         node.transport.start(peer_listener, node.clone(), leader_timeout)?;
         process.peer_runtime.spawn(node.clone().run_witness_timer());
+        process.peer_runtime.spawn(node.clone().follow_placement_members());
         Ok(node)
     }
 
-    /// Waits until the witnesses have confirmed this node's disk. An old disk stops the process.
+    /// Waits until the witnesses have confirmed this node's disk. An old disk restarts the process.
     pub async fn wait_for_confirmation(&self) {
         self.confirmed.notified().await;
     }
@@ -198,6 +199,15 @@ impl Node {
         self.log_commands.push_items([LogCommand::DeleteOldSegments], 0);
     }
 
+    async fn follow_placement_members(self: Arc<Self>) {
+        let mut changes = self.topology.watch_changes();
+        loop {
+            let members = list_members(&changes.borrow_and_update());
+            self.witness.lock().set_placement_members(members);
+            changes.changed().await.expect("the node owns the sender");
+        }
+    }
+
     async fn run_witness_timer(self: Arc<Self>) {
         loop {
             self.update_witness(|witness| witness.flush(clock::get_time()));
@@ -226,7 +236,8 @@ impl Node {
             Status::Serving => self.confirmed.notify_one(),
             Status::Stale(_) if self.is_stale.swap(true, Ordering::AcqRel) => {}
             Status::Stale(reason) => {
-                self.log_commands.push_items([LogCommand::Stop { reason: reason.to_string() }], 0);
+                self.log_commands
+                    .push_items([LogCommand::Retire { reason: reason.to_string() }], 0);
             }
         }
         self.witness_timer.schedule(Some(witness.poll_timeout()));
@@ -252,6 +263,10 @@ impl Node {
         }
         is_admitted
     }
+}
+
+fn list_members(topology: &Topology) -> Vec<NodeId> {
+    topology.list_nodes(NodeRole::Placement).map(|info| info.id).collect()
 }
 
 impl FrameHandler for Node {

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use torpor_proto::NodeId;
 use torpor_store::Tuning;
 
 const MIB: usize = 1 << 20;
@@ -18,18 +19,30 @@ pub struct NodeOptions {
     /// Allows listeners that are not on loopback.
     pub is_insecure: bool,
     pub memory_bytes: usize,
+    /// The client addresses of any nodes. Only a node that has not joined yet needs them.
+    pub endpoints: Vec<String>,
+    /// The node that this one removes from the cluster when it joins.
+    pub replaces: Option<NodeId>,
 }
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     pub node: NodeOptions,
-    /// The client addresses of placement members or stores. Only the first start needs them.
-    pub endpoints: Vec<String>,
+    pub disk_limit: DiskLimit,
     pub worker_count: Option<usize>,
     /// The log size that starts a checkpoint.
     pub checkpoint_bytes: Option<usize>,
     /// Its sizes in bytes are upper bounds, which a small memory budget lowers.
     pub tuning: Tuning,
+}
+
+/// When a store refuses new data.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskLimit {
+    /// The use of the file system, or of `capacity_bytes`, at which the disk counts as full.
+    pub full_percent: f64,
+    /// The space that the data directory may take, on a file system that it shares.
+    pub capacity_bytes: Option<u64>,
 }
 
 impl NodeOptions {

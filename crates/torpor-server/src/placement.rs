@@ -5,17 +5,21 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
+use torpor_placement::{
+    Action, Input, MEMBER_IDS, Member, MemberConfig, Recovery, SchedulerTuning, Token, Tuning,
+};
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{NodeRole, Topology};
+use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::request::Request;
-use torpor_proto::{Error, MonotonicTime};
+use torpor_proto::{Error, MonotonicTime, NodeId};
 
-use crate::bootstrap::FoundingPlan;
+use crate::bootstrap::client::Endpoints;
+use crate::bootstrap::{join, membership};
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
 use crate::log_writer::AppendPosition;
@@ -24,80 +28,122 @@ use crate::node::{Core, Node, NodeConfig, ReceivedMessage, ReceivedRequest, Reco
 use crate::options::NodeOptions;
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 use crate::process::{self, Process, StartupPhase};
+use crate::shutdown::{StopMode, wait_for_hand_over};
+
+const HAND_OVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
-pub fn run_placement(options: &NodeOptions) -> Result<Infallible> {
-    let thread_count = options.get_thread_count().min(2);
-    process::run_node(options, NodeRole::Placement, thread_count, start_member)
+/// `split_bytes` is the stores' setting, from which the sizes for merging follow.
+pub fn run_placement(options: &NodeOptions, split_bytes: u64) -> Result<Infallible> {
+    let endpoints = Endpoints::parse(&options.endpoints)?;
+    ensure!(
+        options.replaces.is_none() || !endpoints.list.is_empty(),
+        "--replaces needs --endpoints: the --listen addresses of placement members or stores"
+    );
+    let start = async |process: &Arc<Process>, peer_listener| {
+        let node = start_node(process, peer_listener, endpoints, options.replaces).await?;
+        start_member(process, node, split_bytes)
+    };
+    process::run_node(options, NodeRole::Placement, options.get_thread_count().min(2), start)
 }
 
-async fn start_member(process: &Arc<Process>, peer_listener: std::net::TcpListener) -> Result<()> {
-    let (membership, plan) = wait_for_plan(process).await;
-    let members = plan.members.map(|member| member.info);
-    let recorded = members.iter().find(|info| info.id == membership.node).map(|i| &i.addresses);
-    let recorded = recorded.expect("a member accepts only a plan that lists it");
-    ensure!(
-        (&recorded.client, &recorded.peer) == (&process.addresses.client, &process.addresses.peer),
-        "placement member {} was created with client address {} and peer address {}, which the \
-         other nodes dial; give --listen and --peer-listen, or --advertise, those addresses",
-        membership.node,
-        recorded.client,
-        recorded.peer
-    );
+/// A node that its witnesses have confirmed, and what its member starts from.
+struct ConfirmedNode {
+    node: Arc<Node>,
+    founders: [NodeInfo; 3],
+    recovery: Recovery,
+}
+
+async fn start_node(
+    process: &Arc<Process>,
+    peer_listener: std::net::TcpListener,
+    mut endpoints: Endpoints,
+    replaces: Option<NodeId>,
+) -> Result<ConfirmedNode> {
+    membership::prepare_endpoints(process, &mut endpoints).await?;
+    let (membership, founders) = loop {
+        tokio::select! {
+            biased;
+            joined = wait_for_membership(process) => break joined,
+            result = join::join_member(process, &endpoints, replaces), if !endpoints.list.is_empty() => result?,
+        }
+    };
+    let founding_topology =
+        Topology { cluster: membership.cluster, nodes: founders.to_vec(), region_count: 0 };
+    let topology = process.data_directory.read_topology()?.unwrap_or(founding_topology);
+    topology.find_node(membership.node).map_or(Ok(()), |info| check_addresses(process, info))?;
 
     process.enter_phase(StartupPhase::Recovering);
     let mut recovery = Recovery::new();
     let log = RecoveredLog::open(process, |record| Ok(recovery.replay(record)?))?;
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
-    let cluster = membership.cluster;
-    let topology = process.data_directory.read_topology()?;
-    let config = NodeConfig {
-        membership,
-        topology: topology.unwrap_or(Topology {
-            cluster,
-            nodes: members.to_vec(),
-            region_count: 0,
-        }),
-        neighbors: Vec::new(),
-        leader_timeout: torpor_store::Tuning::default().leader_timeout,
-    };
+    // A founder's witness remembers the stores. A successor's has not heard from any yet.
+    let is_successor = !MEMBER_IDS.contains(&membership.node);
+    let stores = topology.list_nodes(NodeRole::Store).filter(|_| is_successor);
+    let neighbors = stores.map(|info| info.id).collect();
+    let leader_timeout = torpor_store::Tuning::default().leader_timeout;
+    let config = NodeConfig { membership, topology, neighbors, leader_timeout };
     let node = Node::start(process, log, config, peer_listener)?;
-    process.confirm_node(&node).await;
+    membership::confirm_membership(process, endpoints, &node).await;
+    Ok(ConfirmedNode { node, founders, recovery })
+}
 
+/// A process with an empty disk waits here until `torpor init` gives it a plan that lists this
+/// directory's token, or until it gets a new ID. It never takes an ID whose log it has lost.
+async fn wait_for_membership(process: &Process) -> (Membership, [NodeInfo; 3]) {
+    loop {
+        let identity = process.get_identity();
+        let founders = identity.plan.map(|plan| plan.members.map(|member| member.info));
+        if let Some(joined) = identity.membership.zip(founders.or(identity.founders)) {
+            return joined;
+        }
+        process.enter_phase(StartupPhase::AwaitingInit);
+        process.identity_changed.notified().await;
+    }
+}
+
+fn check_addresses(process: &Process, recorded: &NodeInfo) -> Result<()> {
+    let NodeAddresses { client, peer, .. } = &recorded.addresses;
+    ensure!(
+        (client, peer) == (&process.addresses.client, &process.addresses.peer),
+        "placement member {} was created with client address {client} and peer address {peer}, \
+         which the other nodes dial; give --listen and --peer-listen, or --advertise, those \
+         addresses",
+        recorded.id
+    );
+    Ok(())
+}
+
+fn start_member(process: &Arc<Process>, confirmed: ConfirmedNode, split_bytes: u64) -> Result<()> {
+    let ConfirmedNode { node, founders, recovery } = confirmed;
     let config = MemberConfig {
-        cluster,
-        members,
-        id: membership.node,
+        cluster: node.membership.cluster,
+        members: founders,
+        id: node.membership.node,
         incarnation: node.incarnation,
         seed: rand::random(),
-        tuning: Default::default(),
+        tuning: Tuning {
+            scheduling: SchedulerTuning {
+                merge_bytes: split_bytes / 4,
+                ..SchedulerTuning::default()
+            },
+            ..Tuning::default()
+        },
     };
     let member = recovery.finish(config, clock::get_time(), clock::get_unix_ms())?;
     node.topology.merge_topology(&member.get_topology());
     let state = MemberState { member, targets: TokenTable::new(), outbox: node.create_outbox() };
     let driver = MemberDriver { node: node.clone(), state: Mutex::new(state), timer: Timer::new() };
-    let driver = Arc::new(driver);
+    let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
-    process.peer_runtime.spawn(async move {
-        loop {
+    process.peer_runtime.clone().spawn(async move {
+        while !driver.state.lock().member.is_removed() {
             driver.run_member(|_, _| {});
             driver.timer.wait_for_expiry().await;
         }
+        process.stop_removed_node(node.membership).await
     });
     Ok(())
-}
-
-/// A member with an empty disk waits here. Only `torpor init` gives it a plan, and only one that
-/// lists this directory's token, so it never rejoins a group whose log it has lost.
-async fn wait_for_plan(process: &Process) -> (Membership, FoundingPlan) {
-    loop {
-        let identity = process.get_identity();
-        if let Some(founded) = identity.membership.zip(identity.plan) {
-            return founded;
-        }
-        process.enter_phase(StartupPhase::AwaitingInit);
-        process.identity_changed.notified().await;
-    }
 }
 
 struct MemberState {
@@ -149,6 +195,19 @@ impl MemberDriver {
         let unflushed = state.outbox.enqueue_output();
         drop(state);
         unflushed.flush();
+    }
+
+    async fn hand_over_leadership(&self) {
+        let is_leading = || {
+            let member = &self.state.lock().member;
+            member.is_leader() || (member.get_leader().is_none() && !member.is_removed())
+        };
+        self.run_member(|state, (now, unix_ms)| {
+            state.member.handle_input(now, unix_ms, Input::HandOver)
+        });
+        while is_leading() {
+            tokio::time::sleep(HAND_OVER_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns whether a log segment was started for a checkpoint.
@@ -203,8 +262,8 @@ impl Core for MemberDriver {
         }
     }
 
-    fn prepare_stop(&self) -> BoxFuture<'_, ()> {
-        Box::pin(async {})
+    fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
+        Box::pin(wait_for_hand_over(mode, self.hand_over_leadership()))
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

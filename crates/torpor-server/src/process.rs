@@ -2,13 +2,13 @@
 //! directory, and the gRPC and HTTP servers.
 
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
@@ -20,6 +20,7 @@ use crate::listeners::Listeners;
 use crate::metrics::Metrics;
 use crate::node::{Core, Node};
 use crate::options::NodeOptions;
+use crate::shutdown::StopSignals;
 use crate::{fatal, grpc, http};
 
 const MAX_ZONE_BYTES: usize = 64;
@@ -29,7 +30,9 @@ const MAX_ZONE_BYTES: usize = 64;
 pub enum StartupPhase {
     #[error("the node is starting")]
     Starting,
-    #[error("the placement member belongs to no cluster; create one with `torpor init`")]
+    #[error(
+        "the placement member belongs to no cluster; create one with `torpor init`, or replace a member through --endpoints"
+    )]
     AwaitingInit,
     #[error("the store is joining through --endpoints; a new cluster needs `torpor init`")]
     Joining,
@@ -51,6 +54,9 @@ pub struct Process {
     /// The public gRPC services of a store that serves.
     pub public_routes: OnceLock<Routes>,
     pub identity_changed: Notify,
+    pub identity_retired: Notify,
+    /// The node still serves, but asks for no new clients.
+    pub is_stopping: AtomicBool,
     identity: Mutex<Identity>,
     phase: Mutex<StartupPhase>,
     node: OnceLock<Arc<Node>>,
@@ -68,13 +74,19 @@ pub fn run_node(
     let peer_runtime = create_runtime("peer", thread_count.div_ceil(4), 4)?;
     let client_runtime = create_runtime("client", thread_count, (2 * thread_count).max(4))?;
     let result = client_runtime.block_on(async {
-        let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        let (signals, binary) = (StopSignals::register()?, std::env::current_exe()?);
         let (process, peer_listener) = Process::open(options, role, peer_runtime.handle()).await?;
-        tokio::spawn(stop_on_signal(process.clone(), signals));
-        start(&process, peer_listener).await?;
-        process.health.set_service_status("", ServingStatus::Serving).await;
-        tracing::info!(address = process.addresses.client, "serving");
-        std::future::pending().await
+        tokio::spawn(signals.stop_on_signal(process.clone()));
+        let serve = async {
+            start(&process, peer_listener).await?;
+            process.health.set_service_status("", ServingStatus::Serving).await;
+            tracing::info!(address = process.addresses.client, "serving");
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = serve => result,
+            result = process.restart_when_retired(&binary) => result,
+        }
     });
     peer_runtime.shutdown_background();
     client_runtime.shutdown_background();
@@ -85,26 +97,6 @@ fn create_runtime(name: &str, thread_count: usize, blocking_count: usize) -> Res
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(thread_count).max_blocking_threads(blocking_count);
     Ok(builder.enable_all().build()?)
-}
-
-/// Everything acknowledged is already durable, so a second signal may skip the preparation.
-async fn stop_on_signal(process: Arc<Process>, [mut terminate, mut interrupt]: [Signal; 2]) {
-    let mut wait_for_signal = async || {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    };
-    wait_for_signal().await;
-    tracing::info!("stopping on a signal");
-    if let Ok(core) = process.get_core() {
-        process.health.set_service_status("", ServingStatus::NotServing).await;
-        tokio::select! {
-            () = core.prepare_stop() => {}
-            () = wait_for_signal() => {}
-        }
-    }
-    fatal::exit_process(0)
 }
 
 impl Process {
@@ -126,6 +118,7 @@ impl Process {
             Some(opened) => opened,
             None => DataDirectory::create(path, role, zone)?,
         };
+        let identity = data_directory.set_old_files_aside(identity)?;
         let process = Arc::new(Self {
             metrics: Arc::default(),
             peer_runtime: peer_runtime.clone(),
@@ -135,6 +128,8 @@ impl Process {
             health: HealthReporter::new(),
             public_routes: OnceLock::new(),
             identity_changed: Notify::new(),
+            identity_retired: Notify::new(),
+            is_stopping: AtomicBool::new(false),
             identity: Mutex::new(identity),
             phase: Mutex::new(StartupPhase::Starting),
             node: OnceLock::new(),

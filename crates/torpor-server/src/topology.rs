@@ -19,24 +19,16 @@ impl TopologyCache {
     }
 
     pub fn find_peer_address(&self, node: NodeId) -> Option<String> {
-        let topology = self.topology.borrow();
-        let index = topology.nodes.binary_search_by_key(&node, |info| info.id).ok()?;
-        Some(topology.nodes[index].addresses.peer.clone())
+        self.topology.borrow().find_node(node).map(|info| info.addresses.peer.clone())
     }
 
-    /// Forgets nothing that `update` lacks, since a placement member's answer can be stale.
     pub fn merge_topology(&self, update: &Topology) {
         self.topology.send_if_modified(|topology| {
-            let mut is_modified = update.region_count > topology.region_count;
-            topology.region_count = topology.region_count.max(update.region_count);
-            for info in &update.nodes {
-                match topology.nodes.binary_search_by_key(&info.id, |known| known.id) {
-                    Ok(index) if topology.nodes[index] == *info => continue,
-                    Ok(index) => topology.nodes[index] = info.clone(),
-                    Err(index) => topology.nodes.insert(index, info.clone()),
-                }
-                is_modified = true;
-            }
+            let merged = topology.merge(update);
+            // The region count alone is not worth a write of the topology file.
+            let is_modified = merged.nodes != topology.nodes
+                || (topology.region_count == 0 && merged.region_count > 0);
+            *topology = merged;
             is_modified
         });
     }

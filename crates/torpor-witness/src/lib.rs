@@ -91,7 +91,7 @@ pub enum Status {
     Starting,
     Serving,
     /// Final, and possible after `Serving`. The driver stops serving at once, syncs the last
-    /// [`Action::AppendLog`], which makes later starts stale too, and exits.
+    /// [`Action::AppendLog`], which makes later starts stale too, and gives up this identity.
     Stale(StaleReason),
 }
 
@@ -99,18 +99,16 @@ pub enum Status {
 pub enum StaleReason {
     #[error(
         "the data directory is an old copy: node {witness} remembers log position {} of \
-         incarnation {}, but the directory has it only up to position {}; restore the current \
-         directory, or replace this node",
+         incarnation {}, but the directory has it only up to position {}",
         .remembered.position.0, .remembered.incarnation, .end_position.0
     )]
     PositionBehind { witness: NodeId, remembered: Stamp, end_position: SyncPosition },
     #[error(
         "the data directory is an old copy or was emptied: node {witness} remembers incarnation \
-         {incarnation}, of which the directory has no record; restore the current directory, or \
-         replace this node"
+         {incarnation}, of which the directory has no record"
     )]
     UnknownIncarnation { witness: NodeId, incarnation: Incarnation },
-    #[error("the log has been written to, but has no list of incarnations; replace this node")]
+    #[error("the log has been written to, but has no list of incarnations")]
     MissingHistory,
 }
 

@@ -86,6 +86,18 @@ impl Witness {
         self.startup.iter().flat_map(Startup::get_unanswered)
     }
 
+    /// Follows the replacement of placement members. A removed member keeps its own role.
+    pub fn set_placement_members(&mut self, mut members: Vec<NodeId>) {
+        let node = self.config.node;
+        if self.config.is_member(node) && !members.contains(&node) {
+            members.push(node);
+        }
+        self.config.placement_members = members;
+        if let Some(startup) = &mut self.startup {
+            self.config.get_other_members().for_each(|member| startup.add_witness(member));
+        }
+    }
+
     /// Takes the result of every log sync, before anything that depends on it is acknowledged.
     pub fn handle_log_synced(&mut self, position: SyncPosition) {
         self.synced_position = self.synced_position.max(position);

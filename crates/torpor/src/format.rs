@@ -55,6 +55,13 @@ impl JsonObject {
         self.add_bytes("start", Some(&range.start)).add_bytes("end", Some(&range.end))
     }
 
+    pub fn add_move(self, replica_move: Option<&v1::ReplicaMove>) -> Self {
+        let Some(change) = replica_move else { return self.add("move", Value::Null) };
+        let object =
+            Self::default().add("from", change.from_store_id).add("to", change.to_store_id);
+        self.add_object("move", object.add("phase", &*change.phase))
+    }
+
     /// Appends the object and a newline to `output`.
     pub fn append_line(&self, output: &mut Vec<u8>) {
         serde_json::to_writer(&mut *output, self).expect("writing to a Vec cannot fail");
@@ -108,6 +115,22 @@ pub fn escape_bytes(bytes: &[u8]) -> String {
         text.extend(chunk.invalid().escape_ascii().map(char::from));
     }
     text
+}
+
+pub fn describe_range(range: Option<v1::KeyRange>) -> String {
+    let range = range.unwrap_or_default();
+    let [start, end] = [range.start, range.end].map(|bound| match &bound[..] {
+        [] => "unbounded".into(),
+        key => format!("\"{}\"", escape_bytes(key)),
+    });
+    format!("[{start}, {end})")
+}
+
+pub fn describe_move(change: &v1::ReplicaMove) -> String {
+    format!(
+        "from store {} to store {} ({})",
+        change.from_store_id, change.to_store_id, change.phase
+    )
 }
 
 /// Returns a timestamp with its time, or `none` for 0.

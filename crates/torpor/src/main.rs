@@ -42,6 +42,18 @@ enum Command {
     Status(commands::status::Args),
     /// Describe the region that holds a key
     Region(commands::region::Args),
+    /// List, drain and remove nodes
+    Node(commands::node::Args),
+    /// Make a key the start of a region
+    Split(commands::change::KeyArgs),
+    /// Merge the region that holds a key with its left neighbor
+    Merge(commands::change::KeyArgs),
+    /// Move a replica of the region that holds a key to another store in its zone
+    Move(commands::change::MoveArgs),
+    /// Make another store the leader of the region that holds a key
+    TransferLeader(commands::change::TransferArgs),
+    /// Show or change the settings of the whole cluster
+    Settings(commands::settings::Args),
     /// Offer a workload to a cluster, measure it, and check every answer
     Bench(commands::bench::Args),
     /// Run a cluster on this machine, and inject faults
@@ -65,6 +77,12 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Feed(args) => block_on(commands::feed::run(args)),
         Command::Status(args) => block_on(commands::status::run(args)),
         Command::Region(args) => block_on(commands::region::run(args)),
+        Command::Node(args) => block_on(commands::node::run(args)),
+        Command::Split(args) => block_on(commands::change::run_split(args)),
+        Command::Merge(args) => block_on(commands::change::run_merge(args)),
+        Command::Move(args) => block_on(commands::change::run_move(args)),
+        Command::TransferLeader(args) => block_on(commands::change::run_transfer(args)),
+        Command::Settings(args) => block_on(commands::settings::run(args)),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Cluster(args) => block_on(commands::cluster::run(args)),
         Command::Placement(args) => commands::placement::run(args),

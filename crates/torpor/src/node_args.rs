@@ -8,13 +8,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use serde::Deserialize;
-use torpor_server::{NodeOptions, StoreOptions, Tuning};
+use torpor_client::NodeId;
+use torpor_server::{DiskLimit, NodeOptions, StoreOptions, Tuning};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 const MIN_MEMORY: ByteSize = ByteSize::mb(8);
+const MIN_DISK_CAPACITY: ByteSize = ByteSize::mb(8);
 const MIN_SIZE_SETTING: ByteSize = ByteSize::kb(64);
+const DEFAULT_DISK_FULL_PERCENT: f64 = 95.0;
 const DEFAULT_HOST: &str = "127.0.0.1";
 
 #[derive(clap::Args)]
@@ -44,6 +47,10 @@ pub struct NodeArgs {
     /// Allow listeners off loopback, although connections are neither encrypted nor authenticated
     #[arg(long = "insecure")]
     is_insecure: bool,
+    /// At the first start, remove this node from the cluster and take over from it [default: the
+    /// node with the same zone and peer address, if any]
+    #[arg(long, value_name = "ID")]
+    replaces: Option<u32>,
     /// A TOML file with these settings (as data_dir, peer_listen, ...) and a [tuning] table. Flags
     /// override it
     #[arg(long, value_name = "FILE")]
@@ -64,6 +71,8 @@ pub struct ConfigFile {
     insecure: bool,
     endpoints: Vec<String>,
     workers: Option<usize>,
+    disk_full_percent: Option<f64>,
+    disk_capacity: Option<ByteSize>,
     tuning: TuningTable,
 }
 
@@ -97,7 +106,12 @@ impl NodeArgs {
     }
 
     /// The listeners default to `base_port` and the two ports above it.
-    pub fn build_options(self, file: &ConfigFile, base_port: u16) -> Result<NodeOptions> {
+    pub fn build_options(
+        self,
+        file: &ConfigFile,
+        endpoints: Vec<String>,
+        base_port: u16,
+    ) -> Result<NodeOptions> {
         let choose_address = |flag: Option<String>, setting: &Option<String>, offset: u16| {
             flag.or(setting.clone()).unwrap_or(format!("{DEFAULT_HOST}:{}", base_port + offset))
         };
@@ -115,13 +129,19 @@ impl NodeArgs {
             advertise: advertise.unwrap_or_default(),
             is_insecure: self.is_insecure || file.insecure,
             memory_bytes: usize::try_from(memory.as_u64())?,
+            endpoints: if endpoints.is_empty() { file.endpoints.clone() } else { endpoints },
+            replaces: self.replaces.map(NodeId),
         })
     }
 }
 
 impl ConfigFile {
-    pub fn build_store_options(self, node: NodeOptions) -> Result<StoreOptions> {
-        let (table, defaults) = (self.tuning, Tuning::default());
+    pub fn get_split_bytes(&self) -> u64 {
+        self.tuning.split_bytes.map_or(Tuning::default().split_bytes, |size| size.as_u64())
+    }
+
+    fn build_tuning(&self) -> Result<Tuning> {
+        let (table, defaults) = (&self.tuning, Tuning::default());
         let tuning = Tuning {
             round_interval: table.round_interval.unwrap_or(defaults.round_interval),
             leader_timeout: table.leader_timeout.unwrap_or(defaults.leader_timeout),
@@ -132,7 +152,7 @@ impl ConfigFile {
                 .map_or(defaults.leader_returns_per_second, u32::from),
             snapshot_bytes_per_second: (table.snapshot_bytes_per_second)
                 .map_or(defaults.snapshot_bytes_per_second, |size| size.as_u64()),
-            split_bytes: table.split_bytes.map_or(defaults.split_bytes, |size| size.as_u64()),
+            split_bytes: self.get_split_bytes(),
             split_write_rate: table.split_write_rate.map_or(defaults.split_write_rate, u32::from),
             ..defaults
         };
@@ -150,12 +170,29 @@ impl ConfigFile {
             tuning.leader_timeout,
             tuning.round_interval
         );
+        Ok(tuning)
+    }
+
+    pub fn build_store_options(&self, node: NodeOptions) -> Result<StoreOptions> {
+        let disk_limit = DiskLimit {
+            full_percent: self.disk_full_percent.unwrap_or(DEFAULT_DISK_FULL_PERCENT),
+            capacity_bytes: self.disk_capacity.map(|size| size.as_u64()),
+        };
+        ensure!(
+            (2.0..=100.0).contains(&disk_limit.full_percent),
+            "disk_full_percent is {}; it must be 2 to 100",
+            disk_limit.full_percent
+        );
+        ensure!(
+            self.disk_capacity.is_none_or(|size| size >= MIN_DISK_CAPACITY),
+            "disk_capacity must be at least 8MB, with its unit"
+        );
         Ok(StoreOptions {
             node,
-            endpoints: self.endpoints,
+            disk_limit,
             worker_count: self.workers,
-            checkpoint_bytes: table.checkpoint_bytes.map(|size| size.as_u64() as usize),
-            tuning,
+            checkpoint_bytes: self.tuning.checkpoint_bytes.map(|size| size.as_u64() as usize),
+            tuning: self.build_tuning()?,
         })
     }
 }

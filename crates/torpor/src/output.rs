@@ -65,7 +65,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         }
         ErrorCode::DiskFull => "nothing was written; `torpor node list` shows the full stores",
         ErrorCode::Overloaded => "nothing was written; lower the request rate and try again",
-        ErrorCode::TooOld => "history is kept for 1 hour; use a later timestamp",
+        ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
         ErrorCode::TooLarge => {
             "keys are limited to 4 KiB, values to 1 MiB, and transactions to 8 MiB and 10,000 keys"
         }

@@ -1,10 +1,11 @@
-//! Shows the progress of a benchmark on standard error, and cancels it on Ctrl-C.
+//! Shows the progress of long commands on standard error.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use torpor_bench::{Progress, ProgressCallback};
 
 use crate::output::print_notice;
@@ -38,6 +39,17 @@ pub async fn run_with_progress<T>(
     };
     spinner.finish_and_clear();
     result.unwrap_or_else(|| bail!("interrupted by a signal"))
+}
+
+/// Shows `message` on standard error, if that is a terminal, until the result is dropped.
+pub fn start_spinner(message: impl Into<Cow<'static, str>>) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {msg} ({elapsed})");
+    let spinner = ProgressBar::new_spinner()
+        .with_style(style.expect("the template is valid"))
+        .with_message(message)
+        .with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner
 }
 
 fn format_progress(progress: &Progress<'_>) -> String {

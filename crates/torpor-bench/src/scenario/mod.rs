@@ -2,12 +2,18 @@
 
 pub mod demo;
 pub mod failover;
+pub mod grow;
 pub mod idle;
+pub mod membership;
+pub mod overwrite;
+mod phases;
 mod process_usage;
+pub mod restart;
 mod temporary_cluster;
 
 use serde::Serialize;
 
+pub use self::phases::{PhasePlan, PhasedReport};
 pub use self::temporary_cluster::ClusterShape;
 use crate::metrics::ClusterMetrics;
 

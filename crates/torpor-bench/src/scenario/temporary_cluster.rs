@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use torpor_client::{Client, ClientConfig};
 use torpor_local::{ClusterOptions, LocalCluster};
@@ -36,6 +36,8 @@ pub struct TemporaryCluster {
     pub nodes: LocalCluster,
     /// From the first process's start until every region served.
     pub creation_time: Duration,
+    /// The nodes that a scenario has killed for good.
+    pub killed_nodes: Vec<String>,
     _directory: TempDir,
 }
 
@@ -61,7 +63,22 @@ impl TemporaryCluster {
         };
         let start_time = Instant::now();
         let nodes = LocalCluster::up(&options).await?;
-        Ok(Self { nodes, creation_time: start_time.elapsed(), _directory: directory })
+        Ok(Self {
+            nodes,
+            creation_time: start_time.elapsed(),
+            killed_nodes: Vec::new(),
+            _directory: directory,
+        })
+    }
+
+    /// Fails with the end of its log if a node has exited by itself.
+    pub fn check_nodes(&self) -> Result<()> {
+        let nodes = self.nodes.get_nodes().iter();
+        for node in nodes.filter(|node| !self.killed_nodes.contains(&node.name)) {
+            let is_running = self.nodes.is_node_running(&node.name)?;
+            ensure!(is_running, "{} has exited:\n{}", node.name, node.read_log_tail());
+        }
+        Ok(())
     }
 
     pub fn get_client_config(&self) -> ClientConfig {

@@ -128,6 +128,7 @@ impl Network for DirectNetwork {
 
     fn learn_topology(&self, topology: &Topology) {
         let mut nodes = self.nodes.write();
+        nodes.retain(|node, _| !topology.is_removed(*node));
         for node in &topology.nodes {
             let address = &node.addresses.client;
             if nodes.get(&node.id).is_none_or(|links| links.advertised_address != *address) {

@@ -45,6 +45,13 @@ impl RouteCache {
         }
     }
 
+    /// Removes the page that holds `key`.
+    pub fn invalidate_page(&mut self, key: &[u8]) {
+        if let Some((page, _)) = self.find_region(Position::At(key)) {
+            self.remove_range(&KeyRange::new(page.get_start(), page.get_end()));
+        }
+    }
+
     /// Records the leader of the region that holds `key`, if that is `region`.
     pub fn set_leader(&mut self, key: &[u8], region: RegionId, leader: NodeId) {
         let bounds = (Bound::Unbounded, Bound::Included(key));

@@ -57,7 +57,10 @@ impl<N: Network> Router<N> {
                 self.back_off(retry).await?;
                 retry.start_pass();
                 let cached_route = self.find_cached(Position::At(key), |page, i| page.routes[i]);
-                route = cached_route.filter(|new| new.region == route.region).unwrap_or(route);
+                match cached_route.filter(|new| new.region == route.region) {
+                    Some(cached_route) => route = cached_route,
+                    None => return Err(Error::StaleRoute(route.region)),
+                }
                 continue;
             };
             match self.try_path(path, now, build_request(), retry).await {
@@ -91,6 +94,11 @@ impl<N: Network> Router<N> {
                 TryResult::Unanswered { is_node_slow: true } if target == Target::Coordinator => {
                     if (1..MAX_COORDINATOR_TRIES).contains(&retry.count_timeouts(path)) {
                         retry.start_pass();
+                    }
+                }
+                TryResult::Unanswered { is_node_slow: false } => {
+                    if Box::pin(self.refresh_route(key, route, path.node, retry.deadline)).await {
+                        return Err(Error::StaleRoute(route.region));
                     }
                 }
                 TryResult::Refused(_) | TryResult::Unanswered { .. } => {}

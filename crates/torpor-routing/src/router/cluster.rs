@@ -1,6 +1,7 @@
 //! Requests about the cluster: topology, status, timestamps and the state of one region.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
-use super::{Retry, Router};
+use super::{Path, Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
 
@@ -31,7 +32,7 @@ const MAX_CANDIDATES: usize = 5;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RegionInfo {
     pub descriptor: RegionDescriptor,
-    /// Each voter's own, unconfirmed state, or the reason why it is missing.
+    /// Each replica's own, unconfirmed state, or the reason why it is missing.
     pub replicas: Vec<(NodeId, Result<ReplicaStatus, Error>)>,
     /// The leader known to the replicas with the highest term.
     pub leader: Option<NodeId>,
@@ -64,7 +65,8 @@ impl<N: Network> Router<N> {
 
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<Arc<Topology>, Error> {
         let response = self.call_placement(PlacementRequest::GetTopology, timeout).await?;
-        Ok(self.set_topology(expect_response!(response, PlacementResponse::Topology)?))
+        self.merge_topology(&expect_response!(response, PlacementResponse::Topology)?);
+        Ok(self.get_topology())
     }
 
     /// Reports on the region that holds `key`, also while some or all of its replicas are down.
@@ -78,8 +80,12 @@ impl<N: Network> Router<N> {
             return Err(Error::Unavailable("the cluster has no regions; run `torpor init`".into()));
         };
         let deadline = deadline.min(self.compute_deadline(REGION_INFO_TIMEOUT));
-        let statuses = descriptor.voters.iter().map(|peer| async move {
-            (peer.store, self.get_replica_status(descriptor.id, peer.store, deadline).await)
+        if descriptor.list_peers().any(|peer| !self.shared.nodes.contains_node(peer.store)) {
+            self.refresh_topology(timeout).await?;
+        }
+        let region = descriptor.id;
+        let statuses = descriptor.list_peers().map(|peer| async move {
+            (peer.store, self.get_replica_status(region, peer.store, deadline).await)
         });
         let barrier = self.run_barrier(range.start, deadline);
         let (replicas, confirmed_ts) = join(join_all(statuses), barrier).await;
@@ -108,22 +114,48 @@ impl<N: Network> Router<N> {
 
     /// Makes one try to reload the topology, unless another request has done so recently.
     pub(crate) async fn refresh_addresses(&self, deadline: MonotonicTime) {
-        let network = self.get_network();
-        let now = network.now();
-        let claim_refresh =
-            |time| (now - MonotonicTime(time) >= ADDRESS_REFRESH_INTERVAL).then_some(now.0);
-        if self.shared.address_refresh_time.fetch_update(Relaxed, Relaxed, claim_refresh).is_err() {
-            return;
-        }
-        let member = self.shared.nodes.list_nodes(NodeRole::Placement, network.get_random()).pop();
-        let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
-        if let Some(member) = member
-            && let Ok(Ok(Response::Placement(response))) =
-                network.call(member, request, deadline.min(now + SILENCE_TIMEOUT)).await
-            && let PlacementResponse::Topology(topology) = *response
+        if self.claim_refresh(&self.shared.address_refresh_time, ADDRESS_REFRESH_INTERVAL)
+            && let Some(PlacementResponse::Topology(topology)) =
+                self.try_placement(PlacementRequest::GetTopology, deadline).await
         {
-            self.set_topology(topology);
+            self.merge_topology(&topology);
         }
+    }
+
+    /// Returns true at most once in each `interval`.
+    pub(super) fn claim_refresh(&self, last_time: &AtomicU64, interval: Duration) -> bool {
+        let now = self.get_network().now();
+        let claim = |time| (now - MonotonicTime(time) >= interval).then_some(now.0);
+        last_time.fetch_update(Relaxed, Relaxed, claim).is_ok()
+    }
+
+    /// Makes one short try, for a caller that can continue without the answer. If every known member
+    /// is suspected, a store forwards the request: the members may all have been replaced.
+    pub(super) async fn try_placement(
+        &self,
+        request: PlacementRequest,
+        deadline: MonotonicTime,
+    ) -> Option<PlacementResponse> {
+        let (network, nodes) = (self.get_network(), &self.shared.nodes);
+        let random = network.get_random();
+        let members = nodes.list_nodes(NodeRole::Placement, random);
+        let is_healthy = |node: &NodeId| !nodes.get_health(*node).direct.is_suspected();
+        let node = (members.iter().copied().find(is_healthy))
+            .or_else(|| self.choose_proxy(*members.first()?))
+            .or(members.first().copied())?;
+        let (request, send_time) = (Request::Placement(Box::new(request)), network.now());
+        let (path, health) = (Path { node, proxy: None }, nodes.get_health(node));
+        match network.call(node, request, deadline.min(send_time + SILENCE_TIMEOUT)).await {
+            Ok(Ok(Response::Placement(response))) => {
+                health.record_reply(path, send_time, network.now());
+                return Some(*response);
+            }
+            Err(_) if members.contains(&node) => {
+                health.record_failure(path, send_time, network.now());
+            }
+            Ok(_) | Err(_) => {}
+        }
+        None
     }
 
     /// Returns whether `store` answers on the direct path. Any reply counts, so the request names a
@@ -134,11 +166,10 @@ impl<N: Network> Router<N> {
         self.get_network().call(store, request, deadline).await.is_ok()
     }
 
-    fn set_topology(&self, topology: Topology) -> Arc<Topology> {
-        self.get_network().learn_topology(&topology);
-        let topology = Arc::new(topology);
-        self.shared.nodes.set_topology(topology.clone());
-        topology
+    /// Learns the nodes of `update`, which may be stale.
+    pub fn merge_topology(&self, update: &Topology) {
+        let network = self.get_network();
+        self.shared.nodes.merge_topology(update, |topology| network.learn_topology(topology));
     }
 
     /// Returns a few nodes with `role`, the nearest first, preferring those not suspected.

@@ -28,6 +28,8 @@ pub(super) struct Breaker {
     is_suspected: AtomicBool,
     /// When the latest failed call or probe was sent.
     probe_time: AtomicU64,
+    /// When the first failed call of the current suspicion was sent.
+    outage_start_time: AtomicU64,
 }
 
 impl Breaker {
@@ -41,6 +43,12 @@ impl Breaker {
         !self.is_suspected() || self.probe_time.fetch_update(Relaxed, Relaxed, claim_probe).is_ok()
     }
 
+    /// Returns for how long the path has been suspected.
+    pub fn get_outage(&self, now: MonotonicTime) -> Duration {
+        let start_time = MonotonicTime(self.outage_start_time.load(Relaxed));
+        if self.is_suspected() { now - start_time } else { Duration::ZERO }
+    }
+
     fn record_success(&self) {
         if self.is_suspected() {
             self.is_suspected.store(false, Relaxed);
@@ -49,7 +57,9 @@ impl Breaker {
 
     fn record_failure(&self, send_time: MonotonicTime) {
         self.probe_time.fetch_max(send_time.0, Relaxed);
-        self.is_suspected.store(true, Relaxed);
+        if !self.is_suspected.swap(true, Relaxed) {
+            self.outage_start_time.store(send_time.0, Relaxed);
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Looks up routes, and loads the missing ones from the placement service.
 
+use std::time::Duration;
+
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::{Error, Key, KeyRange, MonotonicTime};
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId};
 
 use super::{MAX_ROUTE_LOADS, Retry, Router};
 use crate::Network;
@@ -10,6 +12,10 @@ use crate::route_page::{Position, Route, RoutePage};
 
 /// The most regions that one cache miss loads.
 const CACHE_PAGE_LENGTH: u32 = 256;
+/// While stores are unreachable, a router asks this often whether a region has left them.
+const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+/// A shorter outage is a failover, whose requests should not wait for the placement service too.
+const MIN_ROUTE_REFRESH_OUTAGE: Duration = Duration::from_secs(2);
 
 impl<N: Network> Router<N> {
     /// Returns the route and the range of the region at `position`.
@@ -69,6 +75,37 @@ impl<N: Network> Router<N> {
             self.refresh_topology(deadline - self.get_network().now()).await?;
         }
         Ok(page)
+    }
+
+    /// Makes one try to replace a route that names the unreachable `store`, which cannot answer
+    /// `StaleRoute`. Returns whether it did. The route is kept otherwise, so that the region stays
+    /// reachable without the placement service.
+    pub(super) async fn refresh_route(
+        &self,
+        key: &[u8],
+        route: Route,
+        store: NodeId,
+        deadline: MonotonicTime,
+    ) -> bool {
+        let outage =
+            self.shared.nodes.get_health(store).direct.get_outage(self.get_network().now());
+        if outage < MIN_ROUTE_REFRESH_OUTAGE
+            || !self.claim_refresh(&self.shared.route_refresh_time, ROUTE_REFRESH_INTERVAL)
+        {
+            return false;
+        }
+        let range = KeyRange::new(Key::copy_from_slice(key), "");
+        let request = PlacementRequest::GetRoutes { range, limit: 1 };
+        let Some(PlacementResponse::Regions(regions)) = self.try_placement(request, deadline).await
+        else {
+            return false;
+        };
+        let is_outdated = regions.first().is_some_and(|region| region.epoch > route.epoch);
+        if is_outdated {
+            // Its neighbors have probably changed too, and one load replaces them all.
+            self.shared.routes.write().invalidate_page(key);
+        }
+        is_outdated
     }
 
     async fn fill_gap(&self, position: Position<'_>, deadline: MonotonicTime) -> Result<(), Error> {

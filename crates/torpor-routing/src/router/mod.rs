@@ -7,6 +7,7 @@ mod commit;
 mod health;
 mod locate;
 mod nodes;
+mod operate;
 mod read;
 mod retry;
 mod scan;
@@ -26,6 +27,7 @@ pub use self::commit::CommitRequest;
 pub(crate) use self::health::Path;
 pub(crate) use self::nodes::Location;
 use self::nodes::NodeTable;
+pub use self::operate::ClusterChange;
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::retry::Retry;
 pub use self::scan::{Scan, ScanPage, ScanRow};
@@ -49,6 +51,7 @@ struct Shared<N> {
     /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
     address_refresh_time: AtomicU64,
+    route_refresh_time: AtomicU64,
     backoff_request_count: AtomicU32,
 }
 
@@ -71,6 +74,7 @@ impl<N: Network> Router<N> {
             routes: RwLock::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),
+            route_refresh_time: AtomicU64::new(network.now().0),
             backoff_request_count: AtomicU32::new(0),
             network,
         };

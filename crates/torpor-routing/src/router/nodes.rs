@@ -41,10 +41,9 @@ pub(super) struct NodeTable {
 
 impl NodeTable {
     pub fn new(topology: Topology, location: Location) -> Self {
-        let topology = Arc::new(topology);
         let chunks = (0..CHUNK_COUNT).map(|_| OnceLock::new()).collect();
-        let table = Self { location, topology: RwLock::new(topology.clone()), chunks };
-        table.set_topology(topology);
+        let table = Self { location, topology: RwLock::new(Arc::new(topology.clone())), chunks };
+        table.merge_topology(&topology, |_| {});
         table
     }
 
@@ -52,7 +51,11 @@ impl NodeTable {
         self.topology.read().clone()
     }
 
-    pub fn set_topology(&self, topology: Arc<Topology>) {
+    /// Calls `publish` with the result, in the order of the merges.
+    pub fn merge_topology(&self, update: &Topology, publish: impl FnOnce(&Topology)) {
+        let mut topology = self.topology.write();
+        *topology = Arc::new(topology.merge(update));
+        publish(&topology);
         for node in &topology.nodes {
             self.get_entry(node.id).distance.get_or_init(|| {
                 if Some(node.id) == self.location.store {
@@ -64,7 +67,6 @@ impl NodeTable {
                 }
             });
         }
-        *self.topology.write() = topology;
     }
 
     /// Lists the nodes with `role`, starting at an index derived from `random`.

@@ -352,3 +352,16 @@ fn invalid_start_or_range_is_refused_and_a_collected_start_ends_the_feed() {
         }
     });
 }
+
+#[test]
+fn feed_follows_regions_away_from_stores_that_are_gone() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        start_writer(&cluster);
+        let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+        consumer.read_events(SECOND).await;
+        cluster.lock().faults.killed.extend([1, 2, 3].map(NodeId));
+        cluster.lock().model.evacuate_first_stores();
+        let lag = consumer.read_events(5 * SECOND).await;
+        assert!(lag < 3 * SECOND, "{lag:?}");
+    });
+}

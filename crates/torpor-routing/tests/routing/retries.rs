@@ -146,3 +146,15 @@ fn timestamp_is_served_while_the_own_zone_is_frozen() {
         assert!(result.is_ok() && duration < SECOND, "{result:?} after {duration:?}");
     });
 }
+
+#[test]
+fn route_is_replaced_when_all_its_stores_are_gone() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        router.commit(make_commit(&[0], "v"), TIMEOUT).await.unwrap();
+        cluster.lock().faults.killed.extend([1, 2, 3].map(NodeId));
+        cluster.lock().model.evacuate_first_stores();
+        let result = router.get(make_key(0), ReadOptions::default(), TIMEOUT).await.unwrap();
+        assert_eq!(result.store, NodeId(4));
+    });
+}

@@ -1,5 +1,6 @@
-//! The public `torpor.v1.Torpor` gRPC service, on a router that runs inside the store.
+//! The public gRPC services, on a router that runs inside the store.
 
+mod admin;
 mod operations;
 mod streams;
 
@@ -9,6 +10,7 @@ use futures::stream::BoxStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::to_status;
+use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
 use torpor_proto::Error;
@@ -21,6 +23,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
+    let routes = routes.add_service(AdminServer::new(PublicService { router: router.clone() }));
     let service = TorporServer::new(PublicService { router });
     routes.add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
 }

@@ -11,7 +11,7 @@ use tonic::transport::Channel;
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, Handshake};
-use torpor_proto::placement::{PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::{ClusterId, Error, codec};
 
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
@@ -21,6 +21,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(5);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Above the time after which a placement member answers that it has no leader.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_KNOWN_STORE_COUNT: usize = 6;
 
 pub fn create_unexpected_error() -> Error {
     Error::InvalidArgument("the node's response is not of the expected kind".into())
@@ -86,12 +87,26 @@ pub struct Endpoints {
     pub list: Vec<Endpoint>,
     /// The endpoint that answered the last placement request.
     current_index: Cell<Option<usize>>,
+    /// If set, an endpoint of another cluster counts as unavailable.
+    pub expected_cluster: Option<ClusterId>,
 }
 
 impl Endpoints {
     pub fn parse(addresses: &[String]) -> anyhow::Result<Self> {
         let list = addresses.iter().map(|address| Endpoint::parse(address));
-        Ok(Self { list: list.collect::<Result<_, _>>()?, current_index: Cell::new(None) })
+        let list = list.collect::<Result<_, _>>()?;
+        Ok(Self { list, current_index: Cell::new(None), expected_cluster: None })
+    }
+
+    /// Adds the placement members and a few stores of a topology that this node saved earlier.
+    pub fn add_known_nodes(&mut self, topology: &Topology) {
+        let stores = topology.list_nodes(NodeRole::Store).take(MAX_KNOWN_STORE_COUNT);
+        for info in topology.list_nodes(NodeRole::Placement).chain(stores) {
+            if self.list.iter().all(|endpoint| endpoint.address != info.addresses.client) {
+                self.list.extend(Endpoint::parse(&info.addresses.client));
+            }
+        }
+        self.expected_cluster = Some(topology.cluster);
     }
 
     /// Asks all endpoints at once, so that a silent one costs no time. Returns the index and the
@@ -102,6 +117,10 @@ impl Endpoints {
                 description.cluster,
                 description.unavailable_reason,
             ) {
+                (Some(cluster), _) if self.expected_cluster.is_some_and(|id| id != cluster) => {
+                    let address = &endpoint.address;
+                    Err(Error::Unavailable(format!("{address} belongs to another cluster")))
+                }
                 (Some(cluster), reason) if reason.is_none() || !must_serve => Ok((index, cluster)),
                 (_, reason) => {
                     let reason = reason.unwrap_or_default();

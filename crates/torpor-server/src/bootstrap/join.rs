@@ -1,10 +1,9 @@
-//! How a store gets its ID and its initial regions. Every step can be repeated after a crash.
-
-use std::time::Duration;
+//! How a node gets its ID, and a store its regions. Every step can be repeated after a crash.
 
 use anyhow::{Result, bail};
-use torpor_proto::Error;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::{ClusterId, Error, NodeId};
 use torpor_store::engine::Engine;
 
 use super::client::{Endpoints, create_unexpected_error, retry_attempt};
@@ -12,45 +11,92 @@ use crate::data_directory::Membership;
 use crate::process::{Process, StartupPhase};
 
 const REGION_PAGE_LENGTH: u32 = 8192;
-/// How long a restart waits for an endpoint to name its cluster.
-const CLUSTER_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub fn create_join_request(process: &Process) -> PlacementRequest {
+pub fn create_join_request(process: &Process, replaces: Option<NodeId>) -> PlacementRequest {
     let (identity, addresses) = (process.get_identity(), process.addresses.clone());
-    PlacementRequest::Join { token: identity.token, zone: identity.zone, addresses, replaces: None }
+    PlacementRequest::Join { token: identity.token, zone: identity.zone, addresses, replaces }
 }
 
-/// Returns the store's membership. A new store waits for a cluster at `endpoints` and joins it.
-pub async fn join_cluster(process: &Process, endpoints: &Endpoints) -> Result<Membership> {
-    if let Some(membership) = process.get_identity().membership {
-        check_endpoints(membership, endpoints).await?;
-        return Ok(membership);
-    }
+/// Makes a new store wait for a cluster at `endpoints`, and join it.
+pub async fn join_store(
+    process: &Process,
+    endpoints: &Endpoints,
+    replaces: Option<NodeId>,
+) -> Result<Membership> {
     process.enter_phase(StartupPhase::Joining);
     let attempt = async || {
         let (_, cluster) = endpoints.find_cluster(true).await?;
-        match endpoints.call_placement(cluster, create_join_request(process)).await? {
-            PlacementResponse::Joined { cluster, store } => Ok(Membership { cluster, node: store }),
-            _ => Err(create_unexpected_error()),
-        }
+        let replaces = replaces.or(find_silent_predecessor(process, endpoints, cluster).await?);
+        Ok((
+            cluster,
+            endpoints.call_placement(cluster, create_join_request(process, replaces)).await?,
+        ))
     };
-    let membership = retry_attempt(None, attempt).await?;
+    let membership = match retry_attempt(None, attempt).await? {
+        (_, PlacementResponse::Joined { cluster, store }) => Membership { cluster, node: store },
+        (cluster, PlacementResponse::Removed(node)) => {
+            match process.stop_removed_node(Membership { cluster, node }).await {}
+        }
+        _ => bail!(create_unexpected_error()),
+    };
     process.update_identity(|identity| identity.membership = Some(membership))?;
     tracing::info!(cluster = %membership.cluster, store = %membership.node, "joined the cluster");
     Ok(membership)
 }
 
-/// Only a diagnosis: every connection checks the cluster ID, and a restart needs no endpoint.
-async fn check_endpoints(membership: Membership, endpoints: &Endpoints) -> Result<()> {
-    match tokio::time::timeout(CLUSTER_CHECK_TIMEOUT, endpoints.find_cluster(false)).await {
-        Ok(Ok((index, cluster))) if cluster != membership.cluster => bail!(
-            "the data directory belongs to another cluster: its cluster ID is {}, and that of \
-             endpoint {} is {cluster}; correct --endpoints or --data-dir",
-            membership.cluster,
-            endpoints.list[index].address
-        ),
-        _ => Ok(()),
+/// Makes a blank placement process wait for a complete cluster at `endpoints`, and replace one of
+/// its members.
+pub async fn join_member(
+    process: &Process,
+    endpoints: &Endpoints,
+    replaces: Option<NodeId>,
+) -> Result<()> {
+    let attempt = async || {
+        let (_, cluster) = endpoints.find_cluster(true).await?;
+        if endpoints.fetch_topology(cluster).await?.region_count == 0 {
+            return Err(Error::Unavailable("`torpor init` has not finished".into()));
+        }
+        let replaces = replaces.or(find_silent_predecessor(process, endpoints, cluster).await?);
+        let (identity, addresses) = (process.get_identity(), process.addresses.clone());
+        let (token, zone) = (identity.token, identity.zone);
+        let request = PlacementRequest::JoinMember { token, zone, addresses, replaces };
+        Ok((cluster, endpoints.call_placement(cluster, request).await?))
+    };
+    match retry_attempt(None, attempt).await? {
+        (cluster, PlacementResponse::JoinedMember { member, founders, topology }) => {
+            process.data_directory.write_topology(&topology)?;
+            process.update_identity(|identity| {
+                if identity.membership.is_none() {
+                    identity.membership = Some(Membership { cluster, node: member });
+                    identity.founders = Some(*founders);
+                }
+            })?;
+            tracing::info!(%cluster, %member, "joined the placement service");
+            Ok(())
+        }
+        (cluster, PlacementResponse::Removed(node)) => {
+            match process.stop_removed_node(Membership { cluster, node }).await {}
+        }
+        _ => bail!(create_unexpected_error()),
     }
+}
+
+/// Returns the earlier identity of this directory, unless that node is up: the directory was then a
+/// copy of a node that still runs. The service itself replaces a node with the same addresses.
+async fn find_silent_predecessor(
+    process: &Process,
+    endpoints: &Endpoints,
+    cluster: ClusterId,
+) -> Result<Option<NodeId>, Error> {
+    let Some(predecessor) = process.get_identity().predecessor else { return Ok(None) };
+    let request = PlacementRequest::Operate(OperatorRequest::ListNodes);
+    let PlacementResponse::Operator(OperatorResponse::Nodes(list)) =
+        endpoints.call_placement(cluster, request).await?
+    else {
+        return Err(create_unexpected_error());
+    };
+    let node = list.nodes.iter().find(|node| node.info.id == predecessor.node);
+    Ok(node.filter(|node| node.down_duration.is_some()).map(|node| node.info.id))
 }
 
 /// Waits for the cluster's regions, then durably writes this store's replicas and the topology.

@@ -1,10 +1,11 @@
-//! The protocol that creates a cluster and joins stores to it.
+//! The protocol that creates a cluster and joins nodes to it.
 //!
 //! It runs over the client addresses, since a node has no peer connections until it has an ID.
 
 pub mod client;
 pub mod init;
 pub mod join;
+pub mod membership;
 pub mod service;
 
 use serde::{Deserialize, Serialize};

@@ -53,7 +53,8 @@ fn adopt_plan(process: &Process, plan: FoundingPlan) -> Result<FoundingPlan, Err
     let result = process.update_identity(|identity| {
         if let Some(node) = plan.find_member(identity.token)
             && has_valid_ids
-            && (identity.role, identity.membership) == (NodeRole::Placement, None)
+            && identity.role == NodeRole::Placement
+            && identity.membership.or(identity.predecessor).is_none()
         {
             identity.membership = Some(Membership { cluster: plan.cluster, node });
             identity.plan = Some(plan);

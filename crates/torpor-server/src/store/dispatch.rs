@@ -18,6 +18,7 @@ use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};
+use crate::shutdown::StopMode;
 
 /// Bounds the size of the feed polls, and separately of the other requests, in the gateway.
 const MAX_GATEWAY_BYTES: usize = 256 << 20;
@@ -141,6 +142,9 @@ impl Core for StoreCore {
         for ReceivedMessage { from, message, encoded_bytes } in messages {
             match message {
                 NodeMessage::Region(message) => {
+                    if message.body.is_snapshot_data() {
+                        store.node.metrics.add(Metric::SnapshotBytes, encoded_bytes as u64);
+                    }
                     let worker_index = store.config.get_worker_index(message.region);
                     let item = WorkerItem::Input(WorkerInput::Message { from, message });
                     match dispatch.find_batch(worker_index, Admission::Internal) {
@@ -179,8 +183,8 @@ impl Core for StoreCore {
         self.store.checkpointer.report_segments_deleted();
     }
 
-    fn prepare_stop(&self) -> BoxFuture<'_, ()> {
-        Box::pin(self.store.prepare_stop())
+    fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
+        Box::pin(self.store.prepare_stop(mode))
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

@@ -3,10 +3,12 @@
 mod admission;
 mod checkpoint;
 mod control;
+mod disk;
 mod dispatch;
 mod host;
 mod startup;
 mod tasks;
+mod topology;
 mod worker;
 
 use std::sync::Arc;
@@ -24,8 +26,8 @@ use self::tasks::TaskPools;
 use self::worker::WorkerHandle;
 use crate::metrics::Sample;
 use crate::node::Node;
+use crate::shutdown::{StopMode, wait_for_hand_over};
 
-const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The checkpoint before a stop only shortens the next start.
 const STOP_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -43,10 +45,8 @@ struct Store {
 }
 
 impl Store {
-    async fn prepare_stop(&self) {
-        if timeout(HAND_OVER_TIMEOUT, self.hand_over_leadership()).await.is_err() {
-            tracing::warn!("the store still leads regions after {HAND_OVER_TIMEOUT:?}");
-        }
+    async fn prepare_stop(&self, mode: StopMode) {
+        wait_for_hand_over(mode, self.hand_over_leadership()).await;
         let _ = timeout(STOP_CHECKPOINT_TIMEOUT, self.checkpointer.complete_checkpoint()).await;
     }
 }

@@ -3,15 +3,14 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tonic::service::Routes;
-use torpor_proto::placement::{NodeRole, PlacementRequest, Topology};
+use torpor_proto::placement::NodeRole;
 use torpor_rocksdb::RocksEngine;
-use torpor_routing::{Gateway, Network, Router};
+use torpor_routing::Gateway;
 use torpor_store::engine::Engine;
-use torpor_store::{Recovery, StoreConfig};
+use torpor_store::{Recovery, StoreConfig, Worker};
 
 use super::Store;
 use super::checkpoint::Checkpointer;
@@ -19,17 +18,15 @@ use super::control::{ControlDriver, MAX_WORKER_COUNT};
 use super::dispatch::StoreCore;
 use super::host::StoreHost;
 use super::tasks::TaskPools;
+use super::topology::list_nearest_members;
 use super::worker::{WorkerHandle, WorkerThread};
 use crate::bootstrap::client::Endpoints;
-use crate::bootstrap::join;
+use crate::bootstrap::{join, membership};
 use crate::clock;
 use crate::data_directory::DataDirectory;
 use crate::node::{Node, NodeConfig, RecoveredLog};
 use crate::options::StoreOptions;
 use crate::process::{self, Process, StartupPhase};
-
-const TOPOLOGY_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
 pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
@@ -38,7 +35,7 @@ pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
         (1..=MAX_WORKER_COUNT).contains(&worker_count),
         "--workers is {worker_count}; it must be 1 to {MAX_WORKER_COUNT}"
     );
-    let endpoints = Endpoints::parse(&options.endpoints)?;
+    let endpoints = Endpoints::parse(&options.node.endpoints)?;
     ensure!(
         !endpoints.list.is_empty() || DataDirectory::has_identity(&options.node.data_directory),
         "a new store needs --endpoints: the --listen addresses of placement members or stores"
@@ -53,9 +50,13 @@ async fn start_store(
     process: &Arc<Process>,
     peer_listener: std::net::TcpListener,
     options: &StoreOptions,
-    endpoints: Endpoints,
+    mut endpoints: Endpoints,
 ) -> Result<()> {
-    let membership = join::join_cluster(process, &endpoints).await?;
+    membership::prepare_endpoints(process, &mut endpoints).await?;
+    let membership = match process.get_identity().membership {
+        Some(membership) => membership,
+        None => join::join_store(process, &endpoints, options.node.replaces).await?,
+    };
     let engine_path = process.data_directory.get_engine_path();
     let engine: Arc<dyn Engine> =
         Arc::new(RocksEngine::open(&engine_path, options.get_engine_bytes())?);
@@ -63,7 +64,6 @@ async fn start_store(
     if is_first_start {
         join::create_initial_replicas(process, &endpoints, membership, &*engine).await?;
     }
-    drop(endpoints);
 
     process.enter_phase(StartupPhase::Recovering);
     let topology = process.data_directory.read_topology()?;
@@ -76,7 +76,7 @@ async fn start_store(
     let (neighbors, leader_timeout) = (recovery.get_stores(), options.tuning.leader_timeout);
     let config = NodeConfig { membership, topology, neighbors, leader_timeout };
     let node = Node::start(process, log, config, peer_listener)?;
-    process.confirm_node(&node).await;
+    membership::confirm_membership(process, endpoints, &node).await;
 
     let config = StoreConfig {
         store: membership.node,
@@ -98,24 +98,31 @@ async fn start_store(
         node,
     });
     start_gateway(process, &store);
+    start_threads(process, store, workers, options)
+}
+
+fn start_threads(
+    process: &Arc<Process>,
+    store: Arc<Store>,
+    workers: Vec<Worker>,
+    options: &StoreOptions,
+) -> Result<()> {
     for (index, worker) in workers.into_iter().enumerate() {
         let worker_thread = WorkerThread::new(store.clone(), index, worker);
         thread::Builder::new().name(format!("worker-{index}")).spawn(|| worker_thread.run())?;
     }
     process.peer_runtime.spawn(store.clone().run_control_timer());
+    let (disk_limit, memory_bytes) = (options.disk_limit, options.node.memory_bytes as u64);
+    let (disk_store, process) = (store.clone(), process.clone());
+    thread::Builder::new()
+        .name("disk".into())
+        .spawn(move || disk_store.watch_disk(&process.data_directory, disk_limit, memory_bytes))?;
     thread::Builder::new().name("checkpoint".into()).spawn(move || store.run_checkpoints())?;
     Ok(())
 }
 
-fn list_nearest_members(topology: &Topology, zone: &str) -> Vec<torpor_proto::NodeId> {
-    let mut members: Vec<_> =
-        topology.nodes.iter().filter(|info| info.role == NodeRole::Placement).collect();
-    members.sort_by_key(|info| info.zone != zone);
-    members.iter().map(|info| info.id).collect()
-}
-
 /// Makes the store receive messages and requests.
-fn start_gateway(process: &Process, store: &Arc<Store>) {
+fn start_gateway(process: &Arc<Process>, store: &Arc<Store>) {
     let node = &store.node;
     let host = StoreHost(store.clone());
     let gateway = Gateway::new(host, node.membership.node, node.topology.get_topology());
@@ -124,19 +131,6 @@ fn start_gateway(process: &Process, store: &Arc<Store>) {
         .public_routes
         .get_or_init(|| crate::api::add_services(Routes::default(), router.clone()));
     node.set_core(Arc::new(StoreCore::new(store.clone(), gateway)));
-    tokio::spawn(maintain_topology(node.clone(), router, join::create_join_request(process)));
-}
-
-/// Registers this store's current addresses, then fetches the others' whenever a dial fails.
-async fn maintain_topology(node: Arc<Node>, router: Router<impl Network>, join: PlacementRequest) {
-    while router.call_placement(join.clone(), PLACEMENT_TIMEOUT).await.is_err() {
-        tokio::time::sleep(TOPOLOGY_REFRESH_INTERVAL).await;
-    }
-    loop {
-        if let Err(error) = router.refresh_topology(PLACEMENT_TIMEOUT).await {
-            tracing::debug!(%error, "cannot refresh the topology");
-        }
-        tokio::time::sleep(TOPOLOGY_REFRESH_INTERVAL).await;
-        node.topology.wait_for_refresh_request().await;
-    }
+    tokio::spawn(store.clone().refresh_topology(process.clone(), router));
+    tokio::spawn(store.clone().follow_placement_members(process.get_identity().zone));
 }

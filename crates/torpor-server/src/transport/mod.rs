@@ -176,6 +176,9 @@ impl Transport {
         });
         match timeout(HANDSHAKE_TIMEOUT, handshake).await {
             Ok(Ok((hello, generation))) => {
+                if self.topology.find_peer_address(hello.from).is_none() {
+                    self.topology.request_refresh();
+                }
                 let rank = ConnectionRank { generation, dialer: hello.from };
                 self.get_link(hello.from, hello.lane).install_connection(stream, rank);
             }

@@ -1,14 +1,13 @@
 //! `torpor cluster`: a cluster of separate processes on this machine.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use torpor_local::{ClusterOptions, DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster};
 
 use crate::format::format_table;
 use crate::output::{print_json, print_line, print_notice};
+use crate::progress::start_spinner;
 use crate::signals::wait_for_termination;
 
 #[derive(clap::Args)]
@@ -31,12 +30,20 @@ enum Action {
     Down,
     /// Kill one node with SIGKILL
     Kill(NodeArgs),
+    /// Stop one node with SIGTERM, which hands over its leadership first
+    Stop(NodeArgs),
     /// Start a node that is down
     Start(NodeArgs),
     /// Freeze one node with SIGSTOP
     Pause(NodeArgs),
     /// Continue a paused node
     Resume(NodeArgs),
+    /// Start a new store, and return once it has joined; replicas then move to it
+    AddStore {
+        /// zone-a, zone-b or zone-c
+        #[arg(long)]
+        zone: String,
+    },
 }
 
 #[derive(clap::Args)]
@@ -68,7 +75,7 @@ struct UpArgs {
     /// Each store's worker thread count [default: a share of this machine's cores]
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
-    /// Each store's configuration file
+    /// Each node's configuration file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Return when every region serves, and leave the nodes running
@@ -82,10 +89,22 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Up(up_args) => run_up(up_args, args.data_dir, args.json).await,
         Action::Down => open_cluster()?.down().await,
         Action::Kill(NodeArgs { node }) => open_cluster()?.kill_node(&node).await,
+        Action::Stop(NodeArgs { node }) => open_cluster()?.stop_node(&node).await,
         Action::Start(NodeArgs { node }) => open_cluster()?.start_node(&node),
         Action::Pause(NodeArgs { node }) => open_cluster()?.pause_node(&node),
         Action::Resume(NodeArgs { node }) => open_cluster()?.resume_node(&node),
+        Action::AddStore { zone } => run_add_store(open_cluster()?, &zone, args.json).await,
     }
+}
+
+async fn run_add_store(mut cluster: LocalCluster, zone: &str, is_json: bool) -> Result<()> {
+    let spinner = start_spinner("Starting the store");
+    let node = cluster.add_store(zone).await?;
+    drop(spinner);
+    if is_json {
+        return print_json(&node);
+    }
+    print_line(format_args!("{} has joined as node {}, at {}.", node.name, node.id, node.address))
 }
 
 async fn run_up(args: UpArgs, data_directory: PathBuf, is_json: bool) -> Result<()> {
@@ -151,17 +170,6 @@ fn check_matches_existing(args: &UpArgs, existing: &LocalCluster) -> Result<()> 
         print_notice(format_args!("The cluster in {directory} exists, and keeps its regions."));
     }
     Ok(())
-}
-
-/// Shows `message` on standard error, if that is a terminal, until the result is dropped.
-fn start_spinner(message: &'static str) -> ProgressBar {
-    let style = ProgressStyle::with_template("{spinner} {msg} ({elapsed})");
-    let spinner = ProgressBar::new_spinner()
-        .with_style(style.expect("the template is valid"))
-        .with_message(message)
-        .with_finish(ProgressFinish::AndClear);
-    spinner.enable_steady_tick(Duration::from_millis(100));
-    spinner
 }
 
 fn print_cluster(cluster: &LocalCluster, is_json: bool) -> Result<()> {

@@ -1,17 +1,21 @@
 //! One module for each subcommand.
 
 pub mod bench;
+pub mod change;
 pub mod cluster;
 pub mod delete;
 pub mod demo;
 pub mod feed;
 pub mod get;
 pub mod init;
+pub mod node;
+pub mod operation_scenario;
 pub mod placement;
 pub mod put;
 pub mod region;
 pub mod scan;
 mod scenario;
+pub mod settings;
 pub mod status;
 pub mod store;
 pub mod txn;

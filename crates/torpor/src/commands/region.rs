@@ -4,7 +4,7 @@ use torpor_api::v1;
 use torpor_client::Key;
 
 use crate::client_args::ClientArgs;
-use crate::format::{JsonObject, describe_timestamp, escape_bytes, format_table};
+use crate::format::{JsonObject, describe_move, describe_range, describe_timestamp, format_table};
 use crate::output::{print_json, print_line};
 use crate::parse::create_bytes_parser;
 
@@ -83,6 +83,7 @@ fn format_json(region: &v1::GetRegionResponse) -> JsonObject {
         .add("leader", Some(region.leader_store_id).filter(|store_id| *store_id != 0))
         .add_timestamp("resolved_ts", region.resolved_ts)
         .add("blocker", find_blocker(region))
+        .add_move(region.replica_move.as_ref())
         .add_list("replicas", replicas)
 }
 
@@ -105,15 +106,13 @@ fn format_text(region: &v1::GetRegionResponse) -> String {
         row
     });
     let header = ["STORE", "STATE", "ROLE", "TERM", "APPLIED", "LOCKS", "RESOLVED", "HELD BACK BY"];
-    let range = region.range.clone().unwrap_or_default();
-    let [start, end] = [range.start, range.end].map(|bound| match &bound[..] {
-        [] => "unbounded".into(),
-        key => format!("\"{}\"", escape_bytes(key)),
-    });
+    let describe_line = |change| format!("Moving: {}\n", describe_move(change));
+    let move_line = region.replica_move.as_ref().map(describe_line).unwrap_or_default();
     format!(
-        "Region {}, epoch {}: [{start}, {end})\nState: {}\nResolved: {}\nHeld back by: {}\n\n{}",
+        "Region {}, epoch {}: {}\nState: {}\n{move_line}Resolved: {}\nHeld back by: {}\n\n{}",
         region.region_id,
         region.epoch,
+        describe_range(region.range.clone()),
         get_region_state(region),
         describe_timestamp(region.resolved_ts),
         find_blocker(region).unwrap_or("nothing"),

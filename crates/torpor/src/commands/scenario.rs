@@ -9,6 +9,7 @@ use torpor_bench::scenario::failover::{Fault, FaultPlan, run_failover};
 use torpor_bench::scenario::idle::run_idle;
 
 use super::bench::WorkloadArgs;
+use super::operation_scenario::{self, OperationScenario};
 use crate::output::print_json;
 use crate::parse::parse_period;
 use crate::progress::run_with_progress;
@@ -19,6 +20,8 @@ pub enum Scenario {
     Failover(Box<FailoverArgs>),
     /// Measure the CPU time, memory and traffic of an idle cluster with a feed attached
     Idle(IdleArgs),
+    #[command(flatten)]
+    Operation(Box<OperationScenario>),
 }
 
 #[derive(clap::Args)]
@@ -154,6 +157,7 @@ pub async fn run(scenario: Scenario) -> Result<()> {
             let print_result = print_json(&failover);
             failover.report.ensure_correct().and(print_result)
         }
+        Scenario::Operation(scenario) => operation_scenario::run(*scenario).await,
         Scenario::Idle(args) => {
             let shape = args.shape.build_shape()?;
             let idle = run_with_progress(false, async |on_progress| {

@@ -21,12 +21,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let file = args.node.read_config_file()?;
-    let node_options = args.node.build_options(&file, DEFAULT_BASE_PORT)?;
+    let node_options = args.node.build_options(&file, args.endpoints, DEFAULT_BASE_PORT)?;
     let mut options = file.build_store_options(node_options)?;
     options.worker_count = args.worker_count.or(options.worker_count);
-    if !args.endpoints.is_empty() {
-        options.endpoints = args.endpoints;
-    }
     node_args::start_logging();
     allocator::start_background_purging();
     allocator::allow_huge_pages(options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES);

@@ -115,3 +115,20 @@ async fn failover_scenario_reports_each_step() {
     assert!(report["steps"][1]["nodes"][0].as_str().unwrap().starts_with("placement-"));
     assert_positive(&report, &["resolved_lag_max_ms", "reads_per_s"]);
 }
+
+#[tokio::test]
+async fn operation_scenarios_finish_without_violations() {
+    for (line, fields) in [
+        ("grow --stores 3 --insert 2MB", &["inserted_bytes", "regions"][..]),
+        ("remove --stores 4", &["lost_replicas", "repair_s", "repaired_bytes"]),
+        ("expand --stores 3 --add 1", &["moved_bytes", "minimum_bytes"]),
+        ("restart --pause 0s", &["transactions"]),
+        ("overwrite --duration 2s", &["transactions"]),
+    ] {
+        let line = format!("bench scenario {line} --warm-up 1s --rate 400");
+        let report = run_scenario(&line).await.parse_json_object();
+        assert_positive(&report, fields);
+        assert_positive(&report["during"], &["txn_p99_ms", "read_p99_ms"]);
+        assert_eq!(report["violations"], 0, "{line}");
+    }
+}

@@ -87,6 +87,17 @@ impl TestCluster {
         run_command(&mut self.build_command("txn --json"), input.to_string().as_bytes()).await
     }
 
+    /// Runs `torpor cluster add-store`, and returns the new store's ID.
+    pub async fn add_store(&self, zone: &str) -> u64 {
+        let mut command = build_command(["cluster", "add-store", "--json", "--zone", zone]);
+        command.arg("--data-dir").arg(self.local.get_directory());
+        run_command(&mut command, b"").await.parse_json_object()["id"].as_u64().unwrap()
+    }
+
+    pub fn get_node_id(&self, name: &str) -> u64 {
+        self.local.get_node(name).unwrap().id.into()
+    }
+
     /// Writes one key, and returns the commit timestamp.
     pub async fn put(&self, key: &str, value: &str) -> u64 {
         parse_timestamp(&self.run_json_object(&format!("put {key} {value}")).await["commit_ts"])

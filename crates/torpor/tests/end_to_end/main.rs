@@ -7,4 +7,6 @@ mod feed_command;
 mod grpc;
 mod harness;
 mod key_value_commands;
+mod node_commands;
+mod region_commands;
 mod rust_client;

@@ -12,7 +12,7 @@ use torpor_client::{
     Client, Feed, FeedEvent, FeedOptions, Key, Mutation, NodeRole, ReadOptions, Timestamp,
 };
 
-use crate::harness::{SPARE, STORES, TEST_TIMEOUT, TestCluster, wait_until};
+use crate::harness::{SPARE, STORES, TEST_TIMEOUT, TestCluster, assert_contains, wait_until};
 
 const WRITER_COUNT: usize = 12;
 /// Longer than the time after which a silent node is suspected and its connections are redialed.
@@ -28,7 +28,7 @@ struct Progress {
 }
 
 /// Writers that each own their keys, and one feed.
-struct Workload {
+pub struct Workload {
     client: Client,
     progress: Arc<Progress>,
     writers: Vec<JoinHandle<Vec<Timestamp>>>,
@@ -80,7 +80,7 @@ async fn run_consumer(mut feed: Feed, progress: Arc<Progress>) -> Vec<Timestamp>
 }
 
 impl Workload {
-    async fn start(cluster: &TestCluster) -> Self {
+    pub async fn start(cluster: &TestCluster) -> Self {
         let (client, progress) = (cluster.connect_client().await, Arc::<Progress>::default());
         let feed = client.subscribe(FeedOptions::default()).await.unwrap();
         let consumer = tokio::spawn(run_consumer(feed, progress.clone()));
@@ -91,7 +91,7 @@ impl Workload {
     }
 
     /// Waits until every writer has made a whole further write, and the feed has passed it.
-    async fn wait_for_progress(&self) {
+    pub async fn wait_for_progress(&self) {
         let Progress { write_counts, resolved_ts, .. } = &*self.progress;
         let start_counts = write_counts.each_ref().map(|count| count.load(Ordering::SeqCst));
         for (count, start_count) in write_counts.iter().zip(start_counts) {
@@ -102,9 +102,9 @@ impl Workload {
     }
 
     /// Checks that every store has each writer's last write, and the feed exactly all writes.
-    async fn check_results(self) {
+    pub async fn check_results(self) {
         self.progress.is_stopping.store(true, Ordering::SeqCst);
-        let topology = self.client.get_topology();
+        let topology = self.client.get_router().refresh_topology(TEST_TIMEOUT).await.unwrap();
         let mut acknowledged = BTreeSet::new();
         for (index, writer) in self.writers.into_iter().enumerate() {
             let commit_timestamps = writer.await.unwrap();
@@ -173,6 +173,21 @@ async fn acknowledged_writes_survive_checkpoints_and_the_kill_of_every_node() {
             node.wait_until_serving().await;
         }
         workload.wait_for_progress().await;
+    }
+    workload.check_results().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn terminated_nodes_hand_over_their_leadership() {
+    let mut cluster = TestCluster::create().await;
+    let workload = Workload::start(&cluster).await;
+    for node in &mut cluster.nodes[..SPARE] {
+        workload.wait_for_progress().await;
+        node.send_signal(Signal::TERM);
+        assert!(node.wait_for_exit().await.success());
+        assert_contains(&node.read_log(), "leadership is handed over");
+        node.start();
+        node.wait_until_serving().await;
     }
     workload.check_results().await;
 }

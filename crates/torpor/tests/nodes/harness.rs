@@ -22,7 +22,7 @@ pub const STORES: [usize; 3] = [3, 4, 5];
 pub const SPARE: usize = 6;
 
 pub struct TestNode {
-    role: &'static str,
+    pub role: &'static str,
     zone: &'static str,
     pub base_port: u16,
     pub data_directory: PathBuf,
@@ -131,7 +131,12 @@ impl TestCluster {
 
     /// Returns a serving cluster, whose regions are split at `bench/0000000001` and so on.
     pub async fn create() -> Self {
+        Self::create_with_settings("").await
+    }
+
+    pub async fn create_with_settings(settings: &str) -> Self {
         let mut cluster = Self::new();
+        cluster.add_settings(settings);
         cluster.nodes[..SPARE].iter_mut().for_each(TestNode::start);
         cluster.run_init(&["--regions=30", "--timeout=60s"]).await.unwrap();
         for node in &cluster.nodes[..SPARE] {
@@ -148,6 +153,12 @@ impl TestCluster {
     pub async fn run_init(&self, arguments: &[&str]) -> Result<String, String> {
         let endpoints = self.list_addresses(MEMBERS).join(",");
         run_command(&[&["init", "--endpoints", &endpoints], arguments].concat()).await
+    }
+
+    /// Adds top-level `settings` to the stores' configuration file.
+    fn add_settings(&self, settings: &str) {
+        let path = self.directory.path().join("store.toml");
+        fs::write(&path, format!("{settings}\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     }
 
     pub async fn connect_client(&self) -> Client {

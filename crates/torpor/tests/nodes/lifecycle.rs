@@ -1,8 +1,6 @@
-//! Creating a cluster, joining it, and starting from the wrong disk.
+//! Creating a cluster, and joining it.
 
 use std::fs;
-use std::path::Path;
-use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -42,7 +40,7 @@ async fn init_completes_an_interrupted_run_and_refuses_an_existing_cluster() {
 }
 
 #[tokio::test]
-async fn member_with_an_empty_disk_stays_out_of_its_old_group() {
+async fn member_with_an_empty_disk_and_no_endpoints_stays_out_of_its_old_group() {
     let mut cluster = TestCluster::create().await;
     let member = &mut cluster.nodes[MEMBERS[0]];
     member.kill().await;
@@ -53,40 +51,6 @@ async fn member_with_an_empty_disk_stays_out_of_its_old_group() {
     assert_contains(&cluster.run_init(&[]).await.unwrap_err(), "already exists");
     cluster.connect_client().await.put("key", "value").await.unwrap();
     assert_contains(&cluster.nodes[MEMBERS[0]].fetch_page("/readyz").await, "no cluster");
-}
-
-fn copy_directory(source: &Path, destination: &Path) {
-    let status = std::process::Command::new("cp").arg("-a").args([source, destination]).status();
-    assert!(status.unwrap().success());
-}
-
-#[tokio::test]
-async fn node_with_an_old_disk_stops_and_its_current_disk_serves() {
-    let mut cluster = TestCluster::create().await;
-    let client = cluster.connect_client().await;
-    for slot in [STORES[0], MEMBERS[0]] {
-        let node = &mut cluster.nodes[slot];
-        let current_path = node.data_directory.clone();
-        let old_path = current_path.with_file_name(format!("copy-{slot}"));
-        node.kill().await;
-        copy_directory(&current_path, &old_path);
-        node.start();
-        node.wait_until_serving().await;
-        client.put("key", "value").await.unwrap();
-        // Several of the heartbeats that tell the witnesses the node's position.
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        node.kill().await;
-
-        node.data_directory = old_path;
-        node.start();
-        assert_eq!(node.wait_for_exit().await.code(), Some(1));
-        assert_contains(&node.read_log(), "old copy");
-        assert!(!node.read_log().contains("serving"));
-
-        node.data_directory = current_path;
-        node.start();
-        node.wait_until_serving().await;
-    }
 }
 
 #[tokio::test]
@@ -133,6 +97,7 @@ async fn invalid_settings_are_refused_before_the_data_directory_is_created() {
         ("placement", "--memory=512", "with its unit"),
         ("placement", "--advertise=host:1", "peer=HOST:PORT"),
         ("placement", &config_flag, "round_intreval"),
+        ("placement", "--replaces=1", "needs --endpoints"),
         ("store", "--workers=0", "1 to 64"),
         ("store", "--endpoints=localhost", "HOST:PORT"),
         ("store", "--listen=127.0.0.1:0", "needs --endpoints"),

@@ -1,6 +1,8 @@
 //! Tests of `torpor placement`, `torpor store` and `torpor init` as real processes on loopback.
 
 mod direct_stream;
+mod disk_full;
 mod faults;
 mod harness;
 mod lifecycle;
+mod replacement;

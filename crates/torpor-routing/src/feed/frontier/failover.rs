@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torpor_proto::{NodeId, Timestamp};
 
-use super::state::{Slot, SpanId, Tick};
+use super::state::{RouteSample, Slot, SpanId, Tick};
 use super::{Frontier, PREFERRED_SLOT};
 use crate::route_page::REPLICA_COUNT;
 
@@ -23,6 +23,9 @@ const BACKLOG_STALL_TICKS: u32 = 200;
 const CEILING_TICKS: usize = 10;
 /// A dropped slot is subscribed again after 200 ms.
 const RESUBSCRIBE_TICKS: u32 = 8;
+/// While none of its regions has moved, one route of a store that is down is checked each second.
+const ROUTE_SAMPLE_TICKS: u32 = 40;
+const ROUTE_SAMPLE_GROWTH: usize = 8;
 /// The preferred replica takes over when it is at most this far behind. The stores' rounds are not
 /// aligned, so it may never be ahead.
 const MAX_TAKEOVER_LAG: Duration = Duration::from_millis(300);
@@ -69,14 +72,36 @@ impl Frontier {
         let stream = self.get_stream_mut(store);
         stream.groups.clear();
         stream.removed.clear();
-        if !is_store_down || std::mem::replace(&mut stream.is_down, true) {
+        if !is_store_down {
             return;
         }
+        if std::mem::replace(&mut stream.is_down, true) {
+            return self.sample_routes(store);
+        }
+        let tick = self.tick;
+        let stream = self.get_stream_mut(store);
+        stream.route_sample = RouteSample { tick, ..RouteSample::default() };
         for id in stream.queued.clone() {
             if !self.spans[id].find_slot(store).is_some_and(|index| self.is_standby(id, index)) {
                 self.hedge_span(id);
             }
         }
+    }
+
+    /// A store that is down cannot say that its regions have moved, so a few of their routes are
+    /// checked. The sample grows with the spans that have left, so its cost follows change.
+    fn sample_routes(&mut self, store: NodeId) {
+        let (tick, stream) = (self.tick, &self.streams[&store]);
+        let (previous, queued) = (stream.route_sample, &stream.queued);
+        let left_count = previous.queued_count.saturating_sub(queued.len());
+        if left_count == 0 && tick.count_since(previous.tick) < ROUTE_SAMPLE_TICKS {
+            return;
+        }
+        let mut spans = queued.range(previous.cursor..).chain(queued.range(..previous.cursor));
+        self.route_checks.extend(spans.by_ref().take(1 + ROUTE_SAMPLE_GROWTH * left_count));
+        let cursor = spans.next().copied().unwrap_or_default();
+        let sample = RouteSample { tick, queued_count: queued.len(), cursor };
+        self.get_stream_mut(store).route_sample = sample;
     }
 
     /// Subscribes a new span at its preferred replica, or at all of them if that one is down.

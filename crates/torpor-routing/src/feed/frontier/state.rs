@@ -26,7 +26,7 @@ impl Tick {
 }
 
 /// Reused after its span is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct SpanId(u32);
 
 /// A span's subscription at one of its replicas.
@@ -241,6 +241,17 @@ pub(super) struct Stream {
     pub is_down: bool,
     /// When a frame last left out changes for its size.
     pub backlog_tick: Option<Tick>,
+    pub route_sample: RouteSample,
+}
+
+/// The latest check of the routes that name a store that is down.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RouteSample {
+    pub tick: Tick,
+    /// The number of spans that were queued at the store.
+    pub queued_count: usize,
+    /// The next sample starts at this span.
+    pub cursor: SpanId,
 }
 
 impl Stream {

@@ -145,6 +145,15 @@ impl Model {
         self.regions[index].epoch.0 += 1;
     }
 
+    /// Moves every replica of stores 1 to 3 to the other store of its zone.
+    pub fn evacuate_first_stores(&mut self) {
+        for region in &mut self.regions {
+            region.voters.iter_mut().for_each(|peer| peer.store.0 = (peer.store.0 - 1) % 3 + 4);
+            region.epoch.0 += 1;
+        }
+        self.publish_routes();
+    }
+
     pub fn publish_routes(&mut self) {
         self.directory = self.regions.clone();
     }

@@ -1,0 +1,36 @@
+//! The client's operations on the cluster itself.
+
+use futures::{Stream, TryStreamExt};
+
+use crate::{Client, ClusterChange, ClusterSettings, Error, NodeId, NodeList, Progress, Setting};
+
+impl Client {
+    pub async fn list_nodes(&self) -> Result<NodeList, Error> {
+        self.get_router().list_nodes(self.timeout).await
+    }
+
+    /// Returns the reasons not to stop `nodes` together. Without any, every region and the
+    /// placement service keep their majorities.
+    pub async fn check_stop(&self, nodes: Vec<NodeId>) -> Result<Vec<String>, Error> {
+        self.get_router().check_stop(nodes, self.timeout).await
+    }
+
+    /// Applies `changes`, of which there may be none, and returns all settings.
+    pub async fn update_settings(&self, changes: Vec<Setting>) -> Result<ClusterSettings, Error> {
+        self.get_router().update_settings(changes, self.timeout).await
+    }
+
+    /// Starts `change`, and yields its progress until that is complete. The timeout applies to each
+    /// item. A refusal is [`Error::InvalidArgument`], with the reason.
+    pub fn follow_change(
+        &self,
+        change: ClusterChange,
+    ) -> impl Stream<Item = Result<Progress, Error>> + Send + use<> {
+        self.get_router().follow_change(change, self.timeout)
+    }
+
+    /// Returns once `change` is complete, however long that takes.
+    pub async fn apply_change(&self, change: ClusterChange) -> Result<Progress, Error> {
+        self.follow_change(change).try_fold(Progress::default(), async |_, last| Ok(last)).await
+    }
+}

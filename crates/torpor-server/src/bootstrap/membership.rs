@@ -1,0 +1,103 @@
+//! What a restarting node asks before it serves: whether it still belongs to its cluster, and where
+//! the placement members are now.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tokio::time::{sleep, timeout};
+use torpor_proto::Error;
+use torpor_proto::placement::{NodeRole, PlacementResponse, Topology};
+
+use super::client::Endpoints;
+use super::join::create_join_request;
+use crate::data_directory::Membership;
+use crate::node::Node;
+use crate::process::Process;
+
+/// A restart needs no endpoint, so it waits only this long for one.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Checks the membership of a node that has one, and adds the nodes that it knows to `endpoints`.
+pub async fn prepare_endpoints(process: &Process, endpoints: &mut Endpoints) -> Result<()> {
+    let membership = process.get_identity().membership;
+    if let Some(membership) = membership {
+        check_cluster(membership, endpoints).await?;
+    }
+    let known_topology = process.data_directory.read_topology()?;
+    known_topology.iter().for_each(|topology| endpoints.add_known_nodes(topology));
+    if let Some(membership) = membership
+        && let Ok(Ok(topology)) =
+            timeout(CHECK_TIMEOUT, endpoints.fetch_topology(membership.cluster)).await
+    {
+        let _ = check_membership(process, endpoints, membership, &topology).await;
+        if let Some(known_topology) = known_topology {
+            process.data_directory.write_topology(&known_topology.merge(&topology))?;
+        }
+    }
+    Ok(())
+}
+
+/// Only a diagnosis: every connection checks the cluster ID.
+async fn check_cluster(membership: Membership, endpoints: &Endpoints) -> Result<()> {
+    match timeout(CHECK_TIMEOUT, endpoints.find_cluster(false)).await {
+        Ok(Ok((index, cluster))) if cluster != membership.cluster => bail!(
+            "the data directory belongs to another cluster: its cluster ID is {}, and that of \
+             endpoint {} is {cluster}; correct --endpoints or --data-dir",
+            membership.cluster,
+            endpoints.list[index].address
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Waits until the witnesses let `node` serve. The members that it knows may all have been
+/// replaced, so it keeps asking `endpoints` meanwhile.
+pub async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: &Arc<Node>) {
+    let follow_topology = async {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if let Ok(topology) = endpoints.fetch_topology(node.membership.cluster).await {
+                let _ = check_membership(process, &endpoints, node.membership, &topology).await;
+                node.topology.merge_topology(&topology);
+            }
+        }
+    };
+    tokio::select! {
+        () = process.confirm_node(node) => {}
+        never = follow_topology => match never as Infallible {},
+    }
+}
+
+/// Does not return if the node has been removed.
+async fn check_membership(
+    process: &Process,
+    endpoints: &Endpoints,
+    membership: Membership,
+    topology: &Topology,
+) -> Result<(), Error> {
+    let (role, Membership { cluster, node }) = (process.get_identity().role, membership);
+    // A member's successor has a higher ID. A missing store may only be newer than the topology.
+    let is_removed = topology.is_removed(node)
+        || (role == NodeRole::Store && topology.find_node(node).is_none() && {
+            let response = endpoints.call_placement(cluster, create_join_request(process, None));
+            matches!(response.await?, PlacementResponse::Removed(_))
+        });
+    if !is_removed {
+        return Ok(());
+    }
+    match topology.list_nodes(role).find(|info| info.addresses.peer == process.addresses.peer) {
+        Some(successor) => {
+            let reason = format!(
+                "the data directory is an old copy: it belongs to node {node}, which node {} has \
+                 replaced at this address",
+                successor.id
+            );
+            process.retire_identity(reason);
+            std::future::pending().await
+        }
+        None => match process.stop_removed_node(membership).await {},
+    }
+}

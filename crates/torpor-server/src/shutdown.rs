@@ -1,0 +1,110 @@
+//! The orderly ends of a process: a signal, its removal from the cluster, and an old disk.
+
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tonic_health::ServingStatus;
+
+use crate::data_directory::Membership;
+use crate::process::Process;
+use crate::{clock, fatal};
+
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StopMode {
+    HandOver,
+    /// For when the whole cluster stops, so that no node could take over.
+    Immediate,
+}
+
+pub struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    pub fn register() -> Result<Self> {
+        let terminate = signal(SignalKind::terminate())?;
+        Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn wait_for_signal(&mut self) -> StopMode {
+        tokio::select! {
+            _ = self.terminate.recv() => StopMode::HandOver,
+            _ = self.interrupt.recv() => StopMode::Immediate,
+        }
+    }
+
+    /// Everything acknowledged is already durable, so a second signal may skip the preparation.
+    pub async fn stop_on_signal(mut self, process: Arc<Process>) {
+        let mode = self.wait_for_signal().await;
+        tracing::info!("stopping on a signal");
+        tokio::select! {
+            () = process.prepare_stop(mode) => {}
+            _ = self.wait_for_signal() => {}
+        }
+        fatal::exit_process(0)
+    }
+}
+
+/// Waits for `hand_over`, which cannot finish while a Raft group has no other majority.
+pub async fn wait_for_hand_over(mode: StopMode, hand_over: impl Future<Output = ()>) {
+    if mode == StopMode::HandOver {
+        match tokio::time::timeout(HAND_OVER_TIMEOUT, hand_over).await {
+            Ok(()) => tracing::info!("the node's leadership is handed over"),
+            Err(_) => tracing::warn!("the hand-over is incomplete after {HAND_OVER_TIMEOUT:?}"),
+        }
+    }
+}
+
+impl Process {
+    async fn prepare_stop(&self, mode: StopMode) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.health.set_service_status("", ServingStatus::NotServing).await;
+        if let Ok(core) = self.get_core() {
+            core.prepare_stop(mode).await;
+        }
+    }
+
+    pub async fn stop_removed_node(&self, Membership { cluster, node }: Membership) -> Infallible {
+        let reason = format!(
+            "node {node} has been removed from cluster {cluster}, and cannot return; to add this \
+             machine as a new node, start it with an empty --data-dir"
+        );
+        self.data_directory.record_removal(&reason);
+        self.prepare_stop(StopMode::HandOver).await;
+        fatal::stop_with_error(reason)
+    }
+
+    /// Makes the process start again, set its files aside and join under a new ID. The caller must
+    /// let the node acknowledge nothing more.
+    pub fn retire_identity(&self, reason: impl Display) {
+        tracing::warn!("{reason}; this node sets its files aside, and rejoins under a new ID");
+        let result = self.update_identity(|identity| {
+            let node = identity.membership.expect("only a joined node has data").node;
+            let unix_seconds = clock::get_unix_ms() / 1000;
+            identity.set_aside_name.get_or_insert(format!("set-aside-node-{node}-{unix_seconds}"));
+        });
+        result.unwrap_or_else(|error| fatal::stop_with_error(error));
+        self.identity_retired.notify_one();
+    }
+
+    /// Replaces this process with a new run of `binary` once the identity is retired. That ends every
+    /// thread and closes every file, and keeps the process ID for a supervisor.
+    ///
+    /// It must run on the main thread, which alone has the parent's death signal.
+    pub async fn restart_when_retired(&self, binary: &Path) -> Result<Infallible> {
+        self.identity_retired.notified().await;
+        let error = Command::new(binary).args(std::env::args_os().skip(1)).exec();
+        Err(error).with_context(|| format!("cannot run {}; start the node again", binary.display()))
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeps a running store's view of the other nodes current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use torpor_proto::NodeId;
+use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
+use torpor_routing::{Network, Router};
+use torpor_store::ControlInput;
+
+use super::Store;
+use crate::bootstrap::join::create_join_request;
+use crate::process::Process;
+
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed dial or an unknown peer causes a refresh at once, so this only finds the changes that
+/// have no effect on the store's connections, such as its own removal.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn list_nearest_members(topology: &Topology, zone: &str) -> Vec<NodeId> {
+    let mut members: Vec<_> = topology.list_nodes(NodeRole::Placement).collect();
+    members.sort_by_key(|info| info.zone != zone);
+    members.iter().map(|info| info.id).collect()
+}
+
+impl Store {
+    /// Registers this store's current addresses, and fetches the others'.
+    pub async fn refresh_topology(
+        self: Arc<Self>,
+        process: Arc<Process>,
+        router: Router<impl Network>,
+    ) {
+        let (membership, mut is_registered) = (self.node.membership, false);
+        loop {
+            if !is_registered {
+                let request = create_join_request(&process, None);
+                match router.call_placement(request, PLACEMENT_TIMEOUT).await {
+                    Ok(PlacementResponse::Removed(_)) => {
+                        match process.stop_removed_node(membership).await {}
+                    }
+                    result => is_registered = result.is_ok(),
+                }
+            }
+            let request = PlacementRequest::GetTopology;
+            if let Ok(PlacementResponse::Topology(topology)) =
+                router.call_placement(request, PLACEMENT_TIMEOUT).await
+            {
+                // A topology without this store is stale, or the store has been removed.
+                is_registered &= topology.find_node(membership.node).is_some();
+                router.merge_topology(&topology);
+            }
+            sleep(MIN_REFRESH_INTERVAL).await;
+            if is_registered {
+                let request = self.node.topology.wait_for_refresh_request();
+                let _ = timeout(MAX_REFRESH_INTERVAL, request).await;
+            }
+        }
+    }
+
+    pub async fn follow_placement_members(self: Arc<Self>, zone: String) {
+        let mut members = self.config.placement_members.clone();
+        let mut changes = self.node.topology.watch_changes();
+        loop {
+            let current_members = list_nearest_members(&changes.borrow_and_update(), &zone);
+            if current_members != members {
+                members = current_members;
+                tracing::info!(?members, "the placement members have changed");
+                self.run_control([ControlInput::SetPlacementMembers(members.clone())]);
+            }
+            changes.changed().await.expect("the node owns the sender");
+        }
+    }
+}
