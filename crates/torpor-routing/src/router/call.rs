@@ -247,7 +247,12 @@ impl<N: Network> Router<N> {
         }
     }
 
-    async fn invalidate_route(&self, key: &[u8], route: Route, retry: &mut Retry) -> Reply {
+    pub(super) async fn invalidate_route<T>(
+        &self,
+        key: &[u8],
+        route: Route,
+        retry: &mut Retry,
+    ) -> Result<T, Error> {
         self.shared.routes.write().invalidate_region(key, route.region);
         // The directory can be as stale as the cache was.
         self.back_off(retry).await?;

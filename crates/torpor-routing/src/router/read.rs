@@ -193,8 +193,10 @@ impl<N: Network> Router<N> {
         if let Some(store) = store
             && !route.stores.contains(&store)
         {
-            // The next read looks the region up again, in case it has moved to that store.
-            self.shared.routes.write().invalidate_region(key, route.region);
+            // The region may have moved to that store since its route was cached.
+            if !std::mem::replace(&mut retry.is_route_reloaded, true) {
+                return self.invalidate_route(key, route, retry).await;
+            }
             let (region, stores) = (route.region, route.stores.map(|store| store.0));
             return Err(Error::InvalidArgument(format!(
                 "store {store} has no replica of region {region}; its stores are {stores:?}"

@@ -24,6 +24,8 @@ pub(crate) struct Retry {
     pub may_have_effect: bool,
     /// Makes `Overloaded` a final error, for a caller that holds locks and so must not wait.
     pub is_overload_final: bool,
+    /// A read at a chosen store has looked its route up a second time.
+    pub is_route_reloaded: bool,
     backoff_count: u32,
     failed_paths: SmallVec<[PathKind; 2]>,
     /// One element for each timeout, in all passes.
@@ -37,6 +39,7 @@ impl Retry {
             deadline,
             may_have_effect: false,
             is_overload_final: false,
+            is_route_reloaded: false,
             backoff_count: 0,
             failed_paths: SmallVec::new(),
             timed_out_paths: SmallVec::new(),

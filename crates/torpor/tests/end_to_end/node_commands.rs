@@ -76,9 +76,7 @@ async fn removed_store_is_rebuilt_and_the_cluster_reopens_without_it() {
     let (old, client) = (cluster.get_node_id("store-1"), cluster.connect().await);
     client.get("a").await.unwrap();
     cluster.local.kill_node("store-1").await.unwrap();
-    let result = cluster.run_json_object(&format!("node remove {old} --yes --timeout 3s")).await;
-    assert_eq!(result["remaining_replicas"], REGION_COUNT, "{result}");
-    assert!(result["blocker"].as_str().unwrap().contains("zone-a"), "{result}");
+    cluster.run(&format!("node remove {old} --yes")).await.assert_error(&["zone-a", "add a store"]);
 
     let new = cluster.add_store("zone-a").await;
     assert_eq!(

@@ -46,7 +46,7 @@ async fn moved_replica_serves_its_history_and_takes_the_leadership() {
     let to = cluster.add_store("zone-a").await;
     cluster.run(&format!("move b1 --from {other} --to {to}")).await.assert_error(&["zone-b"]);
     cluster.run("move b1 --to 99").await.assert_error(&["99"]);
-    cluster.run(&format!("transfer-leader b1 --to {to}")).await.assert_error(&["replica"]);
+    cluster.run(&format!("transfer-leader b1 --to {to}")).await.assert_error(&["voters"]);
 
     let region = cluster.run_json_object(&format!("move b1 --from {from} --to {to}")).await;
     let stores = region["stores"].as_array().unwrap();
