@@ -1,0 +1,29 @@
+# Separate machines
+
+## Power loss (commit 7ae2d39)
+
+Nine stores and three placement members on two-core virtual machines in three zones, and one four-core
+load machine. The network's round trip was about 3 ms, through tunnels that use the machines' own cores.
+60,000 regions, so 20,000 replicas per store. A power loss kills the processes without closing their
+connections, and drops every write that was not synced. `deploy/machines/run.sh` started the nodes.
+
+Each run had two loads at once: `torpor bench` at 5,500 operations/s, which reads every written row back,
+and `torpor-faults record` with 24 clients on contended keys, checked afterwards. One run each.
+
+| Fault, restarted after 4 to 5 s | Acknowledged and lost | Violations | Errors in `bench` | Worst lag |
+| --- | --- | --- | --- | --- |
+| One store | 0 | 0 | 0 | Within the next row's figure |
+| A zone: three stores and the first placement leader | 0 | 0 | 0 | 1.68 s in `bench`, 1.36 s in the recorder |
+| Every store, then every placement member a moment later | 0 | 0 | 26 of 237,000 timed out | 9.2 s, the length of the outage |
+
+The recorder had 7,581 and 5,137 acknowledged transactions, and 53 and 43 that committed without an
+acknowledgement. No node logged a warning, and none took its own disk for an old one.
+
+## Remora's load per store
+
+At 16,500 operations/s, which is 1,833 per store: no error, 256 µs of server CPU per operation without
+the tunnels, read p50 / p99 10.7 / 45 ms, transaction 23 / 106 ms, lag p99 309 ms. One run. The single load
+machine carried all the traffic through its tunnel, so the latencies are upper bounds.
+
+A first run passed `--ranges 300000` to a cluster of 60,000 regions. Four fifths of the load then fell
+on the last region, and the run says nothing about the cluster, except that it split that region.
