@@ -1,5 +1,6 @@
 //! The router: finds the right node for each request, and retries until the deadline.
 
+mod bulk;
 mod cache;
 mod call;
 mod cluster;

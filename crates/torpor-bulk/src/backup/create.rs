@@ -1,0 +1,296 @@
+//! Writes a full backup, resumes an interrupted one, or appends the changes since the last one.
+
+use std::collections::VecDeque;
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tokio::task::{JoinHandle, spawn_blocking};
+use torpor_client::{Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Timestamp};
+
+use super::RESTORE_MARKER_KEY;
+use super::chunk::{Chunk, ChunkEncoder};
+use super::manifest::{Cursor, Layer, Manifest, TEMPORARY_FILE_NAME};
+use crate::snapshot::SnapshotReader;
+use crate::writer::Window;
+use crate::{Progress, invalid_argument};
+
+const LOCK_FILE_NAME: &str = "lock";
+const MAX_PARALLEL_FILE_WRITES: usize = 3;
+/// Saving the manifest takes at most about one part in this many of the elapsed time.
+const SAVE_INTERVAL_FACTOR: u32 = 10;
+
+#[derive(Clone, Debug, Default)]
+pub struct BackupOptions {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupKind {
+    Full,
+    Incremental,
+}
+
+/// Describes the layer that a call completed, including what an interrupted call had written of it.
+#[derive(Clone, Debug)]
+pub struct BackupSummary {
+    pub kind: BackupKind,
+    pub is_resumed: bool,
+    /// The backup now restores the snapshot at this timestamp.
+    pub timestamp: Timestamp,
+    pub row_count: u64,
+    /// The bytes of keys and values.
+    pub byte_count: u64,
+    pub file_bytes: u64,
+}
+
+/// Backs the cluster up to `directory`.
+///
+/// A new or empty directory gets a full backup. An interrupted backup is completed, at its original
+/// timestamp. A complete one gets the changes since its timestamp.
+pub async fn create_backup(
+    client: &Client,
+    directory: &Path,
+    _options: BackupOptions,
+    progress: &Progress,
+) -> Result<BackupSummary> {
+    if client.get(RESTORE_MARKER_KEY).await?.is_some() {
+        return Err(invalid_argument("a restore into this cluster is incomplete; finish it first"));
+    }
+    let lock = lock_directory(directory)?;
+    let (manifest, is_resumed) = begin_layer(client, directory).await?;
+    let Layer { timestamp, cursor, .. } = manifest.get_last_layer().clone();
+    let mut writer = LayerWriter::new(directory, manifest, lock);
+    let (kind, result) = match cursor.expect("the layer is incomplete") {
+        Cursor::Key(start) => {
+            progress.start_stage("Backing up", None);
+            writer.save_manifest().await?;
+            (BackupKind::Full, copy_snapshot(client, start, timestamp, &mut writer, progress).await)
+        }
+        Cursor::Timestamp(start_ts) => {
+            progress.start_stage("Backing up changes", None);
+            let result = copy_changes(client, start_ts, timestamp, &mut writer, progress).await;
+            (BackupKind::Incremental, result)
+        }
+    };
+    result.map_err(|error| match error.downcast_ref() {
+        Some(Error::TooOld(_)) => error.context(
+            "the history that this backup needs has been collected; back up to a new directory",
+        ),
+        _ => error.context("the backup was interrupted; run it again to resume"),
+    })?;
+    let chunks = writer.finish().await?;
+    Ok(BackupSummary {
+        kind,
+        is_resumed,
+        timestamp,
+        row_count: chunks.iter().map(|chunk| chunk.row_count).sum(),
+        byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
+        file_bytes: chunks.iter().map(|chunk| chunk.file_bytes).sum(),
+    })
+}
+
+/// Creates `directory` if necessary. Refuses one with other files, or with a backup in progress.
+fn lock_directory(directory: &Path) -> Result<File> {
+    let name = directory.display();
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {name}"))?;
+    File::open(directory.join(".."))?.sync_all()?;
+    if Manifest::load(directory)?.is_none() {
+        for entry in std::fs::read_dir(directory)? {
+            let file_name = entry?.file_name();
+            if ![LOCK_FILE_NAME, TEMPORARY_FILE_NAME, "lost+found"].iter().any(|own| file_name == *own) {
+                return Err(invalid_argument(format!(
+                    "{name} holds {file_name:?} and no backup manifest; use a new or empty directory"
+                )));
+            }
+        }
+    }
+    let lock = File::create(directory.join(LOCK_FILE_NAME)).with_context(|| format!("cannot write to {name}"))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(invalid_argument(format!("another backup is writing to {name}"))),
+        result => result.map(|()| lock).with_context(|| format!("cannot lock {name}")),
+    }
+}
+
+/// Returns a manifest whose last layer is incomplete, and whether an earlier call began that layer.
+async fn begin_layer(client: &Client, directory: &Path) -> Result<(Manifest, bool)> {
+    let cluster_id = client.get_topology().cluster.to_string();
+    let mut manifest = Manifest::load(directory)?.unwrap_or_else(|| Manifest {
+        id: format!("{:016x}", rand::random::<u64>()),
+        cluster_id: cluster_id.clone(),
+        layers: Vec::new(),
+    });
+    if manifest.cluster_id != cluster_id {
+        return Err(invalid_argument(format!(
+            "{} holds a backup of cluster {}, but this is cluster {cluster_id}; use a new directory",
+            directory.display(),
+            manifest.cluster_id
+        )));
+    }
+    let cursor = match manifest.layers.last() {
+        Some(Layer { cursor: Some(_), .. }) => return Ok((manifest, true)),
+        Some(previous) => Cursor::Timestamp(previous.timestamp),
+        None => Cursor::Key(Key::new()),
+    };
+    let timestamp = client.get_timestamp().await?;
+    manifest.layers.push(Layer { timestamp, chunks: Vec::new(), cursor: Some(cursor) });
+    Ok((manifest, false))
+}
+
+async fn copy_snapshot(
+    client: &Client,
+    start: Key,
+    read_ts: Timestamp,
+    writer: &mut LayerWriter,
+    progress: &Progress,
+) -> Result<()> {
+    let ranges = vec![KeyRange::new(start, Key::new())];
+    let mut reader = SnapshotReader::new(client, ranges, read_ts, ChunkEncoder::new, progress);
+    while let Some(segment) = reader.read_segment().await? {
+        if segment.row_count > 0 {
+            // An empty end is unbounded, so that segment completes the layer.
+            let cursor = (!segment.range.end.is_empty()).then_some(Cursor::Key(segment.range.end));
+            writer.add_chunk(move || Ok(segment.encoder), cursor).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Copies the changes in `(start_ts, end_ts]`. Each chunk keeps only the last change of a key.
+async fn copy_changes(
+    client: &Client,
+    start_ts: Timestamp,
+    end_ts: Timestamp,
+    writer: &mut LayerWriter,
+    progress: &Progress,
+) -> Result<()> {
+    let options = FeedOptions { start: FeedStart::After(start_ts), ..FeedOptions::default() };
+    let mut feed = client.subscribe(options).await?;
+    let mut window = Window::default();
+    let timeout = client.get_timeout();
+    loop {
+        // A feed waits for an unavailable region indefinitely.
+        let events = tokio::time::timeout(timeout, feed.read_events()).await.map_err(|_| {
+            Error::Unavailable(format!("the change feed did not advance for {timeout:.1?}"))
+        })?;
+        for event in events? {
+            match event {
+                FeedEvent::Txn(txn) if txn.commit_ts <= end_ts => {
+                    let byte_count = txn.mutations.iter().map(|change| change.count_bytes() as u64);
+                    progress.add_rows(txn.mutations.len() as u64, byte_count.sum());
+                    txn.mutations.iter().for_each(|change| window.push(change.clone()));
+                    if window.is_full() {
+                        // Each transaction has its own commit timestamp, so this is a valid start.
+                        writer.add_window(std::mem::take(&mut window), txn.commit_ts).await?;
+                    }
+                }
+                FeedEvent::Resolved(resolved_ts) if resolved_ts >= end_ts => {
+                    return writer.add_window(window, end_ts).await;
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Writes the chunks of the manifest's last layer concurrently, and lists them in order.
+struct LayerWriter {
+    directory: Arc<Path>,
+    /// Each blocking task shares it, since such a task outlives a dropped writer.
+    lock: Arc<File>,
+    manifest: Manifest,
+    next_number: u64,
+    /// Each with the layer's cursor after that chunk.
+    file_writes: VecDeque<(JoinHandle<Result<Chunk>>, Option<Cursor>)>,
+    next_save_time: Instant,
+}
+
+impl LayerWriter {
+    fn new(directory: &Path, manifest: Manifest, lock: File) -> Self {
+        Self {
+            directory: directory.into(),
+            lock: Arc::new(lock),
+            // This overwrites the files that an interrupted call wrote but did not list.
+            next_number: manifest.list_chunks().count() as u64,
+            manifest,
+            file_writes: VecDeque::new(),
+            next_save_time: Instant::now(),
+        }
+    }
+
+    async fn add_window(&mut self, mut window: Window, covered_ts: Timestamp) -> Result<()> {
+        if window.is_empty() {
+            return Ok(());
+        }
+        let encode_window = move || {
+            let mut encoder = ChunkEncoder::new()?;
+            for change in window.take_sorted() {
+                encoder.add_record(change.key(), change.value().map(|value| &value[..]))?;
+            }
+            Ok(encoder)
+        };
+        self.add_chunk(encode_window, Some(Cursor::Timestamp(covered_ts))).await
+    }
+
+    async fn add_chunk(
+        &mut self,
+        encode_chunk: impl FnOnce() -> Result<ChunkEncoder> + Send + 'static,
+        cursor: Option<Cursor>,
+    ) -> Result<()> {
+        let number = self.next_number;
+        self.next_number += 1;
+        let task = self.spawn_write(move |directory| encode_chunk()?.write_file(directory, number));
+        self.file_writes.push_back((task, cursor));
+        let mut has_new_chunk = false;
+        while self.file_writes.len() >= MAX_PARALLEL_FILE_WRITES
+            || self.file_writes.front().is_some_and(|(task, _)| task.is_finished())
+        {
+            has_new_chunk = self.list_next_chunk().await?;
+        }
+        if has_new_chunk && Instant::now() >= self.next_save_time {
+            self.save_manifest().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the oldest file write. Returns `false` if there is none.
+    async fn list_next_chunk(&mut self) -> Result<bool> {
+        let Some((task, cursor)) = self.file_writes.pop_front() else { return Ok(false) };
+        let chunk = task.await??;
+        let layer = self.get_layer();
+        layer.chunks.push(chunk);
+        layer.cursor = cursor;
+        Ok(true)
+    }
+
+    async fn save_manifest(&mut self) -> Result<()> {
+        let (manifest, start_time) = (self.manifest.clone(), Instant::now());
+        self.spawn_write(move |directory| manifest.save(directory)).await??;
+        let interval: Duration = start_time.elapsed() * SAVE_INTERVAL_FACTOR;
+        self.next_save_time = start_time + interval;
+        Ok(())
+    }
+
+    /// Marks the layer as complete, and returns its chunks.
+    async fn finish(mut self) -> Result<Vec<Chunk>> {
+        while self.list_next_chunk().await? {}
+        self.get_layer().cursor = None;
+        self.save_manifest().await?;
+        Ok(std::mem::take(&mut self.get_layer().chunks))
+    }
+
+    fn get_layer(&mut self) -> &mut Layer {
+        self.manifest.layers.last_mut().expect("a manifest has a layer")
+    }
+
+    fn spawn_write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&Path) -> Result<T> + Send + 'static,
+    ) -> JoinHandle<Result<T>> {
+        let (directory, lock) = (self.directory.clone(), self.lock.clone());
+        spawn_blocking(move || {
+            let _lock = lock;
+            write(&directory)
+        })
+    }
+}

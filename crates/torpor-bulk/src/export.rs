@@ -1,0 +1,74 @@
+//! Writes one snapshot as CSV or JSON Lines.
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use torpor_client::{Client, KeyRange, ScanRow, Timestamp};
+
+use crate::snapshot::{RowEncoder, SnapshotReader};
+use crate::{Format, Progress};
+
+#[derive(Clone, Debug, Default)]
+pub struct ExportOptions {
+    pub format: Format,
+    pub range: KeyRange,
+    /// By default a fresh timestamp.
+    pub read_ts: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ExportSummary {
+    /// A feed that starts after this timestamp continues the export.
+    pub read_ts: Timestamp,
+    pub row_count: u64,
+    /// The bytes of keys and values.
+    pub byte_count: u64,
+}
+
+struct TextEncoder {
+    format: Format,
+    pages: Vec<Vec<u8>>,
+}
+
+impl RowEncoder for TextEncoder {
+    fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()> {
+        let mut text = Vec::new();
+        for ScanRow { row, .. } in rows {
+            self.format.append_row(&mut text, &row.key, &row.value);
+        }
+        text.shrink_to_fit();
+        self.pages.push(text);
+        Ok(())
+    }
+}
+
+/// Writes the rows of one snapshot to `output`, ascending by key, and flushes it.
+pub async fn export_rows(
+    client: &Client,
+    mut output: impl AsyncWrite + Unpin,
+    options: ExportOptions,
+    progress: &Progress,
+) -> Result<ExportSummary> {
+    const WRITE_ERROR: &str = "cannot write the export";
+    let ExportOptions { format, range, read_ts } = options;
+    let read_ts = match read_ts {
+        Some(read_ts) => read_ts,
+        None => client.get_timestamp().await?,
+    };
+    progress.start_stage("Exporting", None);
+    let create_encoder = || Ok(TextEncoder { format, pages: Vec::new() });
+    let mut reader = SnapshotReader::new(client, vec![range], read_ts, create_encoder, progress);
+    let mut summary = ExportSummary { read_ts, row_count: 0, byte_count: 0 };
+    // The first read precedes the header, so a refused timestamp writes nothing.
+    let mut next_segment = reader.read_segment().await?;
+    output.write_all(format.get_header().as_bytes()).await.context(WRITE_ERROR)?;
+    while let Some(segment) = next_segment {
+        for page in segment.encoder.pages {
+            output.write_all(&page).await.context(WRITE_ERROR)?;
+        }
+        summary.row_count += segment.row_count;
+        summary.byte_count += segment.byte_count;
+        next_segment = reader.read_segment().await.context("the export is incomplete")?;
+    }
+    output.flush().await.context(WRITE_ERROR)?;
+    Ok(summary)
+}

@@ -1,0 +1,236 @@
+//! CSV: finds the header and the delimiter, and maps columns to a key and a value.
+
+use std::io::BufRead;
+
+use anyhow::Result;
+use base64::Engine;
+use torpor_client::Mutation;
+
+use super::csv_records::{Cell, RecordReader};
+use super::{BASE64, Field, build_put};
+use crate::invalid_argument;
+
+pub(super) const HEADER: &str = "key,value,key_base64,value_base64\n";
+const DELIMITERS: [u8; 4] = *b",;\t|";
+/// The header must be among this many nonblank lines. The ones above it are a title.
+const MAX_HEADER_LINES: usize = 20;
+
+#[derive(Clone, Debug, Default)]
+pub struct CsvOptions {
+    /// By default the one that the header uses, or a comma with `is_headerless`.
+    pub delimiter: Option<u8>,
+    /// The first row is data: the key, then the value.
+    pub is_headerless: bool,
+    /// By default `key`. Letter case is ignored.
+    pub key_column: Option<String>,
+    /// By default `value`.
+    pub value_column: Option<String>,
+}
+
+/// The indexes of the two columns that can hold a key, or a value.
+#[derive(Clone, Copy)]
+struct Columns {
+    text: Option<usize>,
+    base64: Option<usize>,
+}
+
+struct Layout {
+    key: Columns,
+    value: Columns,
+    /// Normalized. Without a header there are none.
+    names: Vec<String>,
+    /// The header has spaces around its names, so those around unquoted fields are not data.
+    is_padded: bool,
+}
+
+fn normalize_name(name: &str) -> String {
+    name.trim_start_matches('\u{feff}').trim().to_lowercase()
+}
+
+impl Layout {
+    fn from_header(cells: &[Cell], options: &CsvOptions) -> Option<Self> {
+        let names = Vec::from_iter(cells.iter().map(|cell| normalize_name(cell.text)));
+        let find_columns = |name: &str| {
+            let name = normalize_name(name);
+            let [text, base64] = [&name, &format!("{name}_base64")]
+                .map(|expected| names.iter().position(|name| name == expected));
+            text.or(base64).map(|_| Columns { text, base64 })
+        };
+        let key = find_columns(options.key_column.as_deref().unwrap_or("key"))?;
+        let value = find_columns(options.value_column.as_deref().unwrap_or("value"))?;
+        let is_padded = cells.iter().any(|cell| !cell.is_quoted && cell.text != cell.text.trim());
+        Some(Self { key, value, names, is_padded })
+    }
+
+    fn report_unused_columns(&self, notices: &mut Vec<String>) -> Result<()> {
+        let used = [self.key.text, self.key.base64, self.value.text, self.value.base64];
+        for (index, name) in self.names.iter().enumerate() {
+            if used.contains(&Some(index)) || name.is_empty() {
+                continue;
+            }
+            if used.iter().flatten().any(|used_index| self.names[*used_index] == *name) {
+                return Err(invalid_argument(format!("the header has two columns named {name:?}")));
+            }
+            notices.push(format!("ignored the column {name:?}"));
+        }
+        Ok(())
+    }
+
+    fn get_field<'a>(&self, cells: &[Cell<'a>], columns: Columns) -> Field<'a> {
+        let [text, base64] = [columns.text, columns.base64].map(|index| {
+            let cell = cells.get(index?)?;
+            Some(if self.is_padded && !cell.is_quoted { cell.text.trim() } else { cell.text })
+        });
+        // Of two columns, the empty one is unused. If both are empty, so is the field.
+        match (text, base64) {
+            (Some(_), Some("")) => Field { text, base64: None },
+            (Some(""), Some(_)) => Field { text: None, base64 },
+            _ => Field { text, base64 },
+        }
+    }
+
+    fn parse_row(&self, cells: &[Cell]) -> Result<Mutation> {
+        let is_header = |(cell, name): (&Cell, &String)| {
+            cell.text.trim_start_matches('\u{feff}').trim().eq_ignore_ascii_case(name)
+        };
+        if cells.len() == self.names.len() && cells.iter().zip(&self.names).all(is_header) {
+            return Err(invalid_argument(
+                "the row repeats the header; delete it, or import it as data with --no-header",
+            ));
+        }
+        let column_count = self.names.len().max(2);
+        let is_unnamed = |index: usize| {
+            index >= column_count || self.names.get(index).is_some_and(String::is_empty)
+        };
+        // A column without a name before the data holds row numbers.
+        let first_index = self.key.text.or(self.key.base64).unwrap_or_default();
+        let mut later_cells = cells.iter().enumerate().skip(first_index);
+        if let Some((index, _)) =
+            later_cells.find(|(index, cell)| is_unnamed(*index) && !cell.text.trim().is_empty())
+        {
+            return Err(invalid_argument(format!(
+                "field {} belongs to no column; quote a field that contains the delimiter",
+                index + 1
+            )));
+        }
+        build_put(self.get_field(cells, self.key), self.get_field(cells, self.value))
+    }
+}
+
+pub(crate) struct CsvReader<R> {
+    records: RecordReader<R>,
+    layout: Layout,
+}
+
+impl<R: BufRead> CsvReader<R> {
+    /// `preamble` is a copy of the start of `input`.
+    pub fn open(
+        input: R,
+        preamble: &[u8],
+        options: &CsvOptions,
+        notices: &mut Vec<String>,
+    ) -> Result<Self> {
+        if options.is_headerless {
+            let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
+            let layout = Layout { key, value, names: Vec::new(), is_padded: false };
+            let records = RecordReader::new(input, options.delimiter.unwrap_or(b','));
+            return Ok(Self { records, layout });
+        }
+        let (header_end, delimiter, layout) = find_header(preamble, options, notices)?;
+        layout.report_unused_columns(notices)?;
+        let mut records = RecordReader::new(input, delimiter);
+        records.skip_text(&preamble[..header_end])?;
+        Ok(Self { records, layout })
+    }
+
+    pub fn get_line_number(&self) -> u64 {
+        self.records.get_line_number()
+    }
+
+    pub fn read_row(&mut self) -> Result<Option<Mutation>> {
+        while let Some(cells) = self.records.read_record()? {
+            let is_blank = |cell: &Cell| cell.text.is_empty() || !cell.is_quoted && cell.text.trim().is_empty();
+            if !cells.iter().all(is_blank) {
+                return self.layout.parse_row(&cells).map(Some);
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Returns the offset at which the header ends, its delimiter and its layout.
+fn find_header(
+    preamble: &[u8],
+    options: &CsvOptions,
+    notices: &mut Vec<String>,
+) -> Result<(usize, u8, Layout)> {
+    let delimiters = options.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
+    let (mut line_end, mut title_line_count) = (0, 0);
+    for line in preamble.split_inclusive(|byte| b"\r\n".contains(byte)) {
+        for &delimiter in delimiters.iter().filter(|delimiter| line.contains(delimiter)) {
+            if let Ok(Some(cells)) = RecordReader::new(line, delimiter).read_record()
+                && let Some(layout) = Layout::from_header(&cells, options)
+            {
+                if title_line_count > 0 {
+                    notices.push(format!("ignored {title_line_count} line(s) above the header"));
+                }
+                return Ok((line_end + line.trim_ascii_end().len(), delimiter, layout));
+            }
+        }
+        line_end += line.len();
+        title_line_count += usize::from(!line.trim_ascii().is_empty());
+        if title_line_count == MAX_HEADER_LINES {
+            break;
+        }
+    }
+    Err(invalid_argument(format!(
+        "the first {MAX_HEADER_LINES} lines have no CSV header with the columns {:?} and {:?}; use \
+         --key-column and --value-column, --no-header, --delimiter, --encoding or --format",
+        options.key_column.as_deref().unwrap_or("key"),
+        options.value_column.as_deref().unwrap_or("value"),
+    )))
+}
+
+/// Returns whether `bytes` can be written as a text field that a spreadsheet does not evaluate.
+fn is_plain_text(bytes: &[u8]) -> bool {
+    let Ok(text) = str::from_utf8(bytes) else { return false };
+    let is_formula = match text.trim_start().as_bytes() {
+        [b'+' | b'-', rest @ ..] => !rest.iter().all(|byte| byte.is_ascii_digit() || *byte == b'.'),
+        [b'=' | b'@', ..] => true,
+        _ => false,
+    };
+    // A parser drops a byte-order mark at the start of its input.
+    !is_formula && !text.starts_with('\u{feff}') && memchr::memchr(0, bytes).is_none()
+}
+
+fn append_text(output: &mut Vec<u8>, text: &[u8]) {
+    // A spreadsheet may split at any of the delimiters. A blank row is skipped unless it is quoted.
+    let needs_quotes = memchr::memchr3(b'"', b'\r', b'\n', text).is_some()
+        || memchr::memchr3(b',', b';', b'\t', text).is_some()
+        || text.first().is_some_and(|byte| !byte.is_ascii_graphic());
+    if !needs_quotes {
+        return output.extend_from_slice(text);
+    }
+    for part in text.split(|byte| *byte == b'"') {
+        output.push(b'"');
+        output.extend_from_slice(part);
+        output.push(b'"');
+    }
+}
+
+pub(super) fn append_row(output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+    let fields = [key, value].map(|bytes| (bytes, is_plain_text(bytes)));
+    for (bytes, is_text) in fields {
+        append_text(output, if is_text { bytes } else { b"" });
+        output.push(b',');
+    }
+    for ((bytes, is_text), terminator) in fields.into_iter().zip(*b",\n") {
+        if !is_text {
+            let encoded = BASE64.encode(bytes);
+            // A leading plus sign would start a formula. The reader trims the space.
+            output.extend(encoded.starts_with('+').then_some(b' '));
+            output.extend_from_slice(encoded.as_bytes());
+        }
+        output.push(terminator);
+    }
+}

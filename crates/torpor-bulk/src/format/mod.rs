@@ -1,0 +1,171 @@
+//! The text formats of import and export.
+
+mod csv;
+mod csv_records;
+mod json_lines;
+#[cfg(test)]
+mod tests;
+
+use std::io::{BufRead, BufReader, Cursor, Read};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use bytes::Bytes;
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use torpor_client::{Error, Mutation};
+use torpor_proto::limits::{MAX_VALUE_BYTES, check_key, check_limit};
+
+pub use self::csv::CsvOptions;
+use self::csv::CsvReader;
+use self::json_lines::JsonLinesReader;
+use crate::invalid_argument;
+
+/// A JSON escape takes up to six bytes for one, and the rest is room for the key.
+const MAX_ROW_TEXT_BYTES: usize = 8 * MAX_VALUE_BYTES;
+/// The start of the input, in which the format and a CSV header are recognized.
+const PREAMBLE_BYTES: usize = 64 << 10;
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Format {
+    Csv,
+    #[default]
+    JsonLines,
+}
+
+impl Format {
+    /// Returns the format that the extension of `path` stands for.
+    pub fn from_path(path: &Path) -> Option<Self> {
+        match path.extension()?.to_ascii_lowercase().to_str()? {
+            "csv" | "tsv" => Some(Self::Csv),
+            "jsonl" | "ndjson" | "json" => Some(Self::JsonLines),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_header(self) -> &'static str {
+        match self {
+            Self::Csv => csv::HEADER,
+            Self::JsonLines => "",
+        }
+    }
+
+    pub(crate) fn append_row(self, output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+        match self {
+            Self::Csv => csv::append_row(output, key, value),
+            Self::JsonLines => json_lines::append_row(output, key, value),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct InputOptions {
+    /// By default JSON Lines if the input begins with `{`, and otherwise CSV.
+    pub format: Option<Format>,
+    /// A WHATWG label, such as `windows-1252`. By default UTF-8. A byte-order mark takes precedence.
+    pub encoding: Option<String>,
+    pub csv: CsvOptions,
+}
+
+pub(crate) enum RowReader<'a> {
+    Csv(Box<CsvReader<Box<dyn BufRead + 'a>>>),
+    JsonLines(JsonLinesReader<Box<dyn BufRead + 'a>>),
+}
+
+impl<'a> RowReader<'a> {
+    /// Appends to `notices` a description of each part of the input that the reader ignores.
+    pub fn open(
+        input: impl Read + 'a,
+        options: &InputOptions,
+        notices: &mut Vec<String>,
+    ) -> Result<Self> {
+        let encoding = options.encoding.as_ref().map(|label| {
+            Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
+                invalid_argument(format!("encoding {label:?} is unknown; try windows-1252 or utf-16le"))
+            })
+        });
+        // UTF-8 is passed through, so that a malformed byte is an error, not a replacement character.
+        let mut text = DecodeReaderBytesBuilder::new()
+            .encoding(encoding.transpose()?.filter(|encoding| *encoding != encoding_rs::UTF_8))
+            .bom_override(true)
+            .strip_bom(true)
+            .utf8_passthru(true)
+            .build(input);
+        let mut preamble = Vec::new();
+        let mut preamble_reader = text.by_ref().take(PREAMBLE_BYTES as u64);
+        preamble_reader.read_to_end(&mut preamble).context("cannot read the input")?;
+        let input = Cursor::new(preamble.clone()).chain(text);
+        let input: Box<dyn BufRead> = Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, input));
+        let format = match (options.format, preamble.trim_ascii_start()) {
+            // A blank input has no rows in either format.
+            (_, []) if preamble.len() < PREAMBLE_BYTES => Format::JsonLines,
+            (Some(format), _) => format,
+            (None, [b'{', ..] | [b'[', b'{' | b'\r' | b'\n', ..]) => Format::JsonLines,
+            (None, _) => Format::Csv,
+        };
+        Ok(match format {
+            Format::Csv => Self::Csv(Box::new(CsvReader::open(input, &preamble, &options.csv, notices)?)),
+            Format::JsonLines => Self::JsonLines(JsonLinesReader::new(input)),
+        })
+    }
+
+    /// Returns the next row as a put. An error names the line on which the row begins.
+    pub fn read_row(&mut self) -> Result<Option<Mutation>> {
+        let (result, line_number) = match self {
+            Self::Csv(reader) => (reader.read_row(), reader.get_line_number()),
+            Self::JsonLines(reader) => (reader.read_row(), reader.get_line_number()),
+        };
+        result.with_context(|| format!("line {line_number}"))
+    }
+}
+
+/// The two spellings of a key or a value, of which a row has one.
+struct Field<'a> {
+    text: Option<&'a str>,
+    base64: Option<&'a str>,
+}
+
+impl Field<'_> {
+    fn decode(self, name: &str) -> Result<Bytes> {
+        let cause = match (self.text, self.base64) {
+            (Some(text), None) => return Ok(Bytes::copy_from_slice(text.as_bytes())),
+            (None, Some(encoded)) => match BASE64.decode(encoded.trim()) {
+                Ok(bytes) => return Ok(bytes.into()),
+                Err(error) => format!("{name}_base64 is not valid base64: {error}"),
+            },
+            (Some(_), Some(_)) => format!("the row has both {name} and {name}_base64"),
+            (None, None) => format!("the row has no {name}, or its {name} is null"),
+        };
+        Err(invalid_argument(cause))
+    }
+}
+
+fn build_put(key: Field, value: Field) -> Result<Mutation> {
+    let (key, value) = (key.decode("key")?, value.decode("value")?);
+    check_key(&key)?;
+    check_limit("value size in bytes", value.len(), MAX_VALUE_BYTES)?;
+    Ok(Mutation::Put { key, value })
+}
+
+fn decode_utf8(bytes: &[u8]) -> Result<&str> {
+    str::from_utf8(bytes).map_err(|error| {
+        invalid_argument(format!(
+            "byte {:#04x} is not valid UTF-8; save the file as UTF-8, or name its encoding, as in \
+             --encoding windows-1252",
+            bytes[error.valid_up_to()]
+        ))
+    })
+}
+
+fn check_row_length(text_bytes: usize) -> Result<(), Error> {
+    if text_bytes > MAX_ROW_TEXT_BYTES {
+        return Err(Error::TooLarge(format!(
+            "the row is longer than the limit of {MAX_ROW_TEXT_BYTES} bytes; a closing quote or a \
+             line break may be missing"
+        )));
+    }
+    Ok(())
+}

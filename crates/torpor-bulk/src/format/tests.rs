@@ -1,0 +1,111 @@
+use proptest::prelude::*;
+
+use super::*;
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+fn parse_with(input: &[u8], options: &InputOptions) -> Result<Rows, String> {
+    let read_rows = || {
+        let mut reader = RowReader::open(input, options, &mut Vec::new())?;
+        let mut rows = Rows::new();
+        while let Some(put) = reader.read_row()? {
+            rows.push((put.key().to_vec(), put.value().unwrap().to_vec()));
+        }
+        anyhow::Ok(rows)
+    };
+    read_rows().map_err(|error| format!("{error:#}"))
+}
+
+fn parse(input: impl AsRef<[u8]>) -> Result<Rows, String> {
+    parse_with(input.as_ref(), &InputOptions::default())
+}
+
+fn build_expected_rows() -> Result<Rows, String> {
+    Ok(vec![("a".into(), "1".into()), ("é".into(), "x y".into())])
+}
+
+#[test]
+fn files_as_people_save_them_give_the_same_rows() {
+    for input in [
+        "key,value\na,1\né,x y\n",
+        "\u{feff}Key;VALUE\r\na;1\r\n;\r\n\r\né;\"x y\"",
+        "key\tvalue\ra\t1\ré\tx y\r",
+        "sep=|\nShipments, \"January\n\nkey|value\na|1\né|x y\n",
+        "key, value\na, 1\né , x y\n  \n",
+        ",note,value,key,\n0,n,1,a,\n1,,x y,é,\n",
+        "key,value,key_base64,value_base64\na,,,MQ==\n,x y,w6k=,\n",
+        "\u{feff}{\"key\":\"a\",\"value\":\"1\"}\r\n\r\n {\"Value\":\"x y\",\"Key\":\"\\u00e9\",\"store_id\":4}",
+    ] {
+        assert_eq!(parse(input), build_expected_rows(), "{input:?}");
+    }
+}
+
+#[test]
+fn other_encodings_need_a_byte_order_mark_or_the_option() {
+    let utf16 = "\u{feff}key,value\na,1\né,x y\n".encode_utf16().flat_map(u16::to_le_bytes);
+    assert_eq!(parse(Vec::from_iter(utf16)), build_expected_rows());
+    let latin1 = b"key,value\na,1\n\xe9,x y\n";
+    assert!(parse(latin1).unwrap_err().starts_with("line 3: byte 0xe9 is not valid UTF-8"));
+    let options = InputOptions { encoding: Some("latin1".into()), ..Default::default() };
+    assert_eq!(parse_with(latin1, &options), build_expected_rows());
+}
+
+#[test]
+fn columns_can_have_other_names_or_none() {
+    let parse_csv = |input: &str, csv| parse_with(input.as_bytes(), &InputOptions { csv, ..Default::default() });
+    let (key_column, value_column) = (Some("ID".into()), Some("status".into()));
+    let named = CsvOptions { key_column, value_column, ..Default::default() };
+    assert_eq!(parse_csv("id,status\na,1\né,x y\n", named), build_expected_rows());
+    let headerless = CsvOptions { is_headerless: true, ..Default::default() };
+    assert_eq!(parse_csv("a,1\né,x y\n", headerless), build_expected_rows());
+}
+
+#[test]
+fn malformed_row_is_refused_with_its_line_number() {
+    let oversized_value = format!("key,value\na,{}\n", "v".repeat(MAX_VALUE_BYTES + 1));
+    let endless_row = format!("key,value\na,\"{}", "v\n".repeat(MAX_ROW_TEXT_BYTES));
+    for (input, expected) in [
+        ("title\r\nkey,value\r\na,\"1\r\n2\"\r\n\r\nb,1,5\r\n", "line 6: field 3 belongs to no column"),
+        ("key,value\na\n", "line 2: the row has no value"),
+        ("key,value\n,1\n", "line 2: key is empty"),
+        ("key,value\na,\"1\nb,2\n", "line 2: field 2 has no closing quote"),
+        ("key,value\na,\"1\nb,\"2\"\n", "line 2: field 2 has no closing quote"),
+        ("key,value\na,1\nkey,value\n", "line 3: the row repeats the header"),
+        ("key,value_base64\na,!\n", "line 2: value_base64 is not valid base64"),
+        ("key,value,value\n", "the header has two columns"),
+        ("a,1\nb,2\n", "the first 20 lines have no CSV header"),
+        (&oversized_value, "line 2: value size in bytes"),
+        (&endless_row, "line 2: the row is longer than"),
+        ("\n{\"key\":\"a\",\"value\":null}", "line 2: the row has no value"),
+        ("{\"key\":\"a\",\"value\":1}", "line 1: invalid type: integer `1`"),
+        ("{\"key\":\"a\",\"value\":\"\"}\n{\"key\":\"a\",\"val", "line 2: EOF while parsing"),
+        ("[{\"key\":\"a\",\"value\":\"1\"}]", "line 1: the line is not a JSON object"),
+    ] {
+        let error = parse(input).unwrap_err();
+        assert!(error.starts_with(expected), "{error:?} does not start with {expected:?}");
+    }
+}
+
+#[test]
+fn csv_export_holds_no_formula() {
+    let mut output = Vec::new();
+    Format::Csv.append_row(&mut output, b"=1+1", b"-2.5");
+    Format::Csv.append_row(&mut output, b"a;=1", b"\xf8");
+    assert_eq!(str::from_utf8(&output), Ok(",-2.5,PTErMQ==,\n\"a;=1\",,, +A==\n"));
+}
+
+fn generate_bytes(min_length: usize) -> impl Strategy<Value = Vec<u8>> {
+    let text = proptest::string::string_regex(&format!("[ ,;\"\r\n\t=a\u{a0}\u{feff}-]{{{min_length},6}}"));
+    prop_oneof![text.unwrap().prop_map(String::into_bytes), prop::collection::vec(any::<u8>(), min_length..6)]
+}
+
+proptest! {
+    #[test]
+    fn any_rows_survive_the_round_trip(rows in prop::collection::vec((generate_bytes(1), generate_bytes(0)), 0..8)) {
+        for format in [Format::Csv, Format::JsonLines] {
+            let mut text = format.get_header().as_bytes().to_vec();
+            rows.iter().for_each(|(key, value)| format.append_row(&mut text, key, value));
+            prop_assert_eq!(parse(text), Ok(rows.clone()));
+        }
+    }
+}

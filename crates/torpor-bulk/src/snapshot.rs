@@ -1,0 +1,144 @@
+//! Reads key ranges at one timestamp, in parallel, as segments in key order.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use tokio_util::task::AbortOnDropHandle;
+use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
+use torpor_proto::limits::MAX_READ_KEYS;
+
+use crate::Progress;
+
+const PARALLEL_SEGMENTS: usize = 6;
+/// A segment ends after this many bytes of keys and values. It is above the split size, so that
+/// one segment usually covers a whole region.
+const MAX_SEGMENT_BYTES: u64 = 48 << 20;
+/// Small regions are grouped until a segment is expected to hold this much.
+const TARGET_SEGMENT_BYTES: u64 = 16 << 20;
+const MAX_SEGMENT_REGIONS: u64 = 4096;
+
+/// Turns the rows of one segment into bytes, on the task that reads them.
+pub(crate) trait RowEncoder: Send + 'static {
+    fn encode_rows(&mut self, rows: &[ScanRow]) -> Result<()>;
+}
+
+/// Every row of `range`.
+pub(crate) struct Segment<E> {
+    pub range: KeyRange,
+    pub encoder: E,
+    pub row_count: u64,
+    pub byte_count: u64,
+}
+
+enum Slot<E> {
+    Unread(KeyRange),
+    /// The task also returns the part of its range that did not fit in the segment.
+    Started { region_count: u64, task: AbortOnDropHandle<Result<(Segment<E>, Option<KeyRange>)>> },
+}
+
+pub(crate) struct SnapshotReader<E, F> {
+    client: Client,
+    read_ts: Timestamp,
+    create_encoder: F,
+    progress: Progress,
+    /// In key order.
+    slots: VecDeque<Slot<E>>,
+    regions_per_segment: u64,
+}
+
+impl<E: RowEncoder, F: Fn() -> Result<E>> SnapshotReader<E, F> {
+    /// `ranges` are disjoint and ascending.
+    pub fn new(
+        client: &Client,
+        ranges: Vec<KeyRange>,
+        read_ts: Timestamp,
+        create_encoder: F,
+        progress: &Progress,
+    ) -> Self {
+        let slots = ranges.into_iter().filter(|range| !range.is_empty()).map(Slot::Unread).collect();
+        let (client, progress) = (client.clone(), progress.clone());
+        Self { client, read_ts, create_encoder, progress, slots, regions_per_segment: 1 }
+    }
+
+    /// Returns the next segment. Together the segments cover the ranges exactly.
+    pub async fn read_segment(&mut self) -> Result<Option<Segment<E>>> {
+        self.start_segments().await?;
+        let Some(Slot::Started { region_count, task }) = self.slots.pop_front() else {
+            return Ok(None);
+        };
+        let (segment, remaining) = task.await??;
+        let fitting_count = region_count * TARGET_SEGMENT_BYTES / segment.byte_count.max(1);
+        self.regions_per_segment = fitting_count.clamp(1, MAX_SEGMENT_REGIONS.min(8 * region_count));
+        if let Some(remaining) = remaining {
+            self.regions_per_segment = 1;
+            self.slots.push_front(Slot::Unread(remaining));
+        }
+        self.start_segments().await?;
+        Ok(Some(segment))
+    }
+
+    /// Starts the first `PARALLEL_SEGMENTS` slots. The rest of a full segment pushes started slots
+    /// beyond those, so their total has a limit too, from which the first slot is exempt.
+    async fn start_segments(&mut self) -> Result<()> {
+        for index in 0..PARALLEL_SEGMENTS {
+            let Some(Slot::Unread(range)) = self.slots.get(index) else { continue };
+            let started = self.slots.iter().filter(|slot| matches!(slot, Slot::Started { .. }));
+            if index > 0 && started.count() >= 2 * PARALLEL_SEGMENTS {
+                break;
+            }
+            let range = range.clone();
+            let (first, rest) = split_range(&self.client, range, self.regions_per_segment).await?;
+            let (client, progress) = (self.client.clone(), self.progress.clone());
+            let read = scan_segment(client, first, self.read_ts, (self.create_encoder)()?, progress);
+            let task = AbortOnDropHandle::new(tokio::spawn(read));
+            self.slots[index] = Slot::Started { region_count: self.regions_per_segment, task };
+            if let Some(rest) = rest {
+                self.slots.insert(index + 1, Slot::Unread(rest));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Splits `range` after its first `region_count` regions.
+async fn split_range(
+    client: &Client,
+    range: KeyRange,
+    region_count: u64,
+) -> Result<(KeyRange, Option<KeyRange>)> {
+    let mut boundary = range.start.clone();
+    for _ in 0..region_count {
+        boundary = client.get_router().get_region_range(&boundary, client.get_timeout()).await?.end;
+        if boundary.is_empty() || !range.ends_after(&boundary) {
+            return Ok((range, None));
+        }
+    }
+    Ok((KeyRange::new(range.start, boundary.clone()), Some(KeyRange::new(boundary, range.end))))
+}
+
+async fn scan_segment<E: RowEncoder>(
+    client: Client,
+    range: KeyRange,
+    read_ts: Timestamp,
+    encoder: E,
+    progress: Progress,
+) -> Result<(Segment<E>, Option<KeyRange>)> {
+    let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
+    let mut remaining = Some(range.clone());
+    let mut segment = Segment { range, encoder, row_count: 0, byte_count: 0 };
+    while let Some(range) = remaining.take_if(|_| segment.byte_count < MAX_SEGMENT_BYTES) {
+        let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
+        let page = client.get_router().scan(scan, options, client.get_timeout()).await?;
+        segment.encoder.encode_rows(&page.rows)?;
+        let row_sizes = page.rows.iter().map(|ScanRow { row, .. }| row.key.len() + row.value.len());
+        let (row_count, byte_count) = (page.rows.len() as u64, row_sizes.sum::<usize>() as u64);
+        segment.row_count += row_count;
+        segment.byte_count += byte_count;
+        progress.add_rows(row_count, byte_count);
+        remaining = page.remaining;
+    }
+    if let Some(remaining) = &remaining {
+        segment.range.end = remaining.start.clone();
+    }
+    Ok((segment, remaining))
+}
