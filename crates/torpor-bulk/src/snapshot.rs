@@ -33,7 +33,10 @@ pub(crate) struct Segment<E> {
 enum Slot<E> {
     Unread(KeyRange),
     /// The task also returns the part of its range that did not fit in the segment.
-    Started { region_count: u64, task: AbortOnDropHandle<Result<(Segment<E>, Option<KeyRange>)>> },
+    Started {
+        region_count: u64,
+        task: AbortOnDropHandle<Result<(Segment<E>, Option<KeyRange>)>>,
+    },
 }
 
 pub(crate) struct SnapshotReader<E, F> {
@@ -55,7 +58,8 @@ impl<E: RowEncoder, F: Fn() -> Result<E>> SnapshotReader<E, F> {
         create_encoder: F,
         progress: &Progress,
     ) -> Self {
-        let slots = ranges.into_iter().filter(|range| !range.is_empty()).map(Slot::Unread).collect();
+        let slots =
+            ranges.into_iter().filter(|range| !range.is_empty()).map(Slot::Unread).collect();
         let (client, progress) = (client.clone(), progress.clone());
         Self { client, read_ts, create_encoder, progress, slots, regions_per_segment: 1 }
     }
@@ -68,7 +72,8 @@ impl<E: RowEncoder, F: Fn() -> Result<E>> SnapshotReader<E, F> {
         };
         let (segment, remaining) = task.await??;
         let fitting_count = region_count * TARGET_SEGMENT_BYTES / segment.byte_count.max(1);
-        self.regions_per_segment = fitting_count.clamp(1, MAX_SEGMENT_REGIONS.min(8 * region_count));
+        self.regions_per_segment =
+            fitting_count.clamp(1, MAX_SEGMENT_REGIONS.min(8 * region_count));
         if let Some(remaining) = remaining {
             self.regions_per_segment = 1;
             self.slots.push_front(Slot::Unread(remaining));
@@ -89,7 +94,8 @@ impl<E: RowEncoder, F: Fn() -> Result<E>> SnapshotReader<E, F> {
             let range = range.clone();
             let (first, rest) = split_range(&self.client, range, self.regions_per_segment).await?;
             let (client, progress) = (self.client.clone(), self.progress.clone());
-            let read = scan_segment(client, first, self.read_ts, (self.create_encoder)()?, progress);
+            let read =
+                scan_segment(client, first, self.read_ts, (self.create_encoder)()?, progress);
             let task = AbortOnDropHandle::new(tokio::spawn(read));
             self.slots[index] = Slot::Started { region_count: self.regions_per_segment, task };
             if let Some(rest) = rest {

@@ -101,7 +101,8 @@ impl Writer {
         let client = self.committer.client.clone();
         let mut mutations = mutations.into_iter();
         while mutations.len() > 0 {
-            let batch = client.get_router().take_batch(&mut mutations, client.get_timeout()).await?;
+            let batch =
+                client.get_router().take_batch(&mut mutations, client.get_timeout()).await?;
             let (first_key, last_key) = (batch[0].key().clone(), batch[batch.len() - 1].key());
             // Waiting for every overlapping batch makes the later mutation of a key commit later.
             while self.in_flight_bytes >= self.max_in_flight_bytes
@@ -110,7 +111,8 @@ impl Writer {
             {
                 self.join_batch().await?;
             }
-            let (row_count, byte_count) = (batch.len(), batch.iter().map(Mutation::count_bytes).sum());
+            let (row_count, byte_count) =
+                (batch.len(), batch.iter().map(Mutation::count_bytes).sum());
             self.in_flight_bytes += byte_count;
             self.in_flight_keys.insert(first_key.clone(), last_key.clone());
             let committer = self.committer.clone();
@@ -158,7 +160,11 @@ impl Committer {
     async fn commit_batch(&self, mut mutations: Vec<Mutation>) -> Result<usize, Error> {
         let Some(own_commits) = &self.own_commits else {
             let key_count = mutations.len();
-            return self.try_commit(Vec::new(), mutations).await?.map(|_| key_count).ok_or(Error::Conflict);
+            return self
+                .try_commit(Vec::new(), mutations)
+                .await?
+                .map(|_| key_count)
+                .ok_or(Error::Conflict);
         };
         // The first try assumes that every key is absent, which saves the read in a first import.
         let mut rows: Vec<Option<Row>> = vec![None; mutations.len()];
@@ -210,10 +216,15 @@ impl Committer {
             let part = &keys[rows.len()..keys.len().min(rows.len() + keys_per_read)];
             match self.client.get_many(part, ReadOptions::default()).await {
                 // The stored values can be far larger than the ones in the batch.
-                Err(Error::TooLarge(_)) if keys_per_read > 1 => keys_per_read = keys_per_read.div_ceil(8),
-                response => rows.extend(response?.results.into_iter().map(|result| {
-                    result.row.map(|row| Row { value: Bytes::new(), ..row })
-                })),
+                Err(Error::TooLarge(_)) if keys_per_read > 1 => {
+                    keys_per_read = keys_per_read.div_ceil(8)
+                }
+                response => rows.extend(
+                    response?
+                        .results
+                        .into_iter()
+                        .map(|result| result.row.map(|row| Row { value: Bytes::new(), ..row })),
+                ),
             }
         }
         Ok(rows)

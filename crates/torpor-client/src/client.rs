@@ -45,6 +45,11 @@ impl Client {
         Self { router: self.router.clone(), timeout }
     }
 
+    /// Returns the limit of each call, all its retries included.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Reads `key` at the nearest replica. The result reflects every acknowledged write.
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Row>, Error> {
         Ok(self.get_with(key, ReadOptions::default()).await?.row)
@@ -109,6 +114,15 @@ impl Client {
     /// Deletes one key, which can be absent, and returns the commit timestamp.
     pub async fn delete(&self, key: impl Into<Key>) -> Result<Timestamp, Error> {
         self.write(vec![Mutation::Delete { key: key.into() }]).await
+    }
+
+    /// Deletes the keys that begin with `prefix`, in many transactions, and yields the key count of
+    /// each. It advances only while the stream is polled. The timeout applies to each request.
+    pub fn delete_prefix(
+        &self,
+        prefix: &[u8],
+    ) -> Result<impl Stream<Item = Result<u64, Error>> + Send + use<>, Error> {
+        self.router.delete_prefix(prefix, self.timeout)
     }
 
     /// Applies `mutations` atomically, and returns the commit timestamp.

@@ -1,6 +1,7 @@
 //! The `torpor` command. Each subcommand is a module of [`commands`].
 
 mod allocator;
+mod bulk;
 mod client_args;
 mod commands;
 mod format;
@@ -30,7 +31,7 @@ enum Command {
     Put(commands::put::Args),
     /// Read keys
     Get(commands::get::Args),
-    /// Delete one key
+    /// Delete one key, or every key with a prefix
     Delete(commands::delete::Args),
     /// Read a range of keys in one snapshot
     Scan(commands::scan::Args),
@@ -38,6 +39,14 @@ enum Command {
     Txn(commands::txn::Args),
     /// Print the change feed as JSON Lines
     Feed(commands::feed::Args),
+    /// Load rows from a CSV or JSON Lines file
+    Import(commands::import::Args),
+    /// Write one snapshot as CSV or JSON Lines
+    Export(commands::export::Args),
+    /// Back up a live cluster to a directory: in full the first time, and then incrementally
+    Backup(commands::backup::Args),
+    /// Restore a backup into a new, empty cluster
+    Restore(commands::restore::Args),
     /// Summarize the cluster's nodes and regions
     Status(commands::status::Args),
     /// Describe the region that holds a key
@@ -75,6 +84,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Scan(args) => block_on(commands::scan::run(args)),
         Command::Txn(args) => block_on(commands::txn::run(args)),
         Command::Feed(args) => block_on(commands::feed::run(args)),
+        Command::Import(args) => block_on(commands::import::run(args)),
+        Command::Export(args) => block_on(commands::export::run(args)),
+        Command::Backup(args) => block_on(commands::backup::run(args)),
+        Command::Restore(args) => block_on(commands::restore::run(args)),
         Command::Status(args) => block_on(commands::status::run(args)),
         Command::Region(args) => block_on(commands::region::run(args)),
         Command::Node(args) => block_on(commands::node::run(args)),

@@ -1,5 +1,6 @@
 //! Repeatable experiments, each on a temporary cluster of separate processes.
 
+pub mod bulk;
 pub mod demo;
 pub mod failover;
 pub mod grow;

@@ -94,7 +94,10 @@ impl Chunk {
             let (actual, expected) = (std::fs::metadata(&path)?.len(), self.file_bytes);
             ensure!(actual == expected, "its size is {actual} bytes, expected {expected}");
             let contents = std::fs::read(&path)?;
-            ensure!(compute_sha256(&contents) == self.sha256, "its SHA-256 checksum does not match");
+            ensure!(
+                compute_sha256(&contents) == self.sha256,
+                "its SHA-256 checksum does not match"
+            );
             Ok(contents)
         };
         read_file().with_context(|| format!("the backup is damaged: {}", path.display()))

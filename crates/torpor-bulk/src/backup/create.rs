@@ -1,6 +1,7 @@
 //! Writes a full backup, resumes an interrupted one, or appends the changes since the last one.
 
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use crate::writer::Window;
 use crate::{Progress, invalid_argument};
 
 const LOCK_FILE_NAME: &str = "lock";
+/// A directory with only these counts as empty.
+const IGNORED_FILE_NAMES: [&str; 3] = [LOCK_FILE_NAME, TEMPORARY_FILE_NAME, "lost+found"];
 const MAX_PARALLEL_FILE_WRITES: usize = 3;
 /// Saving the manifest takes at most about one part in this many of the elapsed time.
 const SAVE_INTERVAL_FACTOR: u32 = 10;
@@ -73,13 +76,12 @@ pub async fn create_backup(
             (BackupKind::Incremental, result)
         }
     };
-    result.map_err(|error| match error.downcast_ref() {
+    let chunks = writer.finish(result).await.map_err(|error| match error.downcast_ref() {
         Some(Error::TooOld(_)) => error.context(
             "the history that this backup needs has been collected; back up to a new directory",
         ),
         _ => error.context("the backup was interrupted; run it again to resume"),
     })?;
-    let chunks = writer.finish().await?;
     Ok(BackupSummary {
         kind,
         is_resumed,
@@ -95,19 +97,23 @@ fn lock_directory(directory: &Path) -> Result<File> {
     let name = directory.display();
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {name}"))?;
     File::open(directory.join(".."))?.sync_all()?;
-    if Manifest::load(directory)?.is_none() {
-        for entry in std::fs::read_dir(directory)? {
-            let file_name = entry?.file_name();
-            if ![LOCK_FILE_NAME, TEMPORARY_FILE_NAME, "lost+found"].iter().any(|own| file_name == *own) {
-                return Err(invalid_argument(format!(
-                    "{name} holds {file_name:?} and no backup manifest; use a new or empty directory"
-                )));
-            }
-        }
+    let mut entries = std::fs::read_dir(directory)?.filter_map(Result::ok);
+    let is_ignored = |name: &OsString| IGNORED_FILE_NAMES.iter().any(|ignored| name == ignored);
+    // A concurrent backup writes its manifest before any chunk, so the listing comes first.
+    if let Some(file_name) =
+        entries.find_map(|entry| Some(entry.file_name()).filter(|name| !is_ignored(name)))
+        && Manifest::load(directory)?.is_none()
+    {
+        return Err(invalid_argument(format!(
+            "{name} holds {file_name:?} and no backup manifest; use a new or empty directory"
+        )));
     }
-    let lock = File::create(directory.join(LOCK_FILE_NAME)).with_context(|| format!("cannot write to {name}"))?;
+    let lock = File::create(directory.join(LOCK_FILE_NAME))
+        .with_context(|| format!("cannot write to {name}"))?;
     match lock.try_lock() {
-        Err(TryLockError::WouldBlock) => Err(invalid_argument(format!("another backup is writing to {name}"))),
+        Err(TryLockError::WouldBlock) => {
+            Err(invalid_argument(format!("another backup is writing to {name}")))
+        }
         result => result.map(|()| lock).with_context(|| format!("cannot lock {name}")),
     }
 }
@@ -245,7 +251,8 @@ impl LayerWriter {
         while self.file_writes.len() >= MAX_PARALLEL_FILE_WRITES
             || self.file_writes.front().is_some_and(|(task, _)| task.is_finished())
         {
-            has_new_chunk = self.list_next_chunk().await?;
+            self.list_next_chunk().await?;
+            has_new_chunk = true;
         }
         if has_new_chunk && Instant::now() >= self.next_save_time {
             self.save_manifest().await?;
@@ -253,14 +260,19 @@ impl LayerWriter {
         Ok(())
     }
 
-    /// Waits for the oldest file write. Returns `false` if there is none.
-    async fn list_next_chunk(&mut self) -> Result<bool> {
-        let Some((task, cursor)) = self.file_writes.pop_front() else { return Ok(false) };
-        let chunk = task.await??;
+    /// Waits for the oldest file write, and lists its chunk.
+    async fn list_next_chunk(&mut self) -> Result<()> {
+        let (task, cursor) = self.file_writes.pop_front().expect("a file is being written");
+        let result = task.await.unwrap_or_else(|error| Err(error.into()));
+        if result.is_err() {
+            // Listing a later chunk would leave a gap.
+            futures::future::join_all(self.file_writes.drain(..).map(|(task, _)| task)).await;
+        }
+        let chunk = result?;
         let layer = self.get_layer();
         layer.chunks.push(chunk);
         layer.cursor = cursor;
-        Ok(true)
+        Ok(())
     }
 
     async fn save_manifest(&mut self) -> Result<()> {
@@ -271,12 +283,18 @@ impl LayerWriter {
         Ok(())
     }
 
-    /// Marks the layer as complete, and returns its chunks.
-    async fn finish(mut self) -> Result<Vec<Chunk>> {
-        while self.list_next_chunk().await? {}
-        self.get_layer().cursor = None;
-        self.save_manifest().await?;
-        Ok(std::mem::take(&mut self.get_layer().chunks))
+    /// Marks the layer as complete and returns its chunks, or after an error saves its progress.
+    async fn finish(mut self, mut result: Result<()>) -> Result<Vec<Chunk>> {
+        while !self.file_writes.is_empty() {
+            result = result.and(self.list_next_chunk().await);
+        }
+        if result.is_ok() {
+            self.get_layer().cursor = None;
+        }
+        if result.is_ok() || !self.get_layer().chunks.is_empty() {
+            result = result.and(self.save_manifest().await);
+        }
+        result.map(|()| std::mem::take(&mut self.get_layer().chunks))
     }
 
     fn get_layer(&mut self) -> &mut Layer {

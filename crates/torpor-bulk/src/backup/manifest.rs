@@ -71,7 +71,8 @@ impl Manifest {
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let describe_damage = || format!("the backup is damaged: {}", path.display());
-        let Version { format_version } = serde_json::from_slice(&text).with_context(describe_damage)?;
+        let Version { format_version } =
+            serde_json::from_slice(&text).with_context(describe_damage)?;
         if format_version != FORMAT_VERSION {
             return Err(invalid_argument(format!(
                 "{} has format version {format_version}, and this build reads version \
@@ -84,7 +85,10 @@ impl Manifest {
 
     fn parse(text: &[u8]) -> Result<Self> {
         let Envelope { sha256, backup, .. } = serde_json::from_slice(text)?;
-        ensure!(compute_sha256(backup.get().as_bytes()) == sha256, "its SHA-256 checksum does not match");
+        ensure!(
+            compute_sha256(backup.get().as_bytes()) == sha256,
+            "its SHA-256 checksum does not match"
+        );
         let manifest: Self = serde_json::from_str(backup.get())?;
         ensure!(!manifest.layers.is_empty(), "it lists no layer");
         Ok(manifest)
@@ -104,7 +108,8 @@ impl Manifest {
             std::fs::rename(&temporary_path, directory.join(FILE_NAME))?;
             handle.sync_all()
         };
-        replace_file().with_context(|| format!("cannot replace {FILE_NAME} in {}", directory.display()))
+        replace_file()
+            .with_context(|| format!("cannot replace {FILE_NAME} in {}", directory.display()))
     }
 
     pub fn get_last_layer(&self) -> &Layer {
@@ -121,7 +126,10 @@ mod decimal {
     use serde::{Deserialize, Deserializer, Serializer};
     use torpor_client::Timestamp;
 
-    pub fn serialize<S: Serializer>(timestamp: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(
+        timestamp: &Timestamp,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         serializer.collect_str(timestamp)
     }
 

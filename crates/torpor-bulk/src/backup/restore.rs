@@ -83,10 +83,13 @@ pub async fn restore_backup(
 /// Returns the manifest with only the layers to restore, which are complete.
 fn load_layers(directory: &Path, until_ts: Option<Timestamp>) -> Result<Manifest> {
     let name = directory.display();
-    let mut manifest = Manifest::load(directory)?
-        .ok_or_else(|| invalid_argument(format!("{name} is not a backup: it has no manifest.json")))?;
+    let mut manifest = Manifest::load(directory)?.ok_or_else(|| {
+        invalid_argument(format!("{name} is not a backup: it has no manifest.json"))
+    })?;
     let first_ts = manifest.layers[0].timestamp;
-    if manifest.layers[0].cursor.is_some() || until_ts.is_none() && manifest.get_last_layer().cursor.is_some() {
+    if manifest.layers[0].cursor.is_some()
+        || until_ts.is_none() && manifest.get_last_layer().cursor.is_some()
+    {
         let previous = manifest.layers.iter().rfind(|layer| layer.cursor.is_none());
         let alternative = previous.map(|layer| {
             format!(", or restore its last complete state with --until {}", layer.timestamp)
@@ -98,7 +101,8 @@ fn load_layers(directory: &Path, until_ts: Option<Timestamp>) -> Result<Manifest
     }
     let until_ts = until_ts.unwrap_or(Timestamp::MAX);
     if until_ts < first_ts {
-        let message = format!("--until is {until_ts}, below the backup's first timestamp {first_ts}");
+        let message =
+            format!("--until is {until_ts}, below the backup's first timestamp {first_ts}");
         return Err(invalid_argument(message));
     }
     manifest.layers.retain(|layer| layer.cursor.is_none() && layer.timestamp <= until_ts);
@@ -154,9 +158,10 @@ async fn write_layers(
             is_snapshot,
             max_in_flight_bytes: MAX_IN_FLIGHT_BYTES / parallel_count,
         });
-        let mut tasks = stream::iter(Vec::from_iter(layer.chunks.iter().filter(is_remaining).cloned()))
-            .map(|chunk| AbortOnDropHandle::new(tokio::spawn(loader.clone().load_chunk(chunk))))
-            .buffered(parallel_count);
+        let mut tasks =
+            stream::iter(Vec::from_iter(layer.chunks.iter().filter(is_remaining).cloned()))
+                .map(|chunk| AbortOnDropHandle::new(tokio::spawn(loader.clone().load_chunk(chunk))))
+                .buffered(parallel_count);
         while let Some(result) = tasks.try_next().await? {
             result?;
             marker.state.chunk_count += 1;
@@ -241,8 +246,8 @@ impl Marker {
             let state = MarkerState { backup_id: manifest.id.clone(), timestamp, chunk_count: 0 };
             return Ok(Self { client: client.clone(), state, commit_ts: None });
         };
-        let state: MarkerState =
-            serde_json::from_slice(&row.value).context("the cluster's restore marker is malformed")?;
+        let state: MarkerState = serde_json::from_slice(&row.value)
+            .context("the cluster's restore marker is malformed")?;
         if state.backup_id != manifest.id {
             return Err(invalid_argument(
                 "the cluster holds an incomplete restore of another backup; restore into a new cluster",

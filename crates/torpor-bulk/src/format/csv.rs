@@ -149,7 +149,9 @@ impl<R: BufRead> CsvReader<R> {
 
     pub fn read_row(&mut self) -> Result<Option<Mutation>> {
         while let Some(cells) = self.records.read_record()? {
-            let is_blank = |cell: &Cell| cell.text.is_empty() || !cell.is_quoted && cell.text.trim().is_empty();
+            let is_blank = |cell: &Cell| {
+                cell.text.is_empty() || !cell.is_quoted && cell.text.trim().is_empty()
+            };
             if !cells.iter().all(is_blank) {
                 return self.layout.parse_row(&cells).map(Some);
             }

@@ -80,7 +80,8 @@ impl<R: BufRead> RecordReader<R> {
         for &end in &self.field_ends[..field_count] {
             let field = &self.contents[start..end];
             let is_quoted = source.first() == Some(&b'"');
-            let rest = if is_quoted { strip_quoted(source, field) } else { source.strip_prefix(field) };
+            let rest =
+                if is_quoted { strip_quoted(source, field) } else { source.strip_prefix(field) };
             let rest = rest.ok_or_else(|| {
                 invalid_argument(format!(
                     "field {} has no closing quote, or text follows it; write a quote inside a \
@@ -125,7 +126,9 @@ impl<R: BufRead> RecordReader<R> {
                 ReadRecordResult::InputEmpty => {}
                 ReadRecordResult::OutputFull => self.contents.resize(2 * self.contents.len(), 0),
                 ReadRecordResult::OutputEndsFull if field_count >= MAX_FIELD_COUNT => {
-                    return Err(invalid_argument(format!("the row has over {MAX_FIELD_COUNT} fields")));
+                    return Err(invalid_argument(format!(
+                        "the row has over {MAX_FIELD_COUNT} fields"
+                    )));
                 }
                 ReadRecordResult::OutputEndsFull => self.field_ends.resize(2 * field_count, 0),
             }

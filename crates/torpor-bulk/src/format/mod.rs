@@ -84,7 +84,9 @@ impl<'a> RowReader<'a> {
     ) -> Result<Self> {
         let encoding = options.encoding.as_ref().map(|label| {
             Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
-                invalid_argument(format!("encoding {label:?} is unknown; try windows-1252 or utf-16le"))
+                invalid_argument(format!(
+                    "encoding {label:?} is unknown; try windows-1252 or utf-16le"
+                ))
             })
         });
         // UTF-8 is passed through, so that a malformed byte is an error, not a replacement character.
@@ -107,7 +109,9 @@ impl<'a> RowReader<'a> {
             (None, _) => Format::Csv,
         };
         Ok(match format {
-            Format::Csv => Self::Csv(Box::new(CsvReader::open(input, &preamble, &options.csv, notices)?)),
+            Format::Csv => {
+                Self::Csv(Box::new(CsvReader::open(input, &preamble, &options.csv, notices)?))
+            }
             Format::JsonLines => Self::JsonLines(JsonLinesReader::new(input)),
         })
     }

@@ -52,7 +52,9 @@ fn other_encodings_need_a_byte_order_mark_or_the_option() {
 
 #[test]
 fn columns_can_have_other_names_or_none() {
-    let parse_csv = |input: &str, csv| parse_with(input.as_bytes(), &InputOptions { csv, ..Default::default() });
+    let parse_csv = |input: &str, csv| {
+        parse_with(input.as_bytes(), &InputOptions { csv, ..Default::default() })
+    };
     let (key_column, value_column) = (Some("ID".into()), Some("status".into()));
     let named = CsvOptions { key_column, value_column, ..Default::default() };
     assert_eq!(parse_csv("id,status\na,1\né,x y\n", named), build_expected_rows());
@@ -65,7 +67,10 @@ fn malformed_row_is_refused_with_its_line_number() {
     let oversized_value = format!("key,value\na,{}\n", "v".repeat(MAX_VALUE_BYTES + 1));
     let endless_row = format!("key,value\na,\"{}", "v\n".repeat(MAX_ROW_TEXT_BYTES));
     for (input, expected) in [
-        ("title\r\nkey,value\r\na,\"1\r\n2\"\r\n\r\nb,1,5\r\n", "line 6: field 3 belongs to no column"),
+        (
+            "title\r\nkey,value\r\na,\"1\r\n2\"\r\n\r\nb,1,5\r\n",
+            "line 6: field 3 belongs to no column",
+        ),
         ("key,value\na\n", "line 2: the row has no value"),
         ("key,value\n,1\n", "line 2: key is empty"),
         ("key,value\na,\"1\nb,2\n", "line 2: field 2 has no closing quote"),
@@ -95,8 +100,13 @@ fn csv_export_holds_no_formula() {
 }
 
 fn generate_bytes(min_length: usize) -> impl Strategy<Value = Vec<u8>> {
-    let text = proptest::string::string_regex(&format!("[ ,;\"\r\n\t=a\u{a0}\u{feff}-]{{{min_length},6}}"));
-    prop_oneof![text.unwrap().prop_map(String::into_bytes), prop::collection::vec(any::<u8>(), min_length..6)]
+    let text = proptest::string::string_regex(&format!(
+        "[ ,;\"\r\n\t=a\u{a0}\u{feff}-]{{{min_length},6}}"
+    ));
+    prop_oneof![
+        text.unwrap().prop_map(String::into_bytes),
+        prop::collection::vec(any::<u8>(), min_length..6)
+    ]
 }
 
 proptest! {

@@ -94,6 +94,16 @@ impl<N: Network> Torpor for PublicService<N> {
         build_response(operations.write(request.into()).await)
     }
 
+    type DeletePrefixStream = BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>;
+
+    async fn delete_prefix(
+        &self,
+        request: Request<v1::DeletePrefixRequest>,
+    ) -> GrpcResult<Self::DeletePrefixStream> {
+        let (operations, request) = self.begin_call(request);
+        build_response(streams::serve_delete_prefix(&operations, &request))
+    }
+
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
         let (operations, request) = self.begin_call(request);
         build_response(operations.commit(request).await)

@@ -1,5 +1,4 @@
-//! The `Batch` and `Feed` streams. Both advance only as fast as the client reads, which bounds
-//! their memory.
+//! The streaming calls. Each advances only as fast as the client reads, which bounds its memory.
 
 use std::sync::Arc;
 
@@ -54,6 +53,19 @@ pub async fn serve_feed<N: Network>(
         .map_ok(|chunks| chunks.map(|events| Ok(v1::FeedResponse { events })))
         .try_flatten()
         .boxed())
+}
+
+pub fn serve_delete_prefix<N: Network>(
+    operations: &Operations<N>,
+    request: &v1::DeletePrefixRequest,
+) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
+    let key_counts = operations.router.delete_prefix(&request.prefix, operations.timeout)?;
+    let mut deleted_count = 0;
+    let build_response = move |key_count| {
+        deleted_count += key_count;
+        v1::DeletePrefixResponse { deleted_count }
+    };
+    Ok(key_counts.map_ok(build_response).map_err(to_status).boxed())
 }
 
 /// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.

@@ -1,21 +1,58 @@
 //! `torpor delete`.
 
-use torpor_client::Key;
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use torpor_client::{Error, Key};
 use torpor_proto::limits::check_key;
 
+use crate::bulk::show_progress;
 use crate::client_args::ClientArgs;
+use crate::output::{print_json, print_line};
 use crate::parse::create_bytes_parser;
 
 #[derive(clap::Args)]
 pub struct Args {
-    #[arg(value_parser = create_bytes_parser())]
-    key: Key,
+    #[arg(value_parser = create_bytes_parser(), required_unless_present = "prefix")]
+    key: Option<Key>,
+    /// Delete every key that begins with this, in many transactions
+    #[arg(long, value_parser = create_bytes_parser(), conflicts_with = "key")]
+    prefix: Option<Key>,
+    /// Confirm --prefix
+    #[arg(long)]
+    yes: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    check_key(&args.key)?;
-    let commit_ts = args.client.connect().await?.delete(args.key).await?;
+pub async fn run(args: Args) -> Result<()> {
+    if let Some(prefix) = &args.prefix {
+        return delete_prefix(prefix, &args).await;
+    }
+    let key = args.key.unwrap_or_default();
+    check_key(&key)?;
+    let commit_ts = args.client.connect().await?.delete(key).await?;
     super::put::print_commit(commit_ts, args.client.json)
+}
+
+async fn delete_prefix(prefix: &[u8], args: &Args) -> Result<()> {
+    if !args.yes {
+        let prefix = prefix.escape_ascii();
+        let message =
+            format!("this deletes every key that begins with \"{prefix}\"; confirm it with --yes");
+        return Err(Error::InvalidArgument(message).into());
+    }
+    let mut key_counts = std::pin::pin!(args.client.connect().await?.delete_prefix(prefix)?);
+    let deleted_count = show_progress(async |progress| {
+        const INTERRUPTION: &str = "some keys may remain; run the command again";
+        progress.start_stage("Deleting", None);
+        while let Some(key_count) = key_counts.try_next().await.context(INTERRUPTION)? {
+            progress.add_rows(key_count, 0);
+        }
+        Ok(progress.get_state().row_count)
+    })
+    .await?;
+    if args.client.json {
+        return print_json(&serde_json::json!({"deleted": deleted_count}));
+    }
+    print_line(format!("Deleted {} keys", indicatif::HumanCount(deleted_count)))
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use torpor_bench::scenario::ClusterShape;
+use torpor_bench::scenario::bulk::{BulkPlan, run_bulk};
 use torpor_bench::scenario::failover::{Fault, FaultPlan, run_failover};
 use torpor_bench::scenario::idle::run_idle;
 
@@ -22,6 +23,8 @@ pub enum Scenario {
     Idle(IdleArgs),
     #[command(flatten)]
     Operation(Box<OperationScenario>),
+    /// Measure the speed and the memory of import, export, backup, restore and delete --prefix
+    Bulk(BulkArgs),
 }
 
 #[derive(clap::Args)]
@@ -134,6 +137,22 @@ impl FailoverArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("regions", |regions| regions.default_value("1")))]
+pub struct BulkArgs {
+    /// The bytes of keys and values, in rows of 256 bytes
+    #[arg(long, default_value = "1GB")]
+    size: bytesize::ByteSize,
+    /// Put the imported rows in a scattered order, instead of in key order
+    #[arg(long)]
+    shuffle: bool,
+    /// The format of the import and the export
+    #[arg(long, default_value = "csv", value_parser = ["csv", "jsonl"])]
+    format: String,
+    #[command(flatten)]
+    shape: ShapeArgs,
+}
+
+#[derive(clap::Args)]
 pub struct IdleArgs {
     /// The length of the measurement
     #[arg(long, value_parser = parse_period, default_value = "30s")]
@@ -158,6 +177,20 @@ pub async fn run(scenario: Scenario) -> Result<()> {
             failover.report.ensure_correct().and(print_result)
         }
         Scenario::Operation(scenario) => operation_scenario::run(*scenario).await,
+        Scenario::Bulk(BulkArgs { size, shuffle, format, shape }) => {
+            let plan = BulkPlan {
+                byte_count: size.as_u64(),
+                is_shuffled: shuffle,
+                is_csv: format == "csv",
+            };
+            let shape = shape.build_shape()?;
+            print_json(
+                &run_with_progress(true, async |on_progress| {
+                    run_bulk(&shape, plan, on_progress).await
+                })
+                .await?,
+            )
+        }
         Scenario::Idle(args) => {
             let shape = args.shape.build_shape()?;
             let idle = run_with_progress(false, async |on_progress| {

@@ -1,7 +1,10 @@
 //! Tests of the binary, the Rust client and the gRPC API against real local clusters.
 
+mod backup_commands;
 mod bad_input;
 mod benchmark_commands;
+mod bulk_commands;
+mod bulk_support;
 mod cluster_commands;
 mod feed_command;
 mod grpc;

@@ -1,0 +1,52 @@
+//! `torpor backup`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use torpor_bulk::{BackupKind, BackupOptions, create_backup};
+
+use crate::bulk::{format_amount, show_progress};
+use crate::client_args::ClientArgs;
+use crate::output::{print_json, print_line};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "A new or empty directory gets a full backup. Run the same command again to \
+resume an interrupted backup, or to add the changes since a complete one."
+)]
+pub struct Args {
+    directory: PathBuf,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = args.client.connect().await?;
+    let options = BackupOptions {};
+    let summary = show_progress(async |progress| {
+        create_backup(&client, &args.directory, options, progress).await
+    })
+    .await?;
+    let kind = match summary.kind {
+        BackupKind::Full => "full",
+        BackupKind::Incremental => "incremental",
+    };
+    if args.client.json {
+        return print_json(&serde_json::json!({
+            "kind": kind,
+            "resumed": summary.is_resumed,
+            "ts": summary.timestamp.to_string(),
+            "rows": summary.row_count,
+            "bytes": summary.byte_count,
+            "file_bytes": summary.file_bytes,
+        }));
+    }
+    print_line(format!(
+        "Completed the {}{kind} backup at timestamp {}: {} ({} in files)",
+        if summary.is_resumed { "interrupted " } else { "" },
+        summary.timestamp,
+        format_amount(summary.row_count, summary.byte_count),
+        ByteSize(summary.file_bytes).display().si(),
+    ))
+}

@@ -1,0 +1,105 @@
+//! `torpor export`.
+
+use std::fs::Permissions;
+use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use torpor_api::read::build_scan_range;
+use torpor_bulk::{ExportOptions, ExportSummary, Format, Progress, export_rows};
+use torpor_client::{Client, Error, Key, Timestamp};
+
+use crate::bulk::{FormatName, format_amount, show_progress};
+use crate::client_args::ClientArgs;
+use crate::output::{OutputClosed, print_json, print_line, print_notice};
+use crate::parse::{create_bytes_parser, parse_timestamp};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file, which is replaced only by a complete export [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// [default: by the extension of --output, or else jsonl]
+    #[arg(long, value_enum, ignore_case = true)]
+    format: Option<FormatName>,
+    /// Only keys that begin with this
+    #[arg(long, value_parser = create_bytes_parser())]
+    prefix: Option<Key>,
+    /// The lower bound, inclusive
+    #[arg(long, value_parser = create_bytes_parser(), value_name = "KEY")]
+    start: Option<Key>,
+    /// The upper bound, exclusive
+    #[arg(long, value_parser = create_bytes_parser(), value_name = "KEY")]
+    end: Option<Key>,
+    /// Export the snapshot at this timestamp or RFC 3339 time
+    #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
+    at: Option<Timestamp>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let path = args.output.as_deref().filter(|path| *path != Path::new("-"));
+    let format =
+        args.format.map(Format::from).or(path.and_then(Format::from_path)).unwrap_or_default();
+    if args.client.json && format == Format::Csv && path.is_none() {
+        let message = "--json keeps standard output for JSON, so --format csv needs --output";
+        return Err(Error::InvalidArgument(message.into()).into());
+    }
+    let [prefix, start, end] = [args.prefix, args.start, args.end].map(Option::unwrap_or_default);
+    let options =
+        ExportOptions { format, range: build_scan_range(&prefix, start, end)?, read_ts: args.at };
+    let client = args.client.connect().await?;
+    let ExportSummary { read_ts, row_count, byte_count } =
+        show_progress(async |progress| match path {
+            Some(path) => export_to_file(&client, path, options, progress).await,
+            None => export_rows(&client, tokio::io::stdout(), options, progress).await.map_err(
+                |error| match error.downcast_ref().map(std::io::Error::kind) {
+                    Some(ErrorKind::BrokenPipe) => OutputClosed.into(),
+                    _ => error,
+                },
+            ),
+        })
+        .await?;
+    let text = format!("Exported {} at read_ts {read_ts}", format_amount(row_count, byte_count));
+    let json =
+        serde_json::json!({"rows": row_count, "bytes": byte_count, "read_ts": read_ts.to_string()});
+    match (path, args.client.json) {
+        (Some(_), true) => print_json(&json)?,
+        (Some(_), false) => print_line(text)?,
+        (None, true) => print_notice(json),
+        (None, false) => print_notice(text),
+    }
+    Ok(())
+}
+
+async fn export_to_file(
+    client: &Client,
+    path: &Path,
+    options: ExportOptions,
+    progress: &Progress,
+) -> Result<ExportSummary> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    let metadata = std::fs::metadata(path).ok();
+    // A device or a named pipe must not be replaced.
+    if metadata.as_ref().is_some_and(|metadata| !metadata.is_file()) {
+        let file = tokio::fs::File::create(path).await.with_context(describe_failure)?;
+        return export_rows(client, file, options, progress).await;
+    }
+    // The target of a symbolic link is replaced, and an existing file keeps its permissions.
+    let target = std::fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+    let permissions =
+        metadata.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
+    let temporary_file = tempfile::Builder::new()
+        .prefix(".torpor-export-")
+        .permissions(permissions)
+        .tempfile_in(target.parent().with_context(describe_failure)?)
+        .with_context(describe_failure)?;
+    let (file, temporary_path) = temporary_file.into_parts();
+    let mut file = tokio::fs::File::from_std(file);
+    let summary = export_rows(client, &mut file, options, progress).await?;
+    file.sync_all().await.with_context(describe_failure)?;
+    temporary_path.persist(&target).with_context(describe_failure)?;
+    Ok(summary)
+}

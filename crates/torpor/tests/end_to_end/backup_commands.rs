@@ -1,0 +1,178 @@
+//! Backup and restore.
+
+use std::path::Path;
+use std::pin::pin;
+
+use torpor_bulk::{BackupOptions, Progress, RestoreOptions, create_backup, restore_backup};
+use torpor_client::Client;
+use torpor_local::{ClusterOptions, LocalCluster};
+
+use crate::bulk_support::{Rows, advance_until, assert_rows, generate_rows, load_rows};
+use crate::harness::{BINARY, TestCluster};
+
+async fn back_up(client: &Client, directory: &Path) -> anyhow::Result<torpor_bulk::BackupSummary> {
+    create_backup(client, directory, BackupOptions::default(), &Progress::default()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_and_incremental_backups_restore_into_a_cluster_of_another_size() {
+    let source = TestCluster::start().await;
+    let client = source.connect().await;
+    let directory = source.directory.path().join("backup").display().to_string();
+    let mut rows = generate_rows(20_000, "old");
+    load_rows(&client, &rows).await;
+    let full = source.run_json_object(&format!("backup {directory}")).await;
+    assert_eq!((&full["kind"], &full["rows"]), (&"full".into(), &20_000.into()));
+    assert!(full["file_bytes"].as_u64() < full["bytes"].as_u64());
+    let unchanged = source.run_json_object(&format!("backup {directory}")).await;
+    assert_eq!((&unchanged["kind"], &unchanged["file_bytes"]), (&"incremental".into(), &0.into()));
+
+    let changes = generate_rows(100, "new");
+    load_rows(&client, &changes).await;
+    rows.extend(changes);
+    client.delete(rows.pop_first().unwrap().0).await.unwrap();
+    client.put(&b"\xff\x00"[..], "").await.unwrap();
+    rows.insert(b"\xff\x00"[..].into(), "".into());
+    assert_eq!(source.run_json_object(&format!("backup {directory}")).await["rows"], 101);
+    source.run(&format!("restore {directory}")).await.assert_error(&["taken from this cluster"]);
+
+    let mut target = TestCluster::start_additional().await;
+    target.local = LocalCluster::up(&ClusterOptions {
+        store_count: 4,
+        memory: Some("64MB".into()),
+        ..ClusterOptions::new(BINARY, target.directory.path().join("four-stores"))
+    })
+    .await
+    .unwrap();
+    assert_eq!(target.run_json_object(&format!("restore {directory}")).await["layers"], 3);
+    assert_rows(&target.connect().await, &rows).await;
+    target.run(&format!("restore {directory}")).await.assert_error(&["not empty"]);
+    target.run(&format!("backup {directory}")).await.assert_error(&["holds a backup of cluster"]);
+    let other_directory = source.directory.path().display();
+    target.run(&format!("backup {other_directory}")).await.assert_error(&["no backup manifest"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_backup_is_refused_before_anything_is_written() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let client = source.connect().await;
+    let directory = source.directory.path().join("backup");
+    for tag in ["old", "new"] {
+        load_rows(&client, &generate_rows(1000, tag)).await;
+        back_up(&client, &directory).await.unwrap();
+    }
+    let command = format!("restore {}", directory.display());
+    let paths = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+    for path in Vec::from_iter(paths.filter(|path| path.extension().is_some())) {
+        let file_name = path.file_name().unwrap().to_str().unwrap();
+        let contents = std::fs::read(&path).unwrap();
+        let mut flipped = contents.clone();
+        flipped[contents.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &contents[..contents.len() - 1]] {
+            std::fs::write(&path, damaged).unwrap();
+            target.run(&command).await.assert_error(&["damaged", file_name]);
+        }
+        std::fs::remove_file(&path).unwrap();
+        target.run(&command).await.assert_error(&[file_name]);
+        std::fs::write(&path, contents).unwrap();
+    }
+    assert_rows(&target.connect().await, &Rows::new()).await;
+    target.run(&format!("{command} --dry-run")).await.assert_success();
+
+    std::fs::write(directory.join("manifest.json"), r#"{"format_version": 2}"#).unwrap();
+    target.run(&command).await.assert_error(&["format version 2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_backups_are_refused_and_resume_at_their_timestamp() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let client = source.connect().await;
+    let directory = source.directory.path().join("backup");
+    let restore_command = format!("restore {}", directory.display());
+    let mut rows = generate_rows(1000, "old");
+    load_rows(&client, &rows).await;
+
+    // A directory with the name of a chunk makes the write of that chunk fail.
+    let progress = Progress::default();
+    let mut backup =
+        Box::pin(create_backup(&client, &directory, BackupOptions::default(), &progress));
+    advance_until(backup.as_mut(), &progress, |state| !state.stage.is_empty()).await;
+    let obstacle = directory.join("chunk-00000001.zst");
+    std::fs::create_dir(&obstacle).unwrap();
+    assert!(
+        format!("{:#}", back_up(&client, &directory).await.unwrap_err()).contains("another backup")
+    );
+    assert!(format!("{:#}", backup.await.unwrap_err()).contains("run it again to resume"));
+    target.run(&restore_command).await.assert_error(&["incomplete"]);
+
+    // These changes fill three chunks of an incremental backup.
+    let changes = Rows::from_iter(
+        (0..70).map(|index| (format!("d/large/{index}").into(), vec![b'v'; 1 << 20].into())),
+    );
+    load_rows(&client, &changes).await;
+    std::fs::remove_dir(&obstacle).unwrap();
+    let full = back_up(&client, &directory).await.unwrap();
+    assert_eq!((full.is_resumed, full.row_count), (true, 1000));
+
+    let file_names = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
+    let chunk_count = file_names.filter(|name| name.to_str().unwrap().ends_with(".zst")).count();
+    let obstacle = directory.join(format!("chunk-{:08}.zst", chunk_count + 1));
+    std::fs::create_dir(&obstacle).unwrap();
+    back_up(&client, &directory).await.unwrap_err();
+    let until_flag = format!("--until {}", full.timestamp);
+    target.run(&restore_command).await.assert_error(&["incomplete", &until_flag]);
+    let verification =
+        target.run_json_object(&format!("{restore_command} {until_flag} --dry-run")).await;
+    assert_eq!(verification["rows"], 1000);
+
+    client.put("a/too-late", "").await.unwrap();
+    std::fs::remove_dir(&obstacle).unwrap();
+    let incremental = back_up(&client, &directory).await.unwrap();
+    assert_eq!((incremental.is_resumed, incremental.row_count), (true, 70));
+    target.run(&restore_command).await.assert_success();
+    rows.extend(changes);
+    assert_rows(&target.connect().await, &rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_and_restore_survive_killed_stores_and_a_restore_resumes() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, target_client) = (source.connect().await, target.connect().await);
+    let directory = source.directory.path().join("backup");
+    load_rows(&client, &generate_rows(60_000, "old")).await;
+    let rows = generate_rows(80_000, "new");
+
+    let progress = Progress::default();
+    let mut full = pin!(create_backup(&client, &directory, BackupOptions::default(), &progress));
+    advance_until(full.as_mut(), &progress, |state| state.row_count > 0).await;
+    source.local.kill_node("store-1").await.unwrap();
+    load_rows(&client, &rows).await;
+    assert_eq!(full.await.unwrap().row_count, 60_000);
+
+    source.local.start_node("store-1").unwrap();
+    let progress = Progress::default();
+    let mut incremental =
+        pin!(create_backup(&client, &directory, BackupOptions::default(), &progress));
+    advance_until(incremental.as_mut(), &progress, |state| !state.stage.is_empty()).await;
+    source.local.kill_node("store-2").await.unwrap();
+    assert_eq!(incremental.await.unwrap().row_count, 80_000);
+
+    let progress = Progress::default();
+    let start_restore =
+        || restore_backup(&target_client, &directory, RestoreOptions::default(), &progress);
+    let mut restore = Box::pin(start_restore());
+    advance_until(restore.as_mut(), &progress, |state| {
+        state.stage == "Restoring" && state.row_count > 0
+    })
+    .await;
+    target.local.kill_node("store-3").await.unwrap();
+    advance_until(restore.as_mut(), &progress, |state| state.row_count > 60_000).await;
+    drop(restore);
+    let other_directory = target.directory.path().join("backup");
+    let error = back_up(&target_client, &other_directory).await.unwrap_err();
+    assert!(error.to_string().contains("restore into this cluster is incomplete"), "{error:#}");
+
+    assert!(start_restore().await.unwrap().is_resumed);
+    assert!(progress.get_state().row_count < 140_000, "the snapshot was restored twice");
+    assert_rows(&target_client, &rows).await;
+}
