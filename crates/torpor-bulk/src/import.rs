@@ -50,9 +50,10 @@ pub async fn import_rows(
         let send_window = |window: &mut Window| sender.blocking_send(window.take_sorted());
         let result = read_rows(input, &options.input, |mutation| {
             window.push(mutation);
-            Ok(if window.is_full() {
-                send_window(&mut window)?
-            })
+            if window.is_full() {
+                send_window(&mut window)?;
+            }
+            Ok(())
         });
         send_window(&mut window)?;
         result

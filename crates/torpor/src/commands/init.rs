@@ -99,11 +99,12 @@ fn generate_split_keys(prefix: &str, region_count: u32) -> Result<Vec<Key>> {
     Ok((1..region_count).map(format_key).collect())
 }
 
-/// Returns the distinct keys in ascending order. Blank lines are skipped.
+/// Returns the distinct keys in ascending order. Blank lines, and spaces around a key, are skipped.
 fn parse_split_keys(text: &str) -> Result<Vec<Key>> {
     let mut keys = Vec::new();
-    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        if !line.trim().is_empty() {
+    let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+    for (line_number, line) in (1..).zip(lines.map(str::trim)) {
+        if !line.is_empty() {
             check_key(line.as_bytes()).with_context(|| format!("line {line_number}"))?;
             check_limit("region count", keys.len() + 2, MAX_REGION_COUNT as usize)?;
             keys.push(Key::copy_from_slice(line.as_bytes()));
@@ -121,6 +122,7 @@ mod tests {
     #[test]
     fn split_key_file_may_have_a_byte_order_mark_crlf_blank_lines_and_any_order() {
         assert_eq!(parse_split_keys("\u{feff}m\r\n\r\nb c\r\nm\r\n  \r\n").unwrap(), ["b c", "m"]);
+        assert_eq!(parse_split_keys("m \r b c\t\r").unwrap(), ["b c", "m"]);
     }
 
     #[test]

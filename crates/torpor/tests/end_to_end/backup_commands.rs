@@ -136,7 +136,7 @@ async fn interrupted_backups_are_refused_and_resume_at_their_timestamp() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_and_restore_survive_killed_stores_and_a_restore_resumes() {
-    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (mut source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
     let (client, target_client) = (source.connect().await, target.connect().await);
     let directory = source.directory.path().join("backup");
     load_rows(&client, &generate_rows(60_000, "old")).await;
