@@ -19,15 +19,9 @@ const SPLIT_KEY_COUNT: u64 = 6_000_000;
 const MEMBER: NodeId = MEMBER_IDS[1];
 
 fn measure_phase(cluster: &mut Cluster, name: &str, run_phase: impl FnOnce(&mut Cluster)) {
-    let (started_at, simulated_start) = (Instant::now(), cluster.now);
+    let start = (Instant::now(), cluster.now);
     run_phase(cluster);
-    let durations =
-        MEMBER_IDS.map(|id| std::mem::take(&mut cluster.get_node(id).max_step_duration));
-    println!(
-        "{name}: {:.1?} wall, {:.1?} simulated, longest step of each member {durations:.1?}",
-        started_at.elapsed(),
-        cluster.now - simulated_start
-    );
+    cluster.print_phase(name, start);
 }
 
 fn send_requests(

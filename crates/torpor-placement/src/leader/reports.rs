@@ -13,10 +13,11 @@ use crate::message::BatchResult;
 use crate::scheduler::{Context, Scheduler};
 use crate::state::Command;
 
-/// The work of one round, in reports that change nothing. Each takes about 2 µs.
+/// The work of one round, in reports that change nothing.
 const ROUND_BUDGET: usize = 512;
 const UPDATE_COST: usize = 2;
-const PAGE_EXPANSION_COST: usize = 16;
+/// The first change in a page of initial regions indexes all of them.
+const PAGE_EXPANSION_COST: usize = 64;
 const MAX_ROUND_BYTES: usize = 256 << 10;
 
 struct ReportBatch {

@@ -15,10 +15,10 @@ use crate::directory::{Copyset, Region};
 
 /// A store is imbalanced from when it exceeds the first deviation until it is within the second.
 const START_DEVIATION: f64 = 0.08;
-const END_DEVIATION: f64 = 0.04;
+pub(super) const END_DEVIATION: f64 = 0.04;
 /// How far a move may take its other store past the mean. The more it may, the fewer neighbors a
 /// new store needs to fill up.
-pub(super) const MAX_COUNTERPART_DEVIATION: f64 = 0.07;
+const MAX_COUNTERPART_DEVIATION: f64 = 0.07;
 /// The difference between two stores must exceed a region by this factor, so that small changes of
 /// size reverse no move.
 const MIN_GAIN_FACTOR: f64 = 1.25;

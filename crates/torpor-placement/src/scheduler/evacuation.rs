@@ -3,7 +3,7 @@
 use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
-use super::balance::{MAX_COUNTERPART_DEVIATION, ZoneMean};
+use super::balance::{END_DEVIATION, ZoneMean};
 use super::pass::Pass;
 use super::view::StoreView;
 use crate::directory::{Copyset, StoreState};
@@ -60,7 +60,8 @@ impl Pass<'_, '_> {
         Some(())
     }
 
-    /// Prefers a store that gains no neighbor, among those that would need no balancing afterward.
+    /// Prefers a store that gains no neighbor, and then one well below the mean. It takes none well
+    /// above the mean, so that no balancing has to follow.
     fn choose_target(&mut self, from: NodeId, copyset: Copyset, mean: ZoneMean) -> Option<NodeId> {
         self.spend_budget(self.view.get_zone(from).len());
         let (view, limit) = (&self.view, self.context.get_tuning().repair_limit);
@@ -71,12 +72,15 @@ impl Pass<'_, '_> {
             (*store, count.max(bytes))
         });
         let lowest_load = loads.clone().map(|(_, load)| load).reduce(f64::min)?;
-        let max_load = lowest_load.max(MAX_COUNTERPART_DEVIATION - mean.get_replica_share());
+        let max_load = lowest_load.max(END_DEVIATION - mean.get_replica_share());
         let candidates = loads
             .filter(|(store, load)| {
                 *load <= max_load && view.get_store(*store).is_below_limit(limit)
             })
-            .map(|(store, load)| (view.get_neighbor_penalty(copyset, from, store), load, store));
+            .map(|(store, load)| {
+                let penalty = view.get_neighbor_penalty(copyset, from, store);
+                ((penalty > 0 && load > -END_DEVIATION, penalty), load, store)
+            });
         Some(candidates.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?.2)
     }
 }

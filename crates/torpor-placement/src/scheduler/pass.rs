@@ -7,7 +7,7 @@ use super::view::View;
 use super::{Context, Scheduler};
 use crate::directory::{Copyset, PageId, Region};
 
-/// In units of about 50 ns, the time to evaluate one candidate.
+/// In units of the work to evaluate one candidate.
 const PASS_BUDGET: usize = 20_000;
 const PAGE_COST: usize = 32;
 const REGION_COST: usize = 2;

@@ -1,4 +1,4 @@
-//! Three members in one process, driven from a seed.
+//! The members in one process, driven from a seed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -54,7 +54,7 @@ pub struct Cluster {
     /// Every other message to a store.
     pub store_messages: Vec<(NodeId, FromPlacement)>,
     replies: BTreeMap<Token, Reply>,
-    nodes: [Node; 3],
+    nodes: BTreeMap<NodeId, Node>,
     tuning: Tuning,
     in_transit: BTreeMap<(MonotonicTime, u64), (NodeId, Input)>,
     last_id: u64,
@@ -79,7 +79,6 @@ impl Cluster {
             last_id: 0,
         };
         for id in MEMBER_IDS {
-            cluster.get_node(id).sync_latency = Duration::from_millis(1);
             cluster.restart_member(id);
         }
         cluster.run_for_ms(1000);
@@ -87,34 +86,55 @@ impl Cluster {
     }
 
     pub fn get_node(&mut self, id: NodeId) -> &mut Node {
-        &mut self.nodes[id.0 as usize - 1]
+        self.nodes
+            .entry(id)
+            .or_insert_with(|| Node { sync_latency: Duration::from_millis(1), ..Node::default() })
+    }
+
+    /// Lists every member that has ever been started.
+    pub fn list_members(&self) -> Vec<NodeId> {
+        self.nodes.keys().copied().collect()
     }
 
     pub fn get_true_unix_ms(&self) -> u64 {
         START_UNIX_MS + self.now.0 / 1000
     }
 
-    /// Returns the leader of the highest term, and then the other two members.
+    /// Returns the leader of the highest term, and then two other members.
     pub fn get_roles(&self) -> [NodeId; 3] {
         let get_led_term = |id: &NodeId| {
-            let member = self.nodes[id.0 as usize - 1].member.as_ref();
+            let member = self.nodes[id].member.as_ref();
             member.filter(|member| member.is_leader()).map(Member::get_term)
         };
-        let mut ids = MEMBER_IDS;
+        let mut ids = self.list_members();
         ids.sort_by_key(|id| std::cmp::Reverse(get_led_term(id)));
         assert!(get_led_term(&ids[0]).is_some(), "no member leads at {:?}", self.now);
-        ids
+        [ids[0], ids[1], ids[2]]
+    }
+
+    /// Prints the time since `start`, and each member's longest step since the previous call.
+    #[allow(dead_code, reason = "the examples use it")]
+    pub fn print_phase(&mut self, name: &str, start: (Instant, MonotonicTime)) {
+        let durations =
+            MEMBER_IDS.map(|id| std::mem::take(&mut self.get_node(id).max_step_duration));
+        println!(
+            "{name}: {:.1?} wall, {:.1?} simulated, longest step of each member {durations:.1?}",
+            start.0.elapsed(),
+            self.now - start.1
+        );
     }
 
     pub fn sum_counter(&self, counter: Counter) -> u64 {
-        let members = self.nodes.iter().filter_map(|node| node.member.as_ref());
+        let members = self.nodes.values().filter_map(|node| node.member.as_ref());
         members.map(|member| member.get_counters().get(counter)).sum()
     }
 
     /// Keeps a random part of the unsynced records.
     pub fn crash_member(&mut self, id: NodeId) {
-        let node = &mut self.nodes[id.0 as usize - 1];
-        let lost_count = self.rng.random_range(0..=node.last_sequence - node.synced_sequence);
+        let node = self.get_node(id);
+        let unsynced_count = node.last_sequence - node.synced_sequence;
+        let lost_count = self.rng.random_range(0..=unsynced_count);
+        let node = self.get_node(id);
         node.records.truncate(node.records.len() - lost_count as usize);
         (node.member, node.paused_inputs, node.running_sync) = (None, None, None);
         (node.last_sequence, node.synced_sequence) = (0, 0);
@@ -126,7 +146,7 @@ impl Cluster {
             id,
             role: NodeRole::Placement,
             zone: format!("zone-{id}"),
-            addresses: NodeAddresses::default(),
+            addresses: NodeAddresses { peer: format!("member-{id}"), ..Default::default() },
         });
         let (now, unix_ms) = (self.now, self.get_unix_ms(id));
         let (seed, tuning) = (self.rng.random(), self.tuning.clone());
@@ -152,7 +172,7 @@ impl Cluster {
     }
 
     pub fn isolate_member(&mut self, id: NodeId) {
-        self.cut_links.extend(MEMBER_IDS.into_iter().flat_map(|other| [(id, other), (other, id)]));
+        self.cut_links.extend(self.nodes.keys().flat_map(|&other| [(id, other), (other, id)]));
     }
 
     /// Delivers a store's message at once, and returns the key of its answer in `answers`.
@@ -203,7 +223,7 @@ impl Cluster {
         while !is_done(self) {
             let next_arrival = self.in_transit.first_key_value().map(|((time, _), _)| *time);
             let next_times =
-                self.nodes.iter().flat_map(|node| [node.get_timeout(), node.get_sync_end()]);
+                self.nodes.values().flat_map(|node| [node.get_timeout(), node.get_sync_end()]);
             let Some(time) =
                 next_times.chain([next_arrival]).flatten().min().filter(|time| *time <= deadline)
             else {
@@ -217,12 +237,13 @@ impl Cluster {
 
     fn run_due_events(&mut self) {
         let now = self.now;
-        let mut inputs: [Vec<Input>; 3] = Default::default();
+        let mut inputs: BTreeMap<NodeId, Vec<Input>> = BTreeMap::new();
         while let Some(entry) = self.in_transit.first_entry().filter(|entry| entry.key().0 <= now) {
             let (to, input) = entry.remove();
-            inputs[to.0 as usize - 1].push(input);
+            inputs.entry(to).or_default().push(input);
         }
-        for (id, mut inputs) in MEMBER_IDS.into_iter().zip(inputs) {
+        for id in self.list_members() {
+            let mut inputs = inputs.remove(&id).unwrap_or_default();
             let node = self.get_node(id);
             if node.get_sync_end().is_some_and(|time| time <= now) {
                 node.synced_sequence = node.running_sync.take().unwrap().0;
@@ -234,7 +255,7 @@ impl Cluster {
         }
     }
 
-    fn step_member(&mut self, id: NodeId, inputs: Vec<Input>) {
+    pub fn step_member(&mut self, id: NodeId, inputs: Vec<Input>) {
         let (now, unix_ms) = (self.now, self.get_unix_ms(id));
         let node = self.get_node(id);
         let Some(member) = &mut node.member else { return };
@@ -301,7 +322,7 @@ impl Cluster {
     }
 
     fn get_unix_ms(&self, id: NodeId) -> u64 {
-        self.get_true_unix_ms().saturating_add_signed(self.nodes[id.0 as usize - 1].clock_offset_ms)
+        self.get_true_unix_ms().saturating_add_signed(self.nodes[&id].clock_offset_ms)
     }
 
     fn allocate_id(&mut self) -> u64 {

@@ -1,9 +1,15 @@
 //! Tests of three members on a simulated network, with simulated disks and clocks.
 
+mod balancing;
 mod checker;
 mod cluster;
 mod decisions;
 mod directory;
 mod failover;
+mod healing;
+mod mock_stores;
+mod operating;
 mod random_faults;
+mod replacement;
+mod reshaping;
 mod timestamps;

@@ -22,14 +22,18 @@ const COVERED_COUNTERS: [Counter; 4] = [
     Counter::SnapshotsInstalled,
 ];
 
-fn choose_member(cluster: &mut Cluster) -> NodeId {
-    *MEMBER_IDS.choose(&mut cluster.rng).unwrap()
+pub fn get_seed_count() -> u64 {
+    std::env::var("TORPOR_PLACEMENT_SEEDS").map_or(100, |text| text.parse().unwrap())
 }
 
-fn repair_faults(cluster: &mut Cluster) {
+fn choose_member(cluster: &mut Cluster) -> NodeId {
+    *cluster.list_members().choose(&mut cluster.rng).unwrap()
+}
+
+pub fn repair_faults(cluster: &mut Cluster) {
     cluster.cut_links.clear();
     (cluster.loss_probability, cluster.delay_us) = (0.0, 100..2 * ONE_WAY_DELAY_US);
-    for id in MEMBER_IDS {
+    for id in cluster.list_members() {
         cluster.get_node(id).sync_latency = Duration::from_millis(1);
         cluster.resume_member(id);
         if cluster.get_node(id).member.is_none() {
@@ -38,13 +42,13 @@ fn repair_faults(cluster: &mut Cluster) {
     }
 }
 
-fn inject_fault(cluster: &mut Cluster) {
+pub fn inject_fault(cluster: &mut Cluster) {
     let (id, other) = (choose_member(cluster), choose_member(cluster));
     let amount = *[5, 50, 400, 3_600_000].choose(&mut cluster.rng).unwrap();
     match cluster.rng.random_range(0..15) {
         0 => cluster.crash_member(id),
         1 => cluster.restart_member(id),
-        2 => MEMBER_IDS.into_iter().for_each(|id| cluster.restart_member(id)),
+        2 => cluster.list_members().into_iter().for_each(|id| cluster.restart_member(id)),
         3 => cluster.pause_member(id),
         4 => cluster.isolate_member(id),
         5 => _ = cluster.cut_links.insert((id, other)),
@@ -63,7 +67,11 @@ fn choose_attempt(cluster: &mut Cluster, attempts: &[AttemptId]) -> AttemptId {
     *attempts[attempts.len().saturating_sub(window)..].choose(&mut cluster.rng).unwrap()
 }
 
-fn send_random_batch(cluster: &mut Cluster, checker: &mut Checker, attempts: &mut Vec<AttemptId>) {
+pub fn send_random_batch(
+    cluster: &mut Cluster,
+    checker: &mut Checker,
+    attempts: &mut Vec<AttemptId>,
+) {
     let to = choose_member(cluster);
     if cluster.rng.random_bool(0.4) {
         let count = *[1, 2, 100, 16_384].choose(&mut cluster.rng).unwrap();
@@ -127,10 +135,8 @@ fn run_seed(seed: u64) -> BTreeMap<&'static str, u64> {
 
 #[test]
 fn timestamps_and_decisions_are_consistent_under_random_faults() {
-    let seed_count =
-        std::env::var("TORPOR_PLACEMENT_SEEDS").map_or(100, |text| text.parse().unwrap());
     let mut totals: BTreeMap<&str, u64> = BTreeMap::new();
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count() {
         let counts = std::panic::catch_unwind(|| run_seed(seed));
         for (kind, count) in counts.unwrap_or_else(|_| panic!("seed {seed} failed")) {
             *totals.entry(kind).or_default() += count;

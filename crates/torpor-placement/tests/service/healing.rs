@@ -1,0 +1,158 @@
+//! Rebuilding the replicas of stores that are down, removed or replaced.
+
+use std::time::Duration;
+
+use torpor_placement::{Counter, Tuning};
+use torpor_proto::NodeId;
+use torpor_proto::operator::{OperatorRequest, Setting};
+use torpor_proto::placement::PlacementResponse;
+
+use crate::balancing::{assert_balanced, start_loaded_cluster};
+use crate::mock_stores::MockCluster;
+
+fn start_with_down_timeout(stores_per_zone: usize, region_count: u64) -> MockCluster {
+    let mut mock = MockCluster::start(1, Tuning::default(), stores_per_zone, region_count);
+    let setting = Setting::StoreDownTimeout(Duration::from_secs(60));
+    mock.send_operator_request(OperatorRequest::UpdateSettings(vec![setting])).unwrap();
+    mock
+}
+
+fn remove_dead_store(mock: &mut MockCluster, store: u32) -> Duration {
+    mock.get_store(store).is_down = true;
+    mock.run_for_seconds(3);
+    let started_at = mock.cluster.now;
+    mock.complete_request(OperatorRequest::Remove(NodeId(store)));
+    assert_eq!(mock.count_replicas(store), 0);
+    mock.cluster.now - started_at
+}
+
+#[test]
+fn removed_store_with_1500_small_replicas_is_rebuilt_in_seconds_and_cannot_return() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 3000);
+    assert_eq!(mock.count_replicas(4), 1500);
+    let duration = remove_dead_store(&mut mock, 4);
+    println!("1,500 replicas rebuilt in {duration:?}");
+    assert!(duration < Duration::from_secs(6), "{duration:?}");
+    assert_eq!(mock.join_store(4, 0, "store-4", None), Ok(PlacementResponse::Removed(NodeId(4))));
+    let topology = mock.cluster.get_node(NodeId(1)).member.as_ref().unwrap().get_topology();
+    assert!(topology.nodes.iter().all(|node| node.id != NodeId(4)));
+    mock.run_until_idle();
+    assert_balanced(&mut mock, "5 stores");
+}
+
+#[test]
+fn stores_leave_a_large_cluster_with_few_new_neighbors() {
+    let mut mock = start_loaded_cluster(30, 9000);
+    for store in 4..16 {
+        let (replica_count, moved_count) =
+            (mock.count_replicas(store) as u64, mock.moved_replica_count);
+        let duration = remove_dead_store(&mut mock, store);
+        mock.run_until_idle();
+        let ratio = (mock.moved_replica_count - moved_count) as f64 / replica_count as f64;
+        let scenario = format!(
+            "{replica_count} replicas rebuilt in {duration:.1?}, {ratio:.2} of the minimum moved"
+        );
+        assert!(assert_balanced(&mut mock, &scenario) <= 24);
+        assert!(ratio <= 1.2, "{scenario}");
+    }
+}
+
+#[test]
+fn neighbor_count_stays_bounded_while_every_store_is_replaced() {
+    let mut mock = start_loaded_cluster(20, 4000);
+    for store in (4..64).step_by(3) {
+        (store..store + 3).for_each(|store| _ = remove_dead_store(&mut mock, store));
+        mock.run_until_idle();
+        mock.add_stores(1);
+        mock.run_until_idle();
+        let scenario = format!("{} replacements, {} moves", store - 1, mock.moved_replica_count);
+        assert!(assert_balanced(&mut mock, &scenario) <= 24);
+    }
+}
+
+#[test]
+fn down_timeout_counts_only_time_in_which_this_leader_was_listening() {
+    let mut mock = start_with_down_timeout(2, 200);
+    mock.get_store(4).is_down = true;
+    mock.run_for_seconds(50);
+    let leader = mock.cluster.get_roles()[0];
+    mock.cluster.crash_member(leader);
+    mock.run_for_seconds(30);
+    mock.cluster.restart_member(leader);
+    let members = mock.cluster.get_roles();
+    members.into_iter().for_each(|member| mock.cluster.pause_member(member));
+    mock.cluster.run_for_ms(600_000);
+    members.into_iter().for_each(|member| mock.cluster.resume_member(member));
+    mock.run_for_seconds(20);
+    assert_eq!(mock.count_replicas(4), 100);
+    mock.run_for_seconds(50);
+    assert_eq!(mock.count_replicas(4), 0);
+
+    mock.get_store(4).is_down = false;
+    mock.run_until_idle();
+    assert_balanced(&mut mock, "returned store");
+}
+
+#[test]
+fn lost_zone_is_not_rebuilt_even_while_it_returns_gradually() {
+    let mut mock = start_with_down_timeout(2, 200);
+    [4, 7].into_iter().for_each(|store| mock.get_store(store).is_down = true);
+    mock.run_for_seconds(200);
+    mock.get_store(4).is_down = false;
+    mock.run_for_seconds(40);
+    assert_eq!(mock.cluster.sum_counter(Counter::MovesOrdered), 0);
+}
+
+#[test]
+fn store_with_a_blank_disk_replaces_its_old_identity_among_three_stores() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 500);
+    assert!(mock.join_store(100, 1, "elsewhere", Some(NodeId(4))).is_err());
+    for (old, new, peer, replaces) in
+        [(4, 7, "elsewhere", Some(NodeId(4))), (5, 8, "store-5", None)]
+    {
+        let old_store = mock.get_store(old);
+        old_store.is_down = true;
+        let zone_index = old_store.zone_index;
+        for _ in 0..2 {
+            mock.join_store(new.into(), zone_index, peer, replaces).unwrap();
+        }
+        mock.run_for_seconds(5);
+        assert_eq!([old, new].map(|store| mock.count_replicas(store)), [0, 500]);
+        let response = mock.join_store(old.into(), zone_index, "old", None);
+        assert_eq!(response, Ok(PlacementResponse::Removed(NodeId(old))));
+    }
+    assert_eq!(mock.stores.len(), 5);
+}
+
+#[test]
+fn new_leader_cancels_the_moves_whose_learner_has_died() {
+    let mut mock = start_loaded_cluster(2, 300);
+    mock.add_stores(1);
+    while mock.moves.is_empty() {
+        mock.run_for_ms(20);
+    }
+    mock.run_for_ms(100);
+    (10..13).for_each(|store| mock.get_store(store).is_down = true);
+    mock.cluster.restart_member(mock.cluster.get_roles()[0]);
+    mock.run_for_seconds(10);
+    assert!(mock.moves.is_empty() && mock.cluster.sum_counter(Counter::MovesCanceled) > 0);
+    assert_eq!([10, 11, 12].map(|store| mock.count_replicas(store)), [0; 3]);
+}
+
+#[test]
+fn repair_comes_before_a_drain() {
+    let mut tuning = Tuning::default();
+    tuning.scheduling.max_operations = 20;
+    let mut mock = MockCluster::start(1, tuning, 3, 900);
+    mock.send_operator_request(OperatorRequest::Drain(NodeId(4))).unwrap();
+    mock.get_store(5).is_down = true;
+    mock.run_for_seconds(3);
+    mock.send_operator_request(OperatorRequest::Remove(NodeId(5))).unwrap();
+    mock.run_for_seconds(1);
+    let drained_count = mock.count_replicas(4);
+    while mock.count_replicas(5) > 40 {
+        mock.run_for_ms(100);
+    }
+    assert!(drained_count > 0 && mock.count_replicas(4) == drained_count);
+    mock.complete_request(OperatorRequest::Drain(NodeId(4)));
+}

@@ -1,0 +1,157 @@
+//! An operator's requests, and the collection point.
+
+use std::time::Duration;
+
+use torpor_placement::Tuning;
+use torpor_proto::operator::{
+    ClusterSettings, NodeState, OperatorRequest, OperatorResponse, Setting,
+};
+use torpor_proto::{Error, NodeId};
+
+use crate::balancing::{assert_balanced, get_loads, start_loaded_cluster};
+use crate::mock_stores::{MockCluster, make_key};
+use crate::timestamps::get_timestamp;
+
+fn assert_refused(mock: &mut MockCluster, request: OperatorRequest, expected_reason: &str) {
+    match mock.send_operator_request(request) {
+        Err(Error::InvalidArgument(reason)) => {
+            assert!(reason.contains(expected_reason), "{reason}")
+        }
+        other => panic!("expected a refusal with {expected_reason:?}, got {other:?}"),
+    }
+}
+
+fn can_stop(mock: &mut MockCluster, nodes: &[u32]) -> bool {
+    let request = OperatorRequest::CheckStop(nodes.iter().copied().map(NodeId).collect());
+    mock.send_operator_request(request).unwrap() == OperatorResponse::StopCheck(Vec::new())
+}
+
+#[test]
+fn drain_empties_a_store_until_it_is_undone_and_the_node_list_shows_it() {
+    let mut mock = start_loaded_cluster(3, 600);
+    mock.complete_request(OperatorRequest::Drain(NodeId(4)));
+    mock.run_until_idle();
+    assert_eq!(mock.count_replicas(4), 0);
+    let Ok(OperatorResponse::Nodes(list)) = mock.send_operator_request(OperatorRequest::ListNodes)
+    else {
+        panic!("expected a node list")
+    };
+    assert_eq!(
+        (list.nodes.len(), list.nodes[3].state, list.operation_count),
+        (12, NodeState::Draining, 0)
+    );
+    for (node, load) in list.nodes[3..].iter().zip(get_loads(&mock).values()) {
+        assert_eq!(
+            (
+                node.replica_count,
+                node.preferred_leader_count,
+                node.size_bytes,
+                node.neighbor_count as usize
+            ),
+            (load.replica_count, load.leader_count, load.size_bytes, load.neighbors.len())
+        );
+    }
+    mock.complete_request(OperatorRequest::UndoDrain(NodeId(4)));
+    mock.run_until_idle();
+    assert_balanced(&mut mock, "undone drain");
+}
+
+#[test]
+fn unsafe_requests_are_refused_with_the_reason() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let key = make_key(1500);
+    assert_refused(&mut mock, OperatorRequest::Drain(NodeId(4)), "one replica per zone");
+    assert_refused(&mut mock, OperatorRequest::Remove(NodeId(4)), "one replica per zone");
+    assert_refused(&mut mock, OperatorRequest::Remove(NodeId(1)), "placement member");
+    assert_refused(&mut mock, OperatorRequest::CheckStop(vec![NodeId(99)]), "no store with ID 99");
+    assert!(
+        can_stop(&mut mock, &[1, 4])
+            && !can_stop(&mut mock, &[1, 2])
+            && !can_stop(&mut mock, &[4, 5])
+    );
+
+    mock.get_store(5).is_down = true;
+    mock.run_for_seconds(3);
+    mock.add_stores(1);
+    mock.join_store(100, 3, "fourth-zone", None).unwrap();
+    mock.run_for_seconds(2);
+    assert!(can_stop(&mut mock, &[5]) && !can_stop(&mut mock, &[4]));
+    assert_refused(&mut mock, OperatorRequest::Remove(NodeId(4)), "10 regions have no majority");
+    assert_refused(
+        &mut mock,
+        OperatorRequest::Move { key: key.clone(), to: NodeId(10) },
+        "stays in its zone",
+    );
+    assert_refused(
+        &mut mock,
+        OperatorRequest::TransferLeader { key: key.clone(), to: NodeId(5) },
+        "is down",
+    );
+    assert_refused(
+        &mut mock,
+        OperatorRequest::TransferLeader { key: key.clone(), to: NodeId(7) },
+        "its voters",
+    );
+    assert_refused(&mut mock, OperatorRequest::Merge(make_key(1000)), "store 5 is down");
+    mock.get_store(6).is_down = true;
+    mock.run_for_seconds(3);
+    assert_refused(&mut mock, OperatorRequest::Split(key), "no majority");
+}
+
+#[test]
+fn manual_split_move_transfer_and_merge_complete() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 3, 90);
+    let key = make_key(1500);
+    let region = mock.complete_request(OperatorRequest::Split(key.clone())).region.unwrap();
+    assert_eq!(region.range.start, key);
+    let mut stores = mock.stores.keys().copied();
+    let to = stores.find(|store| region.find_peer(*store).is_none()).unwrap();
+    mock.complete_request(OperatorRequest::Move { key: key.clone(), to });
+    mock.complete_request(OperatorRequest::TransferLeader { key: key.clone(), to });
+    assert_eq!(mock.find_region(&key).descriptor.voters[0].store, to);
+
+    mock.rollback_probability = 0.5;
+    for boundary in [key.clone(), make_key(2000), make_key(3000)] {
+        mock.complete_request(OperatorRequest::Merge(boundary));
+    }
+    let region = mock.complete_request(OperatorRequest::Locate(key)).region.unwrap();
+    assert_eq!((region.range.start, region.range.end), (make_key(1000), make_key(4000)));
+}
+
+/// The collection point follows the issued timestamps, so this asks for one every second.
+fn assert_collection_lags(mock: &mut MockCluster, history_seconds: u64, retry_seconds: u64) {
+    for _ in 0..5 {
+        get_timestamp(&mut mock.cluster, NodeId(1));
+        mock.run_for_seconds(1);
+    }
+    let (now_ms, point) = (mock.cluster.get_true_unix_ms(), mock.get_store(4).collection_point);
+    for (point_ms, seconds) in
+        [(point.history_ts.physical_ms(), history_seconds), (point.first_try_ms, retry_seconds)]
+    {
+        assert!(
+            (seconds..seconds + 6).contains(&((now_ms - point_ms) / 1000)),
+            "{point:?} at {now_ms}"
+        );
+    }
+}
+
+#[test]
+fn settings_are_validated_replicated_and_move_the_collection_point() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 60);
+    let zero_window = vec![Setting::RetryWindow(Duration::ZERO)];
+    assert_refused(&mut mock, OperatorRequest::UpdateSettings(zero_window), "retry window");
+    assert_collection_lags(&mut mock, 3600, 600);
+
+    let history_retention = Duration::from_secs(20);
+    let changes = vec![Setting::HistoryRetention(history_retention), Setting::Balancing(false)];
+    mock.send_operator_request(OperatorRequest::UpdateSettings(changes)).unwrap();
+    mock.cluster.restart_member(mock.cluster.get_roles()[0]);
+    mock.run_for_seconds(2);
+    let expected =
+        ClusterSettings { history_retention, is_balancing_enabled: false, ..Default::default() };
+    let response = mock.send_operator_request(OperatorRequest::UpdateSettings(Vec::new()));
+    assert_eq!(response, Ok(OperatorResponse::Settings(expected)));
+    mock.add_stores(1);
+    assert_collection_lags(&mut mock, 20, 600);
+    assert_eq!(mock.command_count, 0);
+}
