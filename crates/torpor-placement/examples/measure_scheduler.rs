@@ -47,9 +47,8 @@ fn report_regions(mock: &mut MockCluster) {
 }
 
 fn main() {
-    let start = (Instant::now(), Default::default());
     let mock = &mut MockCluster::start(1, Tuning::default(), 333, REGION_COUNT);
-    mock.cluster.print_phase("create", start);
+    measure_phase(mock, "setup", |_| {});
     measure_phase(mock, "idle", |mock| mock.run_for_seconds(10));
     measure_phase(mock, "1 million reports", report_regions);
     measure_phase(mock, "failover", |mock| {

@@ -49,7 +49,8 @@ pub struct SchedulerTuning {
     pub merge_bytes: u64,
     /// A region does not merge for this long after it has split or been busy.
     pub merge_delay: Duration,
-    /// Balancing leaves a region alone for this long after a split or a failed operation.
+    /// Balancing waits this long for an imbalance to pass, and leaves a region alone for this long
+    /// after a split or a failed operation.
     pub settle_delay: Duration,
     /// A move whose learner has not caught up after this long is canceled.
     pub move_timeout: Duration,

@@ -4,13 +4,15 @@
 //! lowers the sum of the squared deviations in both dimensions, so balancing ends.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
+use super::Context;
 use super::pass::Pass;
 use super::view::StoreView;
+use crate::clock::RunningTime;
 use crate::directory::{Copyset, Region};
 
 /// A store is imbalanced from when it exceeds the first deviation until it is within the second.
@@ -30,25 +32,30 @@ const SAMPLE_SIZE: usize = 16;
 /// The replica count, and then the bytes.
 type Dimensions = [f64; 2];
 
-/// The stores that are imbalanced.
+/// The stores that are imbalanced, each with the time from which it is balanced.
 #[derive(Default)]
-pub(super) struct Imbalances {
-    pub replicas: BTreeSet<NodeId>,
-    pub leaders: BTreeSet<NodeId>,
-}
+pub(super) struct Imbalances(BTreeMap<NodeId, RunningTime>);
 
-/// Records whether `store` is imbalanced at `deviation`, and returns it.
-pub(super) fn update_imbalance(
-    stores: &mut BTreeSet<NodeId>,
-    store: NodeId,
-    deviation: f64,
-) -> bool {
-    if deviation.abs() > START_DEVIATION {
-        stores.insert(store);
-    } else if deviation.abs() <= END_DEVIATION {
-        stores.remove(&store);
+impl Imbalances {
+    pub fn has_store(&self, store: NodeId) -> bool {
+        self.0.contains_key(&store)
     }
-    stores.contains(&store)
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether to balance `store` now. An imbalance must last, since a burst of reports or a
+    /// restart shows one that passes by itself.
+    pub fn update_store(&mut self, store: NodeId, deviation: f64, context: &Context) -> bool {
+        let is_due = self.0.get(&store).is_some_and(|due_time| context.now >= *due_time);
+        if deviation.abs() <= if is_due { END_DEVIATION } else { START_DEVIATION } {
+            self.0.remove(&store);
+            return false;
+        }
+        self.0.entry(store).or_insert(context.now + context.get_tuning().settle_delay);
+        is_due
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -106,6 +113,8 @@ enum CounterpartClass {
     ImprovesWithoutNewNeighbor,
     ImprovesImbalanced,
     StaysBalanced,
+    /// It is near its limit in the other dimension, so it may need balancing itself afterward.
+    MayBecomeImbalanced,
 }
 
 impl Pass<'_, '_> {
@@ -136,16 +145,16 @@ impl Pass<'_, '_> {
         let mut stores = Vec::from_iter(self.view.list_stores());
         stores.retain(|store| {
             let deviation = get_deviation(self, *store);
-            update_imbalance(&mut self.scheduler.imbalances.replicas, *store, deviation)
+            self.scheduler.replica_imbalances.update_store(*store, deviation, self.context)
         });
         stores.sort_by(|a, b| {
             get_deviation(self, *b).abs().total_cmp(&get_deviation(self, *a).abs())
         });
-        self.scheduler.is_retry_needed |= !stores.is_empty();
+        self.scheduler.is_retry_needed |= !self.scheduler.replica_imbalances.is_empty();
         while !stores.is_empty() {
             stores.retain(|store| {
                 let deviation = get_deviation(self, *store);
-                update_imbalance(&mut self.scheduler.imbalances.replicas, *store, deviation)
+                self.scheduler.replica_imbalances.update_store(*store, deviation, self.context)
                     && self.can_continue()
                     && self.balance_store(*store, means[self.view.get_store(*store).zone_index])
             });
@@ -193,8 +202,9 @@ impl Pass<'_, '_> {
         for &other in view.get_zone(store) {
             let (from, to) = if deviation > 0.0 { (store, other) } else { (other, store) };
             // Positive if `other` is on the same side of the mean as `store`.
-            let other_deviation =
-                mean.get_deviations(view.get_store(other))[dimension] * deviation.signum();
+            let other_deviations =
+                mean.get_deviations(view.get_store(other)).map(|it| it * deviation.signum());
+            let other_deviation = other_deviations[dimension];
             let difference = deviation.abs() - other_deviation;
             let max_deviation = (MAX_COUNTERPART_DEVIATION - mean.get_replica_share()).max(0.0);
             if difference <= min_difference
@@ -203,11 +213,14 @@ impl Pass<'_, '_> {
             {
                 continue;
             }
-            let is_imbalanced = self.scheduler.imbalances.replicas.contains(&other);
+            let is_imbalanced = self.scheduler.replica_imbalances.has_store(other);
             for &(copyset, totals) in view.list_copysets(from).filter(|it| view.is_in_service(it.0))
             {
                 let neighbor_penalty = view.get_neighbor_penalty(copyset, from, to);
                 let counterpart_class = match other_deviation < 0.0 {
+                    _ if other_deviations[1 - dimension] > max_deviation => {
+                        CounterpartClass::MayBecomeImbalanced
+                    }
                     true if neighbor_penalty == 0 => CounterpartClass::ImprovesWithoutNewNeighbor,
                     true if is_imbalanced => CounterpartClass::ImprovesImbalanced,
                     _ => CounterpartClass::StaysBalanced,

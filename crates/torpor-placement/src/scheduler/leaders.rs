@@ -3,7 +3,6 @@
 use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
 
-use super::balance::update_imbalance;
 use super::pass::Pass;
 use crate::directory::Copyset;
 
@@ -24,10 +23,10 @@ impl Pass<'_, '_> {
         while leader_count > 0 && !stores.is_empty() {
             stores.retain(|&store| {
                 let deviation = self.view.get_store(store).leader_count as f64 / mean - 1.0;
-                let is_imbalanced =
-                    update_imbalance(&mut self.scheduler.imbalances.leaders, store, deviation);
-                self.scheduler.is_retry_needed |= is_imbalanced;
-                let has_started = is_imbalanced
+                let imbalances = &mut self.scheduler.leader_imbalances;
+                let is_due = imbalances.update_store(store, deviation, self.context);
+                self.scheduler.is_retry_needed |= imbalances.has_store(store);
+                let has_started = is_due
                     && change_count < MAX_LEADER_CHANGES
                     && self.can_continue()
                     && self.balance_leader(store, deviation > 0.0);
@@ -69,7 +68,7 @@ impl Pass<'_, '_> {
         let view = &self.view;
         // Moves carry preferred leaders with them, and would undo this work.
         let is_filling = |id: NodeId| {
-            view.get_store(id).move_count > 0 && self.scheduler.imbalances.replicas.contains(&id)
+            view.get_store(id).move_count > 0 && self.scheduler.replica_imbalances.has_store(id)
         };
         let mut routes = Vec::new();
         for &(copyset, totals) in view.list_copysets(store).filter(|it| view.is_in_service(it.0)) {

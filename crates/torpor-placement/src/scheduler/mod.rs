@@ -72,7 +72,8 @@ pub(crate) struct Scheduler {
     operations: Operations,
     merges: Merges,
     hot_regions: HotRegions,
-    imbalances: Imbalances,
+    replica_imbalances: Imbalances,
+    leader_imbalances: Imbalances,
     /// Balancing leaves these regions alone until then.
     cooldowns: FxHashMap<RegionId, RunningTime>,
     /// Where the next search in each copyset starts.
