@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use torpor_placement::SchedulerTuning;
+use torpor_proto::operator::ClusterSettings;
 use torpor_proto::{Key, NodeId, RegionId};
 
 use crate::node_set::{FIRST_CLIENT_ID, NodeSet};
@@ -24,6 +26,8 @@ pub struct ClusterConfig {
     pub region_count: u64,
     pub store_tuning: torpor_store::Tuning,
     pub member_tuning: torpor_placement::Tuning,
+    /// Applied before the regions are created.
+    pub settings: ClusterSettings,
     pub latencies: Latencies,
     pub checkpoint_interval: Duration,
     pub cache_miss_percent: u32,
@@ -50,6 +54,11 @@ impl Default for ClusterConfig {
             region_count: 3,
             store_tuning: Default::default(),
             member_tuning: Default::default(),
+            settings: ClusterSettings {
+                is_balancing_enabled: false,
+                is_merging_enabled: false,
+                ..ClusterSettings::default()
+            },
             latencies: Latencies {
                 same_zone: Duration::from_micros(100),
                 cross_zone: Duration::from_micros(700),
@@ -64,12 +73,12 @@ impl Default for ClusterConfig {
 }
 
 impl ClusterConfig {
-    pub(crate) fn get_stores(&self) -> NodeSet {
+    pub(crate) fn get_initial_stores(&self) -> NodeSet {
         (FIRST_STORE_ID..).take(self.worker_counts.len()).map(NodeId).collect()
     }
 
     pub(crate) fn get_worker_count(&self, store: NodeId) -> usize {
-        self.worker_counts[(store.0 - FIRST_STORE_ID) as usize]
+        self.worker_counts[(store.0 - FIRST_STORE_ID) as usize % self.worker_counts.len()]
     }
 
     pub(crate) fn draw(random: &mut Random) -> Self {
@@ -83,14 +92,16 @@ impl ClusterConfig {
             scheduling: draw_us(&[10, 100, 1000, 3000]),
             disk: draw_us(&[200, 1000, 5000, 15_000]),
         };
+        let store_tuning = draw_store_tuning(random, region_count as usize, latencies);
         Self {
             seed: random.draw_u64(),
             worker_counts: (0..store_count)
                 .map(|_| random.draw_usize(1, max_worker_count))
                 .collect(),
             region_count,
-            store_tuning: draw_store_tuning(random, region_count as usize, latencies),
-            member_tuning: draw_member_tuning(random),
+            member_tuning: draw_member_tuning(random, store_tuning.split_bytes),
+            store_tuning,
+            settings: draw_settings(random),
             latencies,
             checkpoint_interval: random.draw_log_uniform_ms(1000, 64_000),
             cache_miss_percent: random.choose(&[0, 10, 50, 100]),
@@ -125,18 +136,43 @@ fn draw_store_tuning(
             10_000,
             default.snapshot_chunk_bytes,
         ]),
+        split_bytes: random.choose(&[400, default.split_bytes, default.split_bytes]),
+        leader_return_delay: random.choose(&[Duration::from_secs(1), default.leader_return_delay]),
         feed_frame_bytes: random.choose(&[500, 3000, default.feed_frame_bytes]),
         ..default
     }
 }
 
-fn draw_member_tuning(random: &mut Random) -> torpor_placement::Tuning {
+fn draw_settings(random: &mut Random) -> ClusterSettings {
+    let default = ClusterSettings::default();
+    let seconds = Duration::from_secs;
+    ClusterSettings {
+        store_down_timeout: random.choose(&[seconds(5), default.store_down_timeout]),
+        history_retention: random.choose(&[
+            seconds(5),
+            default.history_retention,
+            default.history_retention,
+        ]),
+        retry_window: random.choose(&[seconds(5), default.retry_window, default.retry_window]),
+        is_balancing_enabled: random.draw_bool(50),
+        is_merging_enabled: random.draw_bool(50),
+    }
+}
+
+fn draw_member_tuning(random: &mut Random, split_bytes: u64) -> torpor_placement::Tuning {
     let default = torpor_placement::Tuning::default();
     torpor_placement::Tuning {
         decision_retention: random.choose(&[Duration::from_secs(3), default.decision_retention]),
         checkpoint_log_bytes: random.choose(&[1000, 10_000, default.checkpoint_log_bytes]),
         log_tail_bytes: random.choose(&[1, 1000, default.log_tail_bytes]),
         chunk_bytes: random.choose(&[200, default.chunk_bytes]),
+        collection_interval: random
+            .choose(&[Duration::from_millis(500), default.collection_interval]),
+        scheduling: SchedulerTuning {
+            merge_delay: random.draw_log_uniform_ms(500, 8000),
+            move_timeout: random.draw_log_uniform_ms(2000, 16_000),
+            ..SchedulerTuning::from_split_bytes(split_bytes)
+        },
         ..default
     }
 }
@@ -147,8 +183,4 @@ pub fn get_key(region: RegionId, key_index: usize) -> Key {
         0 => format!("r{:02}", region.0).into(),
         _ => format!("r{:02}/{key_index:02}", region.0).into(),
     }
-}
-
-pub(crate) fn get_zone_index(node: NodeId) -> usize {
-    (node.0 as usize + 2) % ZONES.len()
 }

@@ -52,6 +52,7 @@ impl Connectivity {
             Fault::DegradeLinks { loss_percent: 0, is_reordering: false, max_delay, .. }
                 if max_delay <= MAX_HEALTHY_LINK_DELAY => {}
             Fault::SlowDisk { max_latency, .. } if max_latency <= MAX_HEALTHY_DISK_LATENCY => {}
+            Fault::FillDisk(_) => {}
             Fault::CutLinks(links)
             | Fault::HoldMessages(links, _)
             | Fault::DegradeLinks { links, .. } => {
@@ -73,6 +74,7 @@ impl Connectivity {
             }
             Fault::PauseWorker { store: node, .. }
             | Fault::SlowDisk { node, .. }
+            | Fault::HandOver(node)
             | Fault::HangDisk(node) => self.running = self.running - node,
             Fault::StepClock { node, .. } => self.correct_clocks = self.correct_clocks - node,
         }

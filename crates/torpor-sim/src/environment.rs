@@ -5,6 +5,7 @@ use std::rc::Rc;
 use torpor_proto::message::{NodeMessage, RegionBody};
 use torpor_proto::placement::{FromPlacement, ToPlacement, Topology};
 use torpor_proto::raft::RaftBody;
+use torpor_proto::region::{RegionAction, RegionCommand, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{NodeId, RegionId};
 
@@ -117,10 +118,28 @@ impl Environment {
         self.recorder.history.borrow_mut().traffic.push(record);
     }
 
+    pub fn record_descriptor(&mut self, store: NodeId, descriptor: &RegionDescriptor) {
+        if self.recorder.history.borrow_mut().regions.record_descriptor(self.now, descriptor) {
+            self.record_traffic(descriptor.id, store, TrafficKind::Change);
+            let topic = Topic::Regions(vec![descriptor.id]);
+            self.trace.record_at_node(
+                self.now,
+                store,
+                topic,
+                format_args!("applies {descriptor:?}"),
+            );
+        }
+    }
+
     fn observe_message(&mut self, from: NodeId, to: NodeId, message: &NodeMessage) {
         match message {
             NodeMessage::Region(message) => {
                 self.record_traffic(message.region, from, classify_message(&message.body));
+            }
+            NodeMessage::FromPlacement(FromPlacement::Commands(commands)) => {
+                for region in commands.iter().flat_map(list_commanded_regions) {
+                    self.record_traffic(region, to, TrafficKind::Change);
+                }
             }
             NodeMessage::Check(_) => {
                 self.recorder.history.borrow_mut().checks.push((self.now, from, to));
@@ -135,6 +154,14 @@ impl Environment {
             self.awaited_message = Some(SentMessage { from, to, region });
         }
     }
+}
+
+fn list_commanded_regions(command: &RegionCommand) -> impl Iterator<Item = RegionId> {
+    let source = match &command.action {
+        RegionAction::Merge { source } => Some(source.id),
+        _ => None,
+    };
+    std::iter::once(command.region).chain(source)
 }
 
 fn classify_message(body: &RegionBody) -> TrafficKind {
@@ -166,6 +193,12 @@ fn find_topic(message: &NodeMessage) -> Topic {
         }
         NodeMessage::Reply { reply, .. } if !matches!(**reply, Ok(Response::Feed(_))) => {
             Topic::Regions(Vec::new())
+        }
+        NodeMessage::FromPlacement(FromPlacement::Commands(commands)) => {
+            Topic::Regions(commands.iter().flat_map(list_commanded_regions).collect())
+        }
+        NodeMessage::ToPlacement(ToPlacement::Regions { reports, .. }) => {
+            Topic::Regions(reports.iter().map(|report| report.descriptor.id).collect())
         }
         NodeMessage::ToPlacement(ToPlacement::Decisions { .. })
         | NodeMessage::FromPlacement(FromPlacement::Decisions { .. }) => Topic::Regions(Vec::new()),

@@ -44,6 +44,10 @@ pub enum Fault {
         max_latency: Duration,
     },
     HangDisk(NodeId),
+    /// The store refuses new data.
+    FillDisk(NodeId),
+    /// The node hands over its leadership, as before a stop. The repair restarts it.
+    HandOver(NodeId),
     /// Steps the wall clock. The repair steps it back.
     StepClock {
         node: NodeId,

@@ -42,6 +42,9 @@ define_filter!(PRE_VOTE_REQUESTS, raft_body!(RaftBody::PreVoteRequest { .. }));
 define_filter!(VOTE_REQUESTS, raft_body!(RaftBody::VoteRequest { .. }));
 define_filter!(GRANTED_VOTES, raft_body!(RaftBody::VoteResponse { is_granted: true }));
 define_filter!(COMMIT_NOTICES, region_body!(RegionBody::CommitNotice(_)));
+define_filter!(TRANSFERS, raft_body!(RaftBody::TimeoutNow));
+define_filter!(MERGE_REPORTS, region_body!(RegionBody::MergeReport { .. }));
+define_filter!(SNAPSHOT_OFFERS, region_body!(RegionBody::SnapshotOffer { .. }));
 define_filter!(SNAPSHOT_CHUNKS, region_body!(RegionBody::SnapshotChunk { .. }));
 define_filter!(
     READ_QUERIES,
@@ -53,6 +56,8 @@ define_filter!(
 );
 
 define_filter!(TIMESTAMP_REPLIES, NodeMessage::FromPlacement(FromPlacement::Timestamps { .. }));
+define_filter!(COMMANDS, NodeMessage::FromPlacement(FromPlacement::Commands(_)));
+define_filter!(REGION_REPORTS, NodeMessage::ToPlacement(ToPlacement::Regions { .. }));
 define_filter!(DECISION_REPLIES, NodeMessage::FromPlacement(FromPlacement::Decisions { .. }));
 define_filter!(
     COMMIT_DECISION_REQUESTS,

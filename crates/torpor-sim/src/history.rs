@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use torpor_proto::read::Row;
-use torpor_proto::region::RegionDescriptor;
+
 use torpor_proto::txn::{CommittedWrite, Condition, Mutation, Outcome};
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Term, Timestamp, Value};
 
 use crate::connectivity::Timeline;
 use crate::coverage::Coverage;
-use crate::node_set::NodeSet;
+use crate::node::AppliedWrites;
+use crate::regions::RegionHistory;
 use crate::time::VirtualTime;
 
 /// A point in real time. Sequence numbers order the points that share a virtual time.
@@ -38,8 +39,8 @@ impl Recorder {
 
 #[derive(Default)]
 pub(crate) struct History {
-    /// In key order.
-    pub regions: Vec<RegionDescriptor>,
+    pub regions: RegionHistory,
+    pub applied_writes: AppliedWrites,
     /// A transaction's origin tag is its index here.
     pub txns: Vec<TxnRecord>,
     /// Only the reads that succeeded.
@@ -162,8 +163,8 @@ pub(crate) enum FeedRecord {
     Write(Arc<CommittedWrite>),
     /// The minimum over the subscription.
     Resolved(Timestamp),
-    /// The value of the region with this index in [`History::regions`].
-    RegionResolved(usize, Timestamp),
+    /// The value of a region, or of a part of one.
+    RangeResolved(KeyRange, Timestamp),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -180,6 +181,8 @@ pub(crate) enum TrafficKind {
     ReadRequest,
     WriteRequest,
     LockRequest,
+    /// The placement service has commanded a change, or a replica has applied one.
+    Change,
     /// A message that serves a read.
     ReadMessage,
     /// A message that only the leader of this term sends.
@@ -208,17 +211,9 @@ impl History {
         coverage.add_count("client", "subscriptions", self.subscriptions.len() as u64);
     }
 
-    pub fn find_region_index(&self, key: &[u8]) -> usize {
-        self.regions.partition_point(|region| region.range.start[..] <= *key) - 1
-    }
-
+    /// Returns the region that holds `key` at the end of the history.
     pub fn find_region(&self, key: &[u8]) -> RegionId {
-        self.regions[self.find_region_index(key)].id
-    }
-
-    pub fn get_region_index(&self, region: RegionId) -> usize {
-        let index = self.regions.binary_search_by_key(&region, |descriptor| descriptor.id);
-        index.unwrap_or_else(|_| panic!("region {region} does not exist"))
+        self.regions.find_owner(key, VirtualTime::MAX).id
     }
 
     /// Returns the store that sent the last message of a leader, among those of the highest term.
@@ -229,11 +224,10 @@ impl History {
             }
             _ => None,
         });
-        let first_leader = self.regions[self.get_region_index(region)].voters[0].store;
+        let first =
+            self.regions.get_changes().iter().find(|(_, descriptor)| descriptor.id == region);
+        let first_leader =
+            first.unwrap_or_else(|| panic!("region {region} does not exist")).1.voters[0].store;
         leaders.max().map_or(first_leader, |(_, store)| store)
     }
-}
-
-pub(crate) fn get_voter_stores(region: &RegionDescriptor) -> NodeSet {
-    region.voters.iter().map(|peer| peer.store).collect()
 }

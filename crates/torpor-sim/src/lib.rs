@@ -18,13 +18,14 @@ mod network;
 mod node;
 mod node_set;
 mod random;
+mod regions;
 mod scenario;
 mod session;
 mod time;
 mod trace;
 
 pub use checker::{Property, Violation};
-pub use cluster::{Cluster, Pending};
+pub use cluster::{Cluster, Joining, Pending};
 pub use config::{ClusterConfig, Latencies, get_key};
 pub use coverage::{Coverage, CoverageSummary};
 pub use environment::SentMessage;

@@ -6,7 +6,7 @@ use torpor_proto::NodeId;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_witness::Stamp;
 
-use crate::config::{Latencies, get_zone_index};
+use crate::config::{Latencies, ZONES};
 use crate::fault::{Fault, Links};
 use crate::node_set::{NODE_ID_LIMIT, NodeSet};
 use crate::random::Random;
@@ -38,6 +38,7 @@ struct Link {
 
 pub(crate) struct SimulatedNetwork {
     latencies: Latencies,
+    zone_indexes: [usize; NODE_ID_LIMIT],
     links: Vec<Link>,
     faults: Vec<Fault>,
     /// For each sender, the receivers whose link has a fault.
@@ -55,11 +56,21 @@ impl SimulatedNetwork {
     pub fn new(latencies: Latencies) -> Self {
         Self {
             latencies,
+            // Nodes take the zones in turn, from node 1.
+            zone_indexes: std::array::from_fn(|id| (id + 2) % ZONES.len()),
             links: vec![Link::default(); NODE_ID_LIMIT * NODE_ID_LIMIT],
             faults: Vec::new(),
             faulty_receivers: Default::default(),
             held_packets: Vec::new(),
         }
+    }
+
+    pub fn get_zone_index(&self, node: NodeId) -> usize {
+        self.zone_indexes[node.0 as usize]
+    }
+
+    pub fn set_zone_index(&mut self, node: NodeId, zone_index: usize) {
+        self.zone_indexes[node.0 as usize] = zone_index;
     }
 
     /// Replaces the faults, and returns the held packets, which the caller transmits again.
@@ -87,7 +98,7 @@ impl SimulatedNetwork {
 
     pub fn transmit(&mut self, now: VirtualTime, random: &mut Random, packet: Packet) -> Transit {
         let (from, to) = (packet.from, packet.to);
-        let is_same_zone = get_zone_index(from) == get_zone_index(to);
+        let is_same_zone = self.get_zone_index(from) == self.get_zone_index(to);
         let latency =
             if is_same_zone { self.latencies.same_zone } else { self.latencies.cross_zone };
         let arrival = now + latency + random.draw_duration(latency);

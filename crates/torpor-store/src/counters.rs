@@ -19,6 +19,8 @@ pub enum Counter {
     StepDowns,
     /// Leaders that stepped down because they could not commit with healthy followers.
     StalledLeaders,
+    /// Changes of range or membership that replicas applied or installed.
+    EpochChanges,
     /// Pre-votes ignored because of a live claim.
     PreVotesIgnored,
     /// Per-region Raft and snapshot messages sent.

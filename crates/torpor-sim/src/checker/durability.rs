@@ -11,13 +11,18 @@ pub(super) fn check_durability(history: &History, audit: &Audit, model: &Model) 
         return Err(Property::Durability.report(*time, None, message));
     }
     check_versions_survive(history, audit)?;
-    check_replicas(history, audit, model)
+    check_replicas(audit, model)
 }
 
 /// Covers the versions that later writes have replaced, which no read of the final state shows.
 fn check_versions_survive(history: &History, audit: &Audit) -> CheckResult {
     for (txn_index, txn) in history.txns.iter().enumerate() {
-        let Some((moment, commit_ts)) = txn.get_acknowledgement() else { continue };
+        let Some((moment, commit_ts)) = txn
+            .get_acknowledgement()
+            .filter(|(_, commit_ts)| (audit.start_ts.next()..=audit.end_ts).contains(commit_ts))
+        else {
+            continue;
+        };
         let write = audit.writes.iter().find(|write| write.commit_ts == commit_ts);
         let stored = write.map_or(&[][..], |write| &write.mutations);
         if let Some(lost) = txn.mutations.iter().find(|mutation| !stored.contains(mutation)) {
@@ -35,13 +40,12 @@ fn check_versions_survive(history: &History, audit: &Audit) -> CheckResult {
     Ok(())
 }
 
-fn check_replicas(history: &History, audit: &Audit, model: &Model) -> CheckResult {
+fn check_replicas(audit: &Audit, model: &Model) -> CheckResult {
     for (region, store, rows) in &audit.replicas {
-        let range = &history.regions[history.get_region_index(*region)].range;
-        let expected = model.get_rows(range, audit.end_ts);
+        let expected = model.get_rows(&region.range, audit.end_ts);
         if !are_rows_equal(rows, &expected) {
             let message = format!("store {store} ends with {rows:?}, expected {expected:?}");
-            return Err(Property::Durability.report(audit.time, *region, message));
+            return Err(Property::Durability.report(audit.time, region.id, message));
         }
     }
     Ok(())

@@ -1,23 +1,30 @@
 //! A feed delivers every committed write of its ranges above its start exactly once, and in order:
-//! whole transactions by commit timestamp, or each region's parts by commit timestamp.
+//! whole transactions by commit timestamp, or the writes to each key span by commit timestamp.
 
+use std::time::Duration;
 use torpor_proto::txn::{CommittedWrite, Mutation};
-use torpor_proto::{KeyRange, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use super::model::Model;
-use super::{Audit, CheckResult, Property};
+use super::{CheckResult, Property};
+use crate::config::ClusterConfig;
 use crate::history::{FeedRecord, History, SubscriptionRecord, decode_origin};
+use crate::node_set::NodeSet;
+use crate::time::VirtualTime;
 
-pub(super) fn check_feeds(history: &History, audit: &Audit, model: &Model) -> CheckResult {
+/// Wrong clocks on two members put timestamps ahead of real time, by less than this.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(600);
+
+pub(super) fn check_feeds(config: &ClusterConfig, history: &History, model: &Model) -> CheckResult {
     for subscription in &history.subscriptions {
-        check_subscription(history, audit, model, subscription)?;
+        check_subscription(history, model, subscription)?;
+        check_ending(config, history, subscription)?;
     }
     Ok(())
 }
 
 fn check_subscription(
     history: &History,
-    audit: &Audit,
     model: &Model,
     subscription: &SubscriptionRecord,
 ) -> CheckResult {
@@ -25,36 +32,62 @@ fn check_subscription(
     let mut streams: Vec<_> = if subscription.is_ordered {
         vec![create_stream(&KeyRange::default())]
     } else {
-        history.regions.iter().map(|region| create_stream(&region.range)).collect()
+        model.spans.iter().map(create_stream).collect()
     };
     for (moment, event) in &subscription.events {
         let result = match event {
-            // A transaction whose client gave up can still commit after the audit.
-            FeedRecord::Write(write) if write.commit_ts > audit.end_ts => Ok(()),
+            FeedRecord::Write(write) if subscription.is_ordered => {
+                streams[0].accept_write(write, &write.mutations)
+            }
             FeedRecord::Write(write) => {
-                let first = write.mutations.first().filter(|_| !subscription.is_ordered);
-                streams[first.map_or(0, |first| history.find_region_index(first.key()))]
-                    .accept_write(write)
+                let find_index = |mutation: &Mutation| model.spans.find_index(mutation.key());
+                let mut parts =
+                    write.mutations.chunk_by(|left, right| find_index(left) == find_index(right));
+                parts.try_for_each(|part| streams[find_index(&part[0])].accept_write(write, part))
             }
             FeedRecord::Resolved(ts) => {
                 streams.iter().try_for_each(|stream| stream.accept_resolved(*ts))
             }
-            FeedRecord::RegionResolved(index, ts) => streams[*index].accept_resolved(*ts),
+            FeedRecord::RangeResolved(range, ts) => streams[model.spans.find_indexes(range)]
+                .iter()
+                .try_for_each(|stream| stream.accept_resolved(*ts)),
         };
         result.map_err(|(key_holder, problem)| {
-            let region = key_holder.map(|mutation| history.find_region(mutation.key()));
+            let region = key_holder
+                .map(|mutation| history.regions.find_owner(mutation.key(), moment.time).id);
             let message = format!("consumer {} {problem}", subscription.node);
             Property::Feed.report(moment.time, region, message)
         })?;
     }
-    match &subscription.error {
-        None => Ok(()),
-        Some(error) => Err(Property::Feed.report(
-            subscription.ended.unwrap_or(audit.time),
-            None,
-            format!("the feed of consumer {} ended with {error:?}", subscription.node),
-        )),
+    Ok(())
+}
+
+/// A feed may fail only by falling behind the retention.
+fn check_ending(
+    config: &ClusterConfig,
+    history: &History,
+    subscription: &SubscriptionRecord,
+) -> CheckResult {
+    let (Some(error), Some(end_time)) = (&subscription.error, subscription.ended) else {
+        return Ok(());
+    };
+    let last_minimum = subscription.events.iter().rev().find_map(|(_, event)| match event {
+        FeedRecord::Resolved(ts) => Some(*ts),
+        _ => None,
+    });
+    let resolved_time = VirtualTime::from_timestamp(last_minimum.unwrap_or(subscription.start_ts));
+    let correct_clocks = history.timeline.get_throughout(VirtualTime(0), end_time).correct_clocks;
+    let may_be_collected = end_time - resolved_time >= config.settings.history_retention
+        || (config.settings.history_retention < MAX_CLOCK_LEAD
+            && (NodeSet::MEMBERS - correct_clocks).count_nodes() > 1);
+    if matches!(error, Error::TooOld(_)) && may_be_collected {
+        return Ok(());
     }
+    let message = format!(
+        "the feed of consumer {} ended at {resolved_time} with {error:?}",
+        subscription.node
+    );
+    Err(Property::Feed.report(end_time, None, message))
 }
 
 #[derive(Debug)]
@@ -90,18 +123,18 @@ impl<'a> ExpectedStream<'a> {
         Self(writes.collect())
     }
 
-    fn accept_write(&mut self, write: &CommittedWrite) -> Result<(), Mismatch> {
+    fn accept_write(&mut self, write: &CommittedWrite, part: &[Mutation]) -> Result<(), Mismatch> {
         match self.0.pop() {
             Some(expected)
                 if expected.commit_ts == write.commit_ts
                     && Some(expected.txn_index) == decode_origin(&write.header.origin)
-                    && expected.mutations.iter().copied().eq(&write.mutations) =>
+                    && expected.mutations.iter().copied().eq(part) =>
             {
                 Ok(())
             }
             expected => {
                 let skipped = expected.as_ref().filter(|next| next.commit_ts < write.commit_ts);
-                let mutation = skipped.map(|next| next.mutations[0]).or(write.mutations.first());
+                let mutation = skipped.map(|next| next.mutations[0]).or(part.first());
                 Err((mutation.cloned(), format!("received {write:?}, expected {expected:?}")))
             }
         }

@@ -9,12 +9,14 @@ mod resolved_freshness;
 mod resolved_safety;
 mod serializability;
 mod silence;
+mod spans;
 #[cfg(test)]
 mod tests;
 
 use std::fmt;
 use std::sync::Arc;
 
+use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{NodeId, RegionId, Timestamp};
 
@@ -81,10 +83,12 @@ pub(crate) struct Audit {
     pub time: VirtualTime,
     /// A fresh timestamp. The audit covers everything at or below it.
     pub end_ts: Timestamp,
-    /// The whole change feed.
+    /// Exclusive. The history up to here may have been collected.
+    pub start_ts: Timestamp,
+    /// The change feed from `start_ts` on.
     pub writes: Vec<Arc<CommittedWrite>>,
     /// The rows at `end_ts` of every surviving replica.
-    pub replicas: Vec<(RegionId, NodeId, Vec<ObservedRow>)>,
+    pub replicas: Vec<(RegionDescriptor, NodeId, Vec<ObservedRow>)>,
 }
 
 type CheckResult = Result<(), Violation>;
@@ -96,15 +100,15 @@ pub(crate) fn check_history(
     audit: &Audit,
     coverage: &mut Coverage,
 ) -> Vec<Violation> {
-    let model = Model::new(history, audit);
+    let model = Model::new(history);
     let results = [
         durability::check_durability(history, audit, &model),
         fresh_reads::check_fresh_reads(history, &model),
         resolved_safety::check_resolved_safety(history, &model),
-        resolved_freshness::check_resolved_freshness(history, audit.time, coverage),
+        resolved_freshness::check_resolved_freshness(history, &model.spans, audit.time, coverage),
         silence::check_silence(history, config),
         serializability::check_serializability(history, audit, &model),
-        feed::check_feeds(history, audit, &model),
+        feed::check_feeds(config, history, &model),
     ];
     results.into_iter().filter_map(Result::err).collect()
 }

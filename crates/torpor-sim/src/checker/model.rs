@@ -5,30 +5,31 @@ use std::ops::Bound;
 
 use torpor_proto::{Key, KeyRange, Timestamp, Value};
 
-use super::Audit;
+use super::spans::Spans;
 use crate::history::{History, ObservedRow, ReadRecord, decode_origin};
 
 /// A commit timestamp, and the value that the commit wrote or `None` for a deletion.
 type Version = (Timestamp, Option<Value>);
 
 /// The replay of the committed transactions in timestamp order. A transaction is committed if it
-/// was acknowledged, or if the audit's feed holds it. Its effects are those that the client sent.
+/// was acknowledged, or if a store has applied it. Its effects are those that the client sent.
 pub(super) struct Model {
     /// For each transaction of the history.
     pub commit_timestamps: Vec<Option<Timestamp>>,
     /// Commit timestamps and transaction indexes, in ascending order.
     pub commits: Vec<(Timestamp, usize)>,
+    pub spans: Spans,
     versions: BTreeMap<Key, Vec<Version>>,
 }
 
 impl Model {
-    pub fn new(history: &History, audit: &Audit) -> Self {
+    pub fn new(history: &History) -> Self {
         let acknowledged = history.txns.iter().map(|txn| Some(txn.get_acknowledgement()?.1));
         let mut commit_timestamps: Vec<_> = acknowledged.collect();
-        for write in &audit.writes {
-            let txn_index = decode_origin(&write.header.origin);
+        for (applied_ts, origin) in history.applied_writes.lock().iter() {
+            let txn_index = decode_origin(origin);
             if let Some(commit_ts) = txn_index.and_then(|index| commit_timestamps.get_mut(index)) {
-                commit_ts.get_or_insert(write.commit_ts);
+                commit_ts.get_or_insert(*applied_ts);
             }
         }
         let indexed = commit_timestamps.iter().enumerate();
@@ -41,7 +42,7 @@ impl Model {
                 versions.entry(mutation.key().clone()).or_default().push(version);
             }
         }
-        Self { commit_timestamps, commits, versions }
+        Self { commit_timestamps, commits, spans: Spans::new(history), versions }
     }
 
     fn get_versions(&self, span: &KeyRange) -> impl Iterator<Item = (&Key, &Vec<Version>)> {

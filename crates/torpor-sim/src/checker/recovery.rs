@@ -3,23 +3,29 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use torpor_proto::keys::get_successor;
+use torpor_proto::operator::{ClusterSettings, NodeSummary};
+use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{Mutation, Outcome};
-use torpor_proto::{Error, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp, Value};
 use torpor_routing::{Freshness, ReadOptions, Scan};
 
 use super::{Audit, CheckResult, Property, Violation};
 use crate::cluster::Cluster;
-use crate::config::{AUDITOR, get_key};
-use crate::history::{FeedRecord, ObservedRow, get_voter_stores};
+use crate::config::AUDITOR;
+use crate::history::{FeedRecord, ObservedRow};
 use crate::node::Runtime;
+use crate::regions::get_voter_stores;
 use crate::session::{ConsumerOptions, FeedProgress, Session, TxnDraft};
+use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse, Setting};
 
 /// The time after the last repair by which every node serves, and then the timeout of each probe.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 const FEED_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Checks that every region commits writes, alone and with another region, and that every replica
-/// serves reads. Only a node on an old disk is excused, until stores can be replaced.
+/// serves reads. A node on an old disk is excused.
 pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
     let servers = (cluster.get_stores() | crate::NodeSet::MEMBERS) - cluster.get_old_disk_nodes();
     let deadline = cluster.get_time() + RECOVERY_TIMEOUT;
@@ -30,15 +36,14 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
         }
         cluster.advance(Duration::from_millis(10));
     }
+    wait_until_settled(cluster)?;
     let regions = cluster.get_regions();
     let results = cluster.execute(AUDITOR, async move |session| {
         let session = &session.with_timeout(RECOVERY_TIMEOUT);
         let probes = regions.iter().enumerate().map(async |(index, region)| {
             let stores = (get_voter_stores(region) & servers).to_vec();
-            let partner = regions[(index + 1) % regions.len()].id;
-            probe_region(session, region.id, partner, stores)
-                .await
-                .map_err(|error| (region.id, error))
+            let keys = [region, &regions[(index + 1) % regions.len()]].map(get_first_key);
+            probe_region(session, keys, stores).await.map_err(|error| (region.id, error))
         });
         join_all(probes).await
     });
@@ -47,16 +52,70 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
         .map_err(|(region, message)| Property::Recovery.report(cluster.get_time(), region, message))
 }
 
+/// Stops the optional scheduling, and waits until every change has ended and every removed store
+/// has been rebuilt.
+fn wait_until_settled(cluster: &mut Cluster) -> CheckResult {
+    let retention = ClusterSettings::default().history_retention;
+    let settings = vec![
+        Setting::Balancing(false),
+        Setting::Merging(false),
+        Setting::HistoryRetention(retention),
+        Setting::RetryWindow(ClusterSettings::default().retry_window),
+    ];
+    let deadline = cluster.get_time() + SETTLE_TIMEOUT;
+    let mut state = format!("{:?}", cluster.operate(OperatorRequest::UpdateSettings(settings)));
+    let mut previous_regions = Vec::new();
+    while cluster.get_time() < deadline {
+        let regions = cluster.get_regions();
+        if let Ok(OperatorResponse::Nodes(list)) = cluster.operate(OperatorRequest::ListNodes) {
+            let is_emptying =
+                |node: &&NodeSummary| node.state != NodeState::Active && node.replica_count > 0;
+            let emptying: Vec<_> = list
+                .nodes
+                .iter()
+                .filter(is_emptying)
+                .map(|node| (node.info.id, node.state))
+                .collect();
+            let moving = regions.iter().find(|region| region.replica_move.is_some());
+            if list.operation_count == 0
+                && emptying.is_empty()
+                && moving.is_none()
+                && regions == previous_regions
+            {
+                return Ok(());
+            }
+            state = format!("{} operations, stores {emptying:?}, {moving:?}", list.operation_count);
+            // A drain can be stuck for lack of another store in its zone.
+            for (store, _) in
+                emptying.into_iter().filter(|(_, state)| *state == NodeState::Draining)
+            {
+                cluster.start_operation(OperatorRequest::UndoDrain(store), RECOVERY_TIMEOUT);
+            }
+        }
+        previous_regions = regions;
+        cluster.advance(Duration::from_millis(500));
+    }
+    Err(Property::Recovery.report(
+        cluster.get_time(),
+        None,
+        format!("the regions do not settle: {state}"),
+    ))
+}
+
+fn get_first_key(region: &RegionDescriptor) -> Key {
+    if region.range.start.is_empty() { Key::from_static(b"\0") } else { region.range.start.clone() }
+}
+
 async fn probe_region(
     session: &Session<Runtime>,
-    region: RegionId,
-    partner: RegionId,
+    [key, other_key]: [Key; 2],
     stores: Vec<NodeId>,
 ) -> Result<(), String> {
-    let key = get_key(region, 0);
-    for mut keys in [vec![key.clone()], vec![key.clone(), get_key(partner, 1)]] {
+    let value = Value::from(format!("probe of {key:?}"));
+    for mut keys in [vec![key.clone()], vec![key.clone(), get_successor(&other_key)]] {
         keys.sort();
-        let put = |key| Mutation::Put { key, value: format!("probe of {region}").into() };
+        keys.dedup();
+        let put = |key| Mutation::Put { key, value: value.clone() };
         let draft =
             TxnDraft { mutations: keys.iter().cloned().map(put).collect(), ..TxnDraft::default() };
         let result = session.commit(draft).await;
@@ -88,18 +147,21 @@ pub(crate) fn audit_cluster(cluster: &mut Cluster) -> Result<Audit, Violation> {
             let scan = Scan { range: region.range.clone(), is_reverse: false, row_limit: 1000 };
             let options = ReadOptions { freshness: Freshness::At(end_ts), store: Some(store) };
             let task = async move |session: Session<Runtime>| session.scan_all(scan, options).await;
-            scans.push((region.id, store, cluster.spawn(AUDITOR, task)));
+            scans.push((region.clone(), store, cluster.spawn(AUDITOR, task)));
         }
     }
     let mut replicas = Vec::new();
     for (region, store, pending) in scans {
         let rows = cluster.wait_for_task(pending).expect("the auditor never crashes");
         let step = format!("a scan at store {store}");
-        let rows = rows.map_err(|error| report_error(cluster, Some(region), step, error))?;
+        let rows = rows.map_err(|error| report_error(cluster, Some(region.id), step, error))?;
         replicas.push((region, store, rows.iter().map(ObservedRow::from).collect()));
     }
 
-    read_whole_feed(cluster, end_ts)?;
+    let start_ts = cluster
+        .creation_ts
+        .max(end_ts.saturating_sub(cluster.environment.config.settings.history_retention));
+    read_whole_feed(cluster, start_ts, end_ts)?;
     let history = cluster.environment.recorder.history.borrow();
     let subscription = history.subscriptions.iter().rfind(|record| record.node == AUDITOR);
     let events = &subscription.expect("the auditor has subscribed").events;
@@ -107,11 +169,11 @@ pub(crate) fn audit_cluster(cluster: &mut Cluster) -> Result<Audit, Violation> {
         FeedRecord::Write(write) if write.commit_ts <= end_ts => Some(write.clone()),
         _ => None,
     });
-    Ok(Audit { time: cluster.get_time(), end_ts, writes: writes.collect(), replicas })
+    Ok(Audit { time: cluster.get_time(), start_ts, end_ts, writes: writes.collect(), replicas })
 }
 
-fn read_whole_feed(cluster: &mut Cluster, end_ts: Timestamp) -> CheckResult {
-    let progress = FeedProgress::starting_after(cluster.creation_ts);
+fn read_whole_feed(cluster: &mut Cluster, start_ts: Timestamp, end_ts: Timestamp) -> CheckResult {
+    let progress = FeedProgress::starting_after(start_ts);
     let options =
         ConsumerOptions { is_ordered: true, progress: progress.clone(), ..Default::default() };
     let pending =

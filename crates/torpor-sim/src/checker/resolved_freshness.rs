@@ -3,17 +3,19 @@
 //! Reachable means that a majority of the replicas run and reach each other, one of them reaches
 //! the timestamp service, and one the consumer. The bound applies at every instant at which the
 //! same majority has been reachable for the last 3 seconds, whatever happened to the third replica.
+//! If the keys changed their replicas in that time, each configuration needs such a majority.
 
 use std::time::Duration;
 
-use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{NodeId, Timestamp};
+use torpor_proto::{KeyRange, NodeId, Timestamp};
 
+use super::spans::Spans;
 use super::{CheckResult, Property};
 use crate::connectivity::Connectivity;
 use crate::coverage::Coverage;
-use crate::history::{FeedRecord, History, SubscriptionRecord, get_voter_stores};
+use crate::history::{FeedRecord, History, SubscriptionRecord};
 use crate::node_set::NodeSet;
+use crate::regions::list_voter_sets;
 use crate::time::VirtualTime;
 
 const MAX_LAG: Duration = Duration::from_secs(3);
@@ -27,20 +29,22 @@ const COUNTED_LAGS: [(&str, Duration); 4] = [
 
 pub(super) fn check_resolved_freshness(
     history: &History,
+    spans: &Spans,
     end_time: VirtualTime,
     coverage: &mut Coverage,
 ) -> CheckResult {
     let subscriptions = history.subscriptions.iter().filter(|record| record.is_eager);
-    let stalls = subscriptions.flat_map(|record| collect_stalls(history, record, end_time));
+    let stalls = subscriptions.flat_map(|record| collect_stalls(spans, record, end_time));
     let stalls: Vec<_> = stalls.collect();
     for (branch, lag) in COUNTED_LAGS {
-        let excesses = stalls.iter().filter_map(|stall| stall.find_excess(history, lag));
+        let excesses = stalls.iter().filter_map(|stall| stall.find_excess(history, spans, lag));
         coverage.add_count("reachable", branch, excesses.count() as u64);
     }
-    let excesses =
-        stalls.iter().filter_map(|stall| Some((stall.find_excess(history, MAX_LAG)?, stall)));
+    let excesses = stalls
+        .iter()
+        .filter_map(|stall| Some((stall.find_excess(history, spans, MAX_LAG)?, stall)));
     let Some((reachable_since, stall)) =
-        excesses.min_by_key(|(time, stall)| (*time, stall.region.is_none()))
+        excesses.min_by_key(|(time, stall)| (*time, stall.span.is_none()))
     else {
         return Ok(());
     };
@@ -51,7 +55,9 @@ pub(super) fn check_resolved_freshness(
         VirtualTime::from_timestamp(stall.resolved_ts),
         stall.end_time,
     );
-    let region = stall.region.map(|region| region.id);
+    let region = stall
+        .span
+        .map(|span| history.regions.find_owner(&span.start, reachable_since + MAX_LAG).id);
     Err(Property::ResolvedFreshness.report(reachable_since + MAX_LAG, region, message))
 }
 
@@ -59,28 +65,30 @@ pub(super) fn check_resolved_freshness(
 struct Stall<'a> {
     subscription: &'a SubscriptionRecord,
     /// `None` for the minimum, which any unreachable region of the subscription may hold back.
-    region: Option<&'a RegionDescriptor>,
+    span: Option<&'a KeyRange>,
     resolved_ts: Timestamp,
     received_time: VirtualTime,
     end_time: VirtualTime,
 }
 
 fn collect_stalls<'a>(
-    history: &'a History,
+    spans: &'a Spans,
     subscription: &'a SubscriptionRecord,
     end_time: VirtualTime,
 ) -> Vec<Stall<'a>> {
-    // One value for each region, and then the minimum.
-    let minimum_index = history.regions.len();
+    // One value for each span, and then the minimum.
+    let minimum_index = spans.len();
     let mut values = vec![(subscription.start_ts, subscription.started); minimum_index + 1];
-    let updates = subscription.events.iter().filter_map(|(moment, event)| match *event {
-        FeedRecord::Write(_) => None,
-        FeedRecord::Resolved(ts) => Some((minimum_index, ts, moment.time)),
-        FeedRecord::RegionResolved(index, ts) => Some((index, ts, moment.time)),
+    let updates = subscription.events.iter().flat_map(|(moment, event)| {
+        let (indexes, resolved_ts) = match event {
+            FeedRecord::Write(_) => (0..0, Timestamp::ZERO),
+            FeedRecord::Resolved(ts) => (minimum_index..minimum_index + 1, *ts),
+            FeedRecord::RangeResolved(range, ts) => (spans.find_indexes(range), *ts),
+        };
+        indexes.map(move |index| (index, resolved_ts, moment.time))
     });
     let is_published = |index: &usize| {
-        let region = history.regions.get(*index);
-        region.is_none_or(|region| !subscription.is_ordered && subscription.overlaps(&region.range))
+        spans.get(*index).is_none_or(|span| !subscription.is_ordered && subscription.overlaps(span))
     };
     let end_time = subscription.ended.unwrap_or(end_time);
     let endings =
@@ -90,13 +98,7 @@ fn collect_stalls<'a>(
         if next_ts > resolved_ts {
             values[index] = (next_ts, end_time);
         }
-        Stall {
-            subscription,
-            region: history.regions.get(index),
-            resolved_ts,
-            received_time,
-            end_time,
-        }
+        Stall { subscription, span: spans.get(index), resolved_ts, received_time, end_time }
     });
     stalls.filter(|stall| stall.end_time - stall.get_start_time() > COUNTED_LAGS[0].1).collect()
 }
@@ -110,22 +112,38 @@ impl Stall<'_> {
     }
 
     /// Returns the start of the first interval of `max_lag` in which the value had no reason to stall.
-    fn find_excess(&self, history: &History, max_lag: Duration) -> Option<VirtualTime> {
-        let regions = self.region.map_or(&history.regions[..], std::slice::from_ref);
-        history.timeline.find_interval(
-            self.get_start_time(),
-            max_lag,
-            self.end_time,
-            |connectivity| {
-                let mut subscribed =
-                    regions.iter().filter(|region| self.subscription.overlaps(&region.range));
-                subscribed.all(|region| is_reachable(connectivity, region, self.subscription.node))
-            },
-        )
+    fn find_excess(
+        &self,
+        history: &History,
+        all_spans: &Spans,
+        max_lag: Duration,
+    ) -> Option<VirtualTime> {
+        let spans = self.span.map_or(&all_spans[..], std::slice::from_ref);
+        let stall_start = self.get_start_time();
+        let region_changes = history.regions.get_changes().iter().map(|(time, _)| *time);
+        let change_times = history
+            .timeline
+            .get_change_times()
+            .chain(region_changes)
+            .filter(|time| *time > stall_start);
+        let starts =
+            change_times.chain([stall_start]).filter(|start| *start + max_lag < self.end_time);
+        let is_reachable_from = |start: &VirtualTime| {
+            let connectivity = history.timeline.get_throughout(*start, *start + max_lag);
+            let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
+            let mut owners = subscribed.flat_map(|span| {
+                history.regions.list_owners(&span.start, *start, *start + max_lag)
+            });
+            owners.all(|region| {
+                list_voter_sets(region)
+                    .all(|voters| is_reachable(&connectivity, voters, self.subscription.node))
+            })
+        };
+        starts.filter(is_reachable_from).min()
     }
 }
 
-fn is_reachable(connectivity: &Connectivity, region: &RegionDescriptor, consumer: NodeId) -> bool {
+fn is_reachable(connectivity: &Connectivity, voters: NodeSet, consumer: NodeId) -> bool {
     // The service takes the median of three clocks, so a wrong one must be outvoted by the others.
     let correct_members = connectivity.correct_clocks & NodeSet::MEMBERS;
     let has_real_time = correct_members == NodeSet::MEMBERS
@@ -133,7 +151,7 @@ fn is_reachable(connectivity: &Connectivity, region: &RegionDescriptor, consumer
             .find_majorities(NodeSet::MEMBERS)
             .any(|pair| correct_members.contains_all(pair));
     has_real_time
-        && connectivity.find_majorities(get_voter_stores(region)).any(|majority| {
+        && connectivity.find_majorities(voters).any(|majority| {
             majority.iter().any(|store| connectivity.reaches_timestamp_service(store))
                 && majority.iter().any(|store| connectivity.are_connected(store, consumer))
         })

@@ -5,45 +5,47 @@ use rustc_hash::FxHashSet;
 use torpor_proto::Timestamp;
 
 use super::model::Model;
+use super::spans::Spans;
 use super::{CheckResult, Property};
 use crate::history::{FeedRecord, History, Moment, SubscriptionRecord};
 
 pub(super) fn check_resolved_safety(history: &History, model: &Model) -> CheckResult {
     for subscription in &history.subscriptions {
-        let publications = collect_publications(history, subscription)?;
+        let publications = collect_publications(history, &model.spans, subscription)?;
         check_no_late_commit(history, model, subscription, &publications)?;
     }
     Ok(())
 }
 
-/// For each region, the ascending values that one subscription published.
+/// For each span, the ascending values that one subscription published.
 type Publications = Vec<Vec<(Moment, Timestamp)>>;
 
 fn collect_publications(
     history: &History,
+    spans: &Spans,
     subscription: &SubscriptionRecord,
 ) -> Result<Publications, super::Violation> {
-    let mut publications: Publications = vec![Vec::new(); history.regions.len()];
-    let mut region_values = vec![subscription.start_ts; history.regions.len()];
-    let mut minimum = subscription.start_ts;
+    let mut publications: Publications = vec![Vec::new(); spans.len()];
+    let mut span_values = vec![subscription.start_ts; spans.len()];
+    let mut minimum = [subscription.start_ts];
     for (moment, event) in &subscription.events {
-        let (region_indexes, previous_ts, resolved_ts) = match *event {
+        let (span_indexes, previous_values, resolved_ts) = match event {
             FeedRecord::Write(_) => continue,
-            FeedRecord::Resolved(ts) => (0..history.regions.len(), &mut minimum, ts),
-            FeedRecord::RegionResolved(index, ts) => {
-                (index..index + 1, &mut region_values[index], ts)
+            FeedRecord::Resolved(ts) => (0..spans.len(), &mut minimum[..], *ts),
+            FeedRecord::RangeResolved(range, ts) => {
+                let indexes = spans.find_indexes(range);
+                (indexes.clone(), &mut span_values[indexes], *ts)
             }
         };
-        if resolved_ts < *previous_ts {
-            let message = format!(
-                "consumer {} saw a resolved timestamp fall from {previous_ts:?} to {resolved_ts:?}",
-                subscription.node
-            );
-            let region = history.regions[region_indexes.start].id;
+        if let Some(previous_ts) = previous_values.iter().find(|ts| **ts > resolved_ts) {
+            let message =
+                format!("consumer {} saw {event:?} after {previous_ts:?}", subscription.node);
+            let region =
+                history.regions.find_owner(&spans[span_indexes.start].start, moment.time).id;
             return Err(Property::ResolvedSafety.report(moment.time, region, message));
         }
-        *previous_ts = resolved_ts;
-        for values in &mut publications[region_indexes] {
+        previous_values.fill(resolved_ts);
+        for values in &mut publications[span_indexes] {
             if values.last().is_none_or(|(_, last_ts)| *last_ts < resolved_ts) {
                 values.push((*moment, resolved_ts));
             }
@@ -60,15 +62,15 @@ fn check_no_late_commit(
     subscription: &SubscriptionRecord,
     publications: &Publications,
 ) -> CheckResult {
-    let find_publication = |region_index: usize, commit_ts: Timestamp| {
-        let values = &publications[region_index];
+    let find_publication = |span_index: usize, commit_ts: Timestamp| {
+        let values = &publications[span_index];
         values.get(values.partition_point(|(_, resolved_ts)| *resolved_ts < commit_ts)).copied()
     };
     let mut delivered_in_time = FxHashSet::default();
     for (moment, event) in &subscription.events {
         let FeedRecord::Write(write) = event else { continue };
         for key in write.mutations.iter().map(|mutation| mutation.key()) {
-            let publication = find_publication(history.find_region_index(key), write.commit_ts);
+            let publication = find_publication(model.spans.find_index(key), write.commit_ts);
             if publication.is_none_or(|(published, _)| *moment < published) {
                 delivered_in_time.insert((write.commit_ts, key));
             }
@@ -78,8 +80,8 @@ fn check_no_late_commit(
         let txn = &history.txns[txn_index];
         let keys = txn.mutations.iter().map(|mutation| mutation.key());
         for key in keys.filter(|key| subscription.contains(key)) {
-            let region_index = history.find_region_index(key);
-            let Some((published, resolved_ts)) = find_publication(region_index, commit_ts) else {
+            let span_index = model.spans.find_index(key);
+            let Some((published, resolved_ts)) = find_publication(span_index, commit_ts) else {
                 continue;
             };
             let is_due = commit_ts > subscription.start_ts;
@@ -90,7 +92,7 @@ fn check_no_late_commit(
                      txn {txn_index} to {key:?} at commit_ts {commit_ts:?}",
                     subscription.node
                 );
-                let region = history.regions[region_index].id;
+                let region = history.regions.find_owner(key, published.time).id;
                 return Err(Property::ResolvedSafety.report(published.time, region, message));
             }
         }

@@ -64,12 +64,16 @@ impl Checker<'_> {
         if let Some(pair) = self.model.commits.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             return fail(format!("two transactions share a commit timestamp: {pair:?}"));
         }
-        for write in &audit.writes {
-            let txn_index = decode_origin(&write.header.origin);
+        let delivered =
+            audit.writes.iter().map(|write| (write.commit_ts, write.header.origin.clone()));
+        for (applied_ts, origin) in
+            self.history.applied_writes.lock().iter().cloned().chain(delivered)
+        {
+            let txn_index = decode_origin(&origin);
             let commit_ts = txn_index.and_then(|index| *self.model.commit_timestamps.get(index)?);
-            if commit_ts != Some(write.commit_ts) {
+            if commit_ts != Some(applied_ts) {
                 return fail(format!(
-                    "txn {txn_index:?} committed at {commit_ts:?} and as {write:?}"
+                    "txn {txn_index:?} committed at {commit_ts:?} and at {applied_ts:?}"
                 ));
             }
         }

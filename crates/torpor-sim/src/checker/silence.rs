@@ -1,6 +1,7 @@
 //! P5: an idle region sends no per-region Raft messages. Its only traffic is the shared checks.
 //!
-//! Every Raft message needs a cause in the few seconds before it: a write, trouble at the leader,
+//! Every Raft message needs a cause in the few seconds before it: a write, a change of the
+//! region, trouble at the leader,
 //! or the return of the preferred leader or of a replica that missed something. Reads, the loss of a follower and the
 //! isolation of the sender are not causes.
 
@@ -13,8 +14,9 @@ use torpor_proto::{NodeId, Term};
 use super::{CheckResult, Property};
 use crate::config::ClusterConfig;
 use crate::connectivity::{Connectivity, Timeline};
-use crate::history::{History, TrafficKind, TrafficRecord, get_voter_stores};
+use crate::history::{History, TrafficKind, TrafficRecord};
 use crate::node_set::NodeSet;
+use crate::regions::get_voter_stores;
 use crate::time::VirtualTime;
 
 /// The time after its last cause by which a region is silent: 1 s to detect a failure, 2 s to
@@ -22,6 +24,8 @@ use crate::time::VirtualTime;
 const SETTLE_DURATION: Duration = Duration::from_secs(4);
 /// The longest that the lock of a dead coordinator keeps a region with a working leader awake.
 const LOCK_LIFETIME: Duration = Duration::from_secs(12);
+/// The longest that a change keeps a region awake once all of its nodes are connected.
+const CHANGE_DURATION: Duration = Duration::from_secs(6);
 /// Leadership returns to no store that has been back for less than this.
 const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
 /// Without faults, a store sends each neighbor one check per round interval, and at most this many
@@ -31,9 +35,19 @@ const MAX_CALM_EXTRA_CHECKS: usize = 8;
 const MAX_CHECKS_PER_ROUND: usize = 10;
 
 pub(super) fn check_silence(history: &History, config: &ClusterConfig) -> CheckResult {
-    let mut regions: Vec<_> = history.regions.iter().map(RegionActivity::new).collect();
+    let mut regions = BTreeMap::new();
+    let mut changes = history.regions.get_changes().iter().peekable();
     for record in &history.traffic {
-        regions[history.get_region_index(record.region)].check_record(&history.timeline, record)?;
+        while let Some((_, descriptor)) = changes.next_if(|(time, _)| *time <= record.time) {
+            regions
+                .entry(descriptor.id)
+                .or_insert_with(|| RegionActivity::new(descriptor))
+                .set_descriptor(descriptor);
+        }
+        // A probe names a region that does not exist.
+        if let Some(activity) = regions.get_mut(&record.region) {
+            activity.check_record(&history.timeline, record)?;
+        }
     }
     check_shared_traffic(history, config)
 }
@@ -42,6 +56,8 @@ pub(super) fn check_silence(history: &History, config: &ClusterConfig) -> CheckR
 struct RegionActivity {
     voters: NodeSet,
     preferred_leader: NodeId,
+    /// Every store that has had a replica.
+    stores: NodeSet,
     term: Term,
     leader: NodeId,
     /// Each earlier leader, with the time at which the next one appeared.
@@ -50,6 +66,7 @@ struct RegionActivity {
     /// The last write request, or the start of the run.
     last_write: VirtualTime,
     last_lock: Option<VirtualTime>,
+    last_change: Option<VirtualTime>,
     /// The last Raft message from each voter.
     last_messages: BTreeMap<NodeId, VirtualTime>,
     last_message: VirtualTime,
@@ -60,15 +77,22 @@ impl RegionActivity {
         Self {
             voters: get_voter_stores(region),
             preferred_leader: region.voters[0].store,
+            stores: NodeSet::EMPTY,
             term: Term(0),
             leader: region.voters[0].store,
             replaced_leaders: Vec::new(),
             last_read: None,
             last_write: VirtualTime(0),
             last_lock: None,
+            last_change: None,
             last_messages: BTreeMap::new(),
             last_message: VirtualTime(0),
         }
+    }
+
+    fn set_descriptor(&mut self, region: &RegionDescriptor) {
+        (self.voters, self.preferred_leader) = (get_voter_stores(region), region.voters[0].store);
+        self.stores = region.list_peers().fold(self.stores, |stores, peer| stores | peer.store);
     }
 
     fn check_record(&mut self, timeline: &Timeline, record: &TrafficRecord) -> CheckResult {
@@ -76,6 +100,7 @@ impl RegionActivity {
         match record.kind {
             TrafficKind::ReadRequest => self.last_read = Some(time),
             TrafficKind::WriteRequest => self.last_write = time,
+            TrafficKind::Change => self.last_change = Some(time),
             TrafficKind::LockRequest => (self.last_write, self.last_lock) = (time, Some(time)),
             TrafficKind::ReadMessage if self.may_have_read(timeline, time) => {}
             TrafficKind::LeaderMessage(_) | TrafficKind::OtherMessage
@@ -108,7 +133,10 @@ impl RegionActivity {
 
     fn has_cause(&self, timeline: &Timeline, record: &TrafficRecord) -> bool {
         let (now, window_start) = (record.time, record.time - SETTLE_DURATION);
-        if self.last_write >= window_start || self.may_hold_lock(timeline, now) {
+        if self.last_write >= window_start
+            || self.may_hold_lock(timeline, now)
+            || self.may_be_changing(timeline, now)
+        {
             return true;
         }
         if self.is_woken_by_isolation(timeline, record) {
@@ -141,6 +169,15 @@ impl RegionActivity {
         let is_connected = |connectivity: &Connectivity| connectivity.is_clique(self.voters);
         self.last_read.is_some_and(|read_time| {
             timeline.find_interval(read_time, SETTLE_DURATION, now, is_connected).is_none()
+        })
+    }
+
+    /// A change ends only when every replica knows of it, those that it removed included.
+    fn may_be_changing(&self, timeline: &Timeline, now: VirtualTime) -> bool {
+        let is_connected =
+            |connectivity: &Connectivity| connectivity.is_clique(self.stores | NodeSet::MEMBERS);
+        self.last_change.is_some_and(|change_time| {
+            timeline.find_interval(change_time, CHANGE_DURATION, now, is_connected).is_none()
         })
     }
 
@@ -192,10 +229,17 @@ impl RegionActivity {
 /// Checks that the traffic between two stores does not grow with the number of their regions.
 fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResult {
     let round_count = SETTLE_DURATION.div_duration_f64(config.store_tuning.round_interval) as usize;
-    let servers = config.get_stores() | NodeSet::MEMBERS;
+    let servers = config.get_initial_stores() | NodeSet::MEMBERS;
     let is_calm = |start: VirtualTime, end| {
         let connectivity = history.timeline.get_throughout(start - SETTLE_DURATION, end);
-        connectivity.is_faultless && connectivity.is_clique(servers)
+        let mut change_times = history
+            .traffic
+            .iter()
+            .filter(|record| record.kind == TrafficKind::Change)
+            .map(|record| record.time);
+        connectivity.is_faultless
+            && connectivity.is_clique(servers)
+            && !change_times.any(|time| (start - CHANGE_DURATION..=end).contains(&time))
     };
     let mut send_times = BTreeMap::<_, Vec<_>>::new();
     for &(time, from, to) in &history.checks {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::txn::Outcome;
-use torpor_proto::{RegionId, Term};
+use torpor_proto::{KeyRange, RegionId, Term};
 
 use super::recovery::{audit_cluster, check_recovery};
 use super::{Audit, Property, check_history};
@@ -96,7 +96,10 @@ fn falling_value_violates_resolved_safety() {
     let violated = find_violated_properties(|history, _| {
         let subscription = &mut history.subscriptions[0];
         let moment = subscription.events.last().unwrap().0;
-        subscription.events.push((moment, FeedRecord::RegionResolved(1, subscription.start_ts)));
+        subscription.events.push((
+            moment,
+            FeedRecord::RangeResolved(KeyRange::new("r02", "r03"), subscription.start_ts),
+        ));
     });
     assert!(violated.contains(&Property::ResolvedSafety), "{violated:?}");
 }
@@ -117,7 +120,8 @@ fn stall_of_one_region_violates_resolved_freshness_only_above_3_seconds() {
         let violated = find_violated_properties(|history, _| {
             history.subscriptions[0].events.retain(|(moment, event)| {
                 let is_in_stall = (2000..2000 + stall_ms).contains(&(moment.time.0 / 1000));
-                !(is_in_stall && matches!(event, FeedRecord::RegionResolved(2, _)))
+                !(is_in_stall
+                    && matches!(event, FeedRecord::RangeResolved(range, _) if range.start == "r03"))
             });
         });
         assert_eq!(violated, expected);
@@ -128,7 +132,7 @@ fn stall_of_one_region_violates_resolved_freshness_only_above_3_seconds() {
 fn message_of_an_idle_region_violates_silence() {
     for kind in [TrafficKind::LeaderMessage(Term(1)), TrafficKind::ReadMessage] {
         let violated = find_violated_properties(|history, audit| {
-            let store = history.regions[1].voters[0].store;
+            let store = history.regions.get_newest(RegionId(2)).voters[0].store;
             let time = audit.time - Duration::from_secs(1);
             let index = history.traffic.partition_point(|record| record.time <= time);
             history.traffic.insert(index, TrafficRecord { time, region: RegionId(2), store, kind });

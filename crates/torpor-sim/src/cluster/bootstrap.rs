@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::time::VirtualTime;
+use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::{
     NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse, Topology,
 };
@@ -11,7 +13,7 @@ use torpor_store::create_replicas;
 use torpor_store::engine::Engine;
 
 use super::Cluster;
-use crate::config::{AUDITOR, ZONES, get_key, get_zone_index};
+use crate::config::{AUDITOR, ZONES, get_key};
 use crate::node_set::NodeSet;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -20,16 +22,16 @@ pub(super) fn create_initial_topology() -> Topology {
     let create_member = |id| NodeInfo {
         id,
         role: NodeRole::Placement,
-        zone: ZONES[get_zone_index(id)].into(),
-        addresses: create_addresses(id),
+        zone: ZONES[id.0 as usize - 1].into(),
+        addresses: create_addresses(id.0.into()),
     };
     let nodes = NodeSet::MEMBERS.iter().map(create_member).collect();
     Topology { cluster: ClusterId(1), nodes, region_count: 0 }
 }
 
 /// The simulated network routes by node ID, so nothing resolves these.
-fn create_addresses(node: NodeId) -> NodeAddresses {
-    let create_address = |port| format!("node-{node}.invalid:{port}");
+pub(super) fn create_addresses(host_number: u64) -> NodeAddresses {
+    let create_address = |port| format!("host-{host_number}.invalid:{port}");
     NodeAddresses { client: create_address(1), peer: create_address(2), http: create_address(3) }
 }
 
@@ -37,8 +39,8 @@ impl Cluster {
     pub(crate) fn bootstrap(&mut self) {
         self.start_nodes(NodeSet::MEMBERS | AUDITOR);
         for store in self.get_stores().iter() {
-            let zone = ZONES[get_zone_index(store)].into();
-            let addresses = create_addresses(store);
+            let zone = ZONES[self.environment.network.get_zone_index(store)].into();
+            let addresses = create_addresses(store.0.into());
             let response = self.call_placement(PlacementRequest::Join {
                 token: store.0.into(),
                 zone,
@@ -47,23 +49,30 @@ impl Cluster {
             });
             assert_eq!(response, PlacementResponse::Joined { cluster: ClusterId(1), store });
         }
+        let settings = self.environment.config.settings;
+        self.call_placement(PlacementRequest::Operate(OperatorRequest::UpdateSettings(vec![
+            Setting::StoreDownTimeout(settings.store_down_timeout),
+            Setting::HistoryRetention(settings.history_retention),
+            Setting::RetryWindow(settings.retry_window),
+            Setting::Balancing(settings.is_balancing_enabled),
+            Setting::Merging(settings.is_merging_enabled),
+        ])));
         let region_count = self.environment.config.region_count;
         let keys = (2..=region_count).map(|id| get_key(RegionId(id), 0)).collect();
         self.call_placement(PlacementRequest::StageSplitKeys { offset: 0, keys });
         self.call_placement(PlacementRequest::CreateRegions { split_key_count: region_count - 1 });
 
-        let mut all_regions = Vec::new();
         for store in self.get_stores().iter() {
             let regions = self.fetch_initial_regions(store);
             let storage = &mut self.nodes[store.0 as usize].storage;
             create_replicas(&*storage.engine, store, &regions);
             storage.engine.flush();
             storage.is_first_start = true;
-            all_regions.extend(regions);
+            let history = &mut self.environment.recorder.history.borrow_mut();
+            for region in &regions {
+                history.regions.record_descriptor(VirtualTime(0), region);
+            }
         }
-        all_regions.sort_by_key(|region| region.id);
-        all_regions.dedup();
-        self.environment.recorder.history.borrow_mut().regions = all_regions;
 
         // A member answers from its own state, which can be behind.
         while self.environment.topology.region_count == 0 {

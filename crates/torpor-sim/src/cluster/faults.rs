@@ -33,10 +33,15 @@ impl Cluster {
             .trace
             .record_fault(self.get_time(), format_args!("repair #{} {fault:?}", id.0));
         self.apply_faults();
-        if let Fault::Crash { node, .. } = fault
+        if let Fault::Crash { node, .. } | Fault::HandOver(node) = fault
             && !self.nodes[node.0 as usize].conditions.is_crashed
         {
-            self.nodes[node.0 as usize].schedule_start(&mut self.environment);
+            let node = &mut self.nodes[node.0 as usize];
+            if matches!(fault, Fault::HandOver(_)) {
+                node.crash(&mut self.environment, false);
+            }
+            node.schedule_start(&mut self.environment);
+            self.record_connectivity();
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod bootstrap;
 mod faults;
+mod operator;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -20,11 +21,13 @@ use crate::config::{CLIENT_COUNT, ClusterConfig};
 use crate::coverage::Coverage;
 use crate::environment::{Environment, Event, SentMessage};
 use crate::fault::{Fault, FaultId, MessageFilter};
-use crate::history::{TrafficKind, get_voter_stores};
+use crate::history::TrafficKind;
 use crate::node::Node;
 use crate::node_set::{FIRST_CLIENT_ID, NODE_ID_LIMIT, NodeSet};
+use crate::regions::get_voter_stores;
 use crate::time::VirtualTime;
 use crate::trace::Trace;
+pub use operator::Joining;
 pub use requests::Pending;
 
 /// The most events at one instant. More mean that virtual time has stopped.
@@ -34,6 +37,8 @@ pub struct Cluster {
     pub(crate) environment: Environment,
     /// Indexed by node ID. A node that has never been started stays down.
     nodes: Vec<Node>,
+    stores: NodeSet,
+    retired_stores: NodeSet,
     faults: BTreeMap<FaultId, Fault>,
     fault_count: u32,
     /// Below every commit timestamp.
@@ -55,6 +60,8 @@ impl Cluster {
         let node_ids = (0..NODE_ID_LIMIT as u32).map(NodeId);
         Self {
             nodes: node_ids.map(|id| Node::new(id, &mut environment)).collect(),
+            stores: environment.config.get_initial_stores(),
+            retired_stores: NodeSet::EMPTY,
             environment,
             faults: BTreeMap::new(),
             fault_count: 0,
@@ -126,8 +133,14 @@ impl Cluster {
         }
     }
 
+    /// Returns every store that has joined, also those that have been removed since.
     pub fn get_stores(&self) -> NodeSet {
-        self.environment.config.get_stores()
+        self.stores
+    }
+
+    /// Returns the stores whose removal or replacement has been requested.
+    pub fn get_retired_stores(&self) -> NodeSet {
+        self.retired_stores
     }
 
     /// Returns the client nodes. Consecutive ones are in different zones.
@@ -144,13 +157,18 @@ impl Cluster {
         self.nodes.iter().filter(|node| node.storage.is_old).map(|node| node.id).collect()
     }
 
+    /// Returns the newest descriptors that any replica has applied, in key order.
     pub fn get_regions(&self) -> Vec<RegionDescriptor> {
-        self.environment.recorder.history.borrow().regions.clone()
+        self.environment.recorder.history.borrow().regions.list_current()
+    }
+
+    pub fn find_region(&self, key: &[u8]) -> RegionDescriptor {
+        self.environment.recorder.history.borrow().regions.find_owner(key, VirtualTime::MAX).clone()
     }
 
     pub fn get_replica_stores(&self, region: RegionId) -> NodeSet {
         let history = self.environment.recorder.history.borrow();
-        get_voter_stores(&history.regions[history.get_region_index(region)])
+        get_voter_stores(history.regions.get_newest(region))
     }
 
     /// Returns the store of the newest leader that `region` has had. It may be down or cut off.

@@ -106,8 +106,19 @@ impl Cluster {
         region: RegionId,
         store: NodeId,
     ) -> Result<ReplicaStatus, Error> {
+        let start = self
+            .environment
+            .recorder
+            .history
+            .borrow()
+            .regions
+            .get_newest(region)
+            .range
+            .start
+            .clone();
+        let key = if start.is_empty() { get_key(region, 0) } else { start };
         let info = self.execute(AUDITOR, async move |session| {
-            session.get_router().get_region_info(get_key(region, 0), Duration::from_secs(1)).await
+            session.get_router().get_region_info(key, Duration::from_secs(1)).await
         })?;
         let replica = info.replicas.into_iter().find(|(id, _)| *id == store);
         replica.unwrap_or_else(|| panic!("store {store} has no replica of region {region}")).1

@@ -64,6 +64,10 @@ impl MemberDriver {
         self.thread.push_input(context, input);
     }
 
+    pub fn hand_over(&mut self, context: &mut Context<'_>) {
+        self.thread.push_input(context, Input::HandOver);
+    }
+
     pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
         if let Some(&(_, sequence)) = batch.sequences.last() {
             self.thread.push_input(context, Input::LogSynced { sequence });

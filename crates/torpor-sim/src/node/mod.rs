@@ -2,6 +2,7 @@
 
 mod checkpointer;
 mod context;
+mod engine;
 mod log_writer;
 mod member;
 mod process;
@@ -22,6 +23,7 @@ use crate::environment::{Environment, Event};
 use crate::fault::Fault;
 use crate::network::Payload;
 use crate::node_set::NodeSet;
+pub(crate) use engine::AppliedWrites;
 pub(crate) use process::{AnySession, Process};
 pub use runtime::Runtime;
 use thread::ThreadId;
@@ -81,6 +83,8 @@ pub(crate) struct Conditions {
     /// One bit per worker index.
     paused_workers: u32,
     is_disk_hung: bool,
+    is_disk_full: bool,
+    is_handing_over: bool,
     extra_disk_latency: Duration,
     clock_offset_ms: i64,
 }
@@ -98,6 +102,8 @@ impl Conditions {
                 Fault::PauseWorker { store, worker_index } if store == id => {
                     conditions.paused_workers |= 1 << worker_index;
                 }
+                Fault::FillDisk(node) if node == id => conditions.is_disk_full = true,
+                Fault::HandOver(node) if node == id => conditions.is_handing_over = true,
                 Fault::HangDisk(node) if node == id => conditions.is_disk_hung = true,
                 Fault::SlowDisk { node, max_latency } if node == id => {
                     conditions.extra_disk_latency = max_latency.max(conditions.extra_disk_latency);
@@ -155,7 +161,7 @@ impl Node {
     pub fn set_conditions(&mut self, environment: &mut Environment, conditions: Conditions) {
         self.conditions = conditions;
         if let Some(process) = &mut self.process {
-            process.set_conditions(conditions);
+            process.set_conditions(environment, conditions);
         }
         for event in self.blocked_events.drain(..) {
             environment.queue.push(environment.now, event);

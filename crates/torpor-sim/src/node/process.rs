@@ -7,16 +7,17 @@ use torpor_log::{Log, Stream};
 use torpor_proto::message::NodeMessage;
 use torpor_proto::{Error, MonotonicTime, NodeId, Term};
 use torpor_routing::{CallError, GatewayNetwork, Router};
-use torpor_store::engine::MemoryEngine;
+
 use torpor_witness::{Action, Stamp, Status, WitnessConfig};
 
 use super::context::{Context, Machine, ServerState};
+use super::engine::RecordingEngine;
 use super::log_writer::LogWriter;
 use super::member::MemberDriver;
 use super::runtime::{Runtime, RuntimeDriver};
 use super::store::StoreDriver;
 use super::{Conditions, LocalEvent, Node};
-use crate::config::{ZONES, get_zone_index};
+use crate::config::ZONES;
 use crate::coverage::Coverage;
 use crate::environment::Environment;
 use crate::network::{Packet, Payload};
@@ -41,7 +42,11 @@ enum Role {
 }
 
 enum Recovery {
-    Store { recovery: Box<torpor_store::Recovery>, engine: Arc<MemoryEngine>, is_first_start: bool },
+    Store {
+        recovery: Box<torpor_store::Recovery>,
+        engine: Arc<RecordingEngine>,
+        is_first_start: bool,
+    },
     Member(Box<torpor_placement::Recovery>),
 }
 
@@ -65,7 +70,7 @@ impl Process {
             let topology = environment.topology.clone();
             let driver =
                 RuntimeDriver::new(&mut Context { environment, machine: &mut machine }, None);
-            let zone = ZONES[get_zone_index(node.id)].to_string();
+            let zone = ZONES[environment.network.get_zone_index(node.id)].to_string();
             let router = Router::new(driver.runtime.clone(), Some(zone), topology);
             Role::Client(driver, router)
         } else {
@@ -88,8 +93,16 @@ impl Process {
             && self.machine.server.as_ref().is_some_and(|server| server.log_writer.is_idle())
     }
 
-    pub fn set_conditions(&mut self, conditions: Conditions) {
-        self.machine.conditions = conditions;
+    pub fn set_conditions(&mut self, environment: &mut Environment, conditions: Conditions) {
+        let previous = std::mem::replace(&mut self.machine.conditions, conditions);
+        let context = &mut Context { environment, machine: &mut self.machine };
+        match &mut self.role {
+            Role::Store(driver) => driver.handle_conditions(context, previous),
+            Role::Member(driver) if conditions.is_handing_over && !previous.is_handing_over => {
+                driver.hand_over(context)
+            }
+            _ => {}
+        }
     }
 
     /// Returns the term in which this process believes that it leads the placement service.
@@ -295,7 +308,9 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     let mut recovery = if NodeSet::MEMBERS.contains(node.id) {
         Recovery::Member(Box::default())
     } else {
-        let engine = node.storage.engine.clone();
+        let applied_writes = environment.recorder.history.borrow().applied_writes.clone();
+        let engine =
+            Arc::new(RecordingEngine { inner: node.storage.engine.clone(), applied_writes });
         let recovery = torpor_store::Recovery::new(engine.clone()).expect("the engine recovers");
         Recovery::Store {
             recovery: Box::new(recovery),

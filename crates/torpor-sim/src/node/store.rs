@@ -9,19 +9,20 @@ use torpor_proto::placement::Decision;
 use torpor_proto::request::{RegionOperation, Reply, Request};
 use torpor_proto::{NodeId, RegionId, Timestamp};
 use torpor_routing::Gateway;
-use torpor_store::engine::{Engine, MemoryEngine};
+use torpor_store::engine::Engine;
 use torpor_store::{
-    Control, ControlAction, ControlInput, Recovery, StoreConfig, Task, TaskOutput, Token, Worker,
-    WorkerAction, WorkerInput,
+    Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Token,
+    Worker, WorkerAction, WorkerInput,
 };
 
-use super::LocalEvent;
 use super::checkpointer::Checkpointer;
 use super::context::Context;
+use super::engine::RecordingEngine;
 use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
 use super::thread::{Thread, ThreadId};
-use crate::config::get_zone_index;
+use super::{Conditions, LocalEvent};
+
 use crate::coverage::Coverage;
 use crate::history::TrafficKind;
 use crate::node_set::{NodeSet, is_client};
@@ -29,7 +30,7 @@ use crate::trace::Topic;
 
 pub(super) struct StoreDriver {
     config: StoreConfig,
-    engine: Arc<MemoryEngine>,
+    engine: Arc<RecordingEngine>,
     control: Control,
     control_thread: Thread<ControlInput>,
     workers: Vec<Worker>,
@@ -79,12 +80,12 @@ impl StoreDriver {
     pub fn start(
         context: &mut Context<'_>,
         recovery: Recovery,
-        engine: Arc<MemoryEngine>,
+        engine: Arc<RecordingEngine>,
         is_first_start: bool,
     ) -> Self {
         let store = context.machine.node;
         let mut placement_members = NodeSet::MEMBERS.to_vec();
-        placement_members.rotate_left(get_zone_index(store));
+        placement_members.rotate_left(context.environment.network.get_zone_index(store));
         let config = StoreConfig {
             store,
             incarnation: context.get_server().witness.get_incarnation().counter,
@@ -95,9 +96,10 @@ impl StoreDriver {
         };
         let recovered = recovery.finish(config.clone(), context.get_now(), is_first_start);
         let (control, workers) = recovered.expect("the store recovers");
+        workers.iter().for_each(|worker| record_descriptors(context, worker));
         let runtime_driver = RuntimeDriver::new(context, Some(config.clone()));
         let topology = context.environment.topology.clone();
-        Self {
+        let mut driver = Self {
             engine,
             control,
             control_thread: Thread::start(context, ThreadId::Main),
@@ -110,6 +112,18 @@ impl StoreDriver {
             callers: Callers::default(),
             checkpointer: Checkpointer::start(context, config.worker_count),
             config,
+        };
+        driver.handle_conditions(context, Conditions::default());
+        driver
+    }
+
+    pub fn handle_conditions(&mut self, context: &mut Context<'_>, previous: Conditions) {
+        let Conditions { is_disk_full, is_handing_over, .. } = context.machine.conditions;
+        if is_disk_full != previous.is_disk_full {
+            self.control_thread.push_input(context, ControlInput::SetDiskFull(is_disk_full));
+        }
+        if is_handing_over && !previous.is_handing_over {
+            self.control_thread.push_input(context, ControlInput::HandOver);
         }
     }
 
@@ -201,7 +215,9 @@ impl StoreDriver {
                     let thread = &mut self.worker_threads[worker_index];
                     thread.push_input(context, WorkerInput::FromControl(message));
                 }
-                ControlAction::HandedOver => {}
+                ControlAction::HandedOver => {
+                    context.environment.count_branch("rounds_after_hand_over")
+                }
                 ControlAction::Timestamp { token, timestamp } => match self.callers.remove(token) {
                     Caller::Timestamp(sender) => _ = sender.send(timestamp),
                     _ => panic!("{token:?} did not ask for a timestamp"),
@@ -219,8 +235,12 @@ impl StoreDriver {
         let now = context.get_now();
         let (worker, thread) =
             (&mut self.workers[worker_index], &mut self.worker_threads[worker_index]);
+        let change_count = count_changes(worker);
         thread.take_inputs().for_each(|input| worker.handle_input(now, input));
         worker.flush(now);
+        if count_changes(worker) != change_count {
+            record_descriptors(context, worker);
+        }
         for action in worker.drain_actions() {
             match action {
                 WorkerAction::Send { to, message } => {
@@ -296,6 +316,17 @@ impl StoreDriver {
                 }
             }
         }
+    }
+}
+
+fn count_changes(worker: &Worker) -> u64 {
+    let counters = worker.get_counters();
+    counters.get(Counter::EpochChanges) + counters.get(Counter::ReplicasCreated)
+}
+
+fn record_descriptors(context: &mut Context<'_>, worker: &Worker) {
+    for descriptor in worker.list_descriptors() {
+        context.environment.record_descriptor(context.machine.node, descriptor);
     }
 }
 

@@ -82,6 +82,11 @@ impl Consumers {
 
 impl Consumer {
     fn resume(&mut self, cluster: &mut Cluster) {
+        if let Some(Err(Error::TooOld(_))) =
+            self.task.take().and_then(|task| cluster.wait_for_task(task))
+        {
+            self.options.progress.reset();
+        }
         let (node, options) = (self.node, self.options.clone());
         self.task = cluster.create_session(node).map(|session| match session {
             AnySession::Client(_) => cluster.start_consumer(node, options),

@@ -3,13 +3,15 @@
 use torpor_proto::NodeId;
 
 use crate::cluster::Cluster;
-use crate::config::{AUDITOR, get_zone_index};
+use crate::config::AUDITOR;
 use crate::fault::{Fault, Links, MessageFilter};
 use crate::filters;
 use crate::node_set::NodeSet;
 use crate::random::Random;
 
-const HELD_MESSAGES: [MessageFilter; 12] = [
+const HELD_MESSAGES: [MessageFilter; 14] = [
+    filters::COMMANDS,
+    filters::REGION_REPORTS,
     filters::CHECKS,
     filters::MEMBER_MESSAGES,
     filters::REGION_MESSAGES,
@@ -51,6 +53,8 @@ pub(super) enum FaultKind {
     ClusterPowerLoss,
     SlowDisk,
     HangDisk,
+    FillDisk,
+    HandOver,
     StepClock,
     /// The timestamp service's time goes back, and its leader is replaced meanwhile.
     StepMemberClocksAndKill,
@@ -66,6 +70,7 @@ pub(super) fn draw_faults(
     let stores = cluster.get_stores();
     let servers = stores | NodeSet::MEMBERS;
     let clients: NodeSet = cluster.get_clients().into_iter().collect();
+    let get_zone_index = |node| cluster.environment.network.get_zone_index(node);
     let zone: NodeSet =
         servers.iter().filter(|id| get_zone_index(*id) == get_zone_index(node)).collect();
     let peers = if NodeSet::MEMBERS.contains(node) { NodeSet::MEMBERS } else { stores } - node;
@@ -117,6 +122,8 @@ pub(super) fn draw_faults(
         FaultKind::SlowDisk => {
             Fault::SlowDisk { node, max_latency: random.draw_log_uniform_ms(10, 2560) }
         }
+        FaultKind::FillDisk => Fault::FillDisk(node),
+        FaultKind::HandOver => Fault::HandOver(node),
         FaultKind::HangDisk => Fault::HangDisk(node),
         FaultKind::StepMemberClocksAndKill => {
             let steps =

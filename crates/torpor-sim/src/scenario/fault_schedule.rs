@@ -9,13 +9,20 @@ use super::fault_kinds::{FaultKind, draw_faults};
 use crate::cluster::Cluster;
 use crate::fault::{Fault, FaultId, MessageFilter};
 use crate::filters;
+use crate::history::TrafficKind;
 use crate::node::Storage;
 use crate::node_set::NodeSet;
 use crate::random::Random;
 use crate::time::VirtualTime;
 
 /// The steps of a protocol after which a fault does the most harm.
-const TRIGGERS: [MessageFilter; 11] = [
+const TRIGGERS: [MessageFilter; 17] = [
+    filters::COMMANDS,
+    filters::COMMIT_NOTICES,
+    filters::REGION_REPORTS,
+    filters::MERGE_REPORTS,
+    filters::SNAPSHOT_OFFERS,
+    filters::TRANSFERS,
     filters::GRANTED_VOTES,
     filters::VOTE_REQUESTS,
     filters::APPENDS,
@@ -172,7 +179,9 @@ impl FaultSchedule {
     fn draw_busy_region(&mut self, cluster: &Cluster) -> RegionId {
         let history = cluster.environment.recorder.history.borrow();
         let recent = history.traffic.iter().nth_back(self.random.draw_usize(0, 100));
-        recent.map_or(RegionId(1), |record| record.region)
+        recent
+            .filter(|record| record.kind != TrafficKind::Change)
+            .map_or(RegionId(1), |record| record.region)
     }
 
     fn run_old_disk_plan(&mut self, cluster: &mut Cluster) {

@@ -4,6 +4,7 @@ mod consumers;
 mod fault_kinds;
 mod fault_schedule;
 mod operations;
+mod operator;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,6 +18,7 @@ use crate::random::Random;
 use crate::trace::{Trace, TraceFilter};
 use consumers::Consumers;
 use fault_schedule::FaultSchedule;
+use operator::Operator;
 use workload::Workload;
 
 #[derive(Clone, Debug)]
@@ -72,13 +74,19 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     let mut workload = Workload::draw(random.fork(), cluster);
     let mut consumers = Consumers::draw(random.fork(), cluster);
     let mut faults = FaultSchedule::draw(random.fork(), cluster);
+    let mut operator = Operator::draw(random.fork(), cluster);
     while cluster.get_time() < end_time {
-        let next_times =
-            [workload.run_due(cluster), consumers.run_due(cluster), faults.run_due(cluster)];
+        let next_times = [
+            workload.run_due(cluster),
+            consumers.run_due(cluster),
+            operator.run_due(cluster),
+            faults.run_due(cluster),
+        ];
         let next_time = next_times.into_iter().fold(end_time, Ord::min);
         faults.advance_until(cluster, next_time);
     }
     faults.finish(cluster);
     workload.finish(cluster);
+    operator.finish(cluster);
     cluster.find_violations()
 }

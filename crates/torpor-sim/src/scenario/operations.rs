@@ -9,8 +9,8 @@ use torpor_routing::{Freshness, Network, ReadOptions, Scan};
 
 use crate::cluster::Cluster;
 use crate::config::get_key;
-use crate::history::get_voter_stores;
 use crate::random::Random;
+use crate::regions::get_voter_stores;
 use crate::session::{Session, TxnDraft};
 
 #[derive(Clone, Copy, Debug, strum::VariantArray)]
@@ -68,6 +68,7 @@ pub(super) enum Guard {
 impl Operation {
     /// The session records the result. Under faults any operation may fail.
     pub async fn run<N: Network>(self, session: Session<N>) {
+        let is_pinned = matches!(&self, Self::Get(_, options) | Self::GetMany(_, options) | Self::Scan(_, options) if options.store.is_some());
         let error = match self {
             Self::Get(key, options) => session.get(key, options).await.err(),
             Self::GetMany(keys, options) => session.get_many(&keys, options).await.err(),
@@ -86,7 +87,8 @@ impl Operation {
             }
         };
         let is_rejected = matches!(error, Some(Error::InvalidArgument(_) | Error::TooLarge(_)));
-        assert!(!is_rejected, "a valid operation gave {error:?}");
+        // The store that a read names may have no replica of its keys any more.
+        assert!(is_pinned || !is_rejected, "a valid operation gave {error:?}");
     }
 }
 
@@ -170,19 +172,21 @@ impl OperationGenerator {
         let scope = is_one_region.then_some(region);
         match kind {
             Kind::Get => Operation::Get(self.draw_key(Some(region)), ReadOptions::default()),
-            Kind::GetAtReplica => {
-                Operation::Get(self.draw_key(scope), self.draw_options(scope, Freshness::Fresh))
-            }
+            Kind::GetAtReplica => Operation::Get(
+                self.draw_key(scope),
+                self.draw_options(cluster, scope, Freshness::Fresh),
+            ),
             Kind::GetMany => Operation::GetMany(
                 self.draw_keys(scope),
-                self.draw_options(scope, Freshness::Fresh),
+                self.draw_options(cluster, scope, Freshness::Fresh),
             ),
-            Kind::Scan => {
-                Operation::Scan(self.draw_scan(scope), self.draw_options(scope, Freshness::Fresh))
-            }
+            Kind::Scan => Operation::Scan(
+                self.draw_scan(scope),
+                self.draw_options(cluster, scope, Freshness::Fresh),
+            ),
             Kind::PastRead => {
                 let freshness = self.draw_past_freshness(cluster);
-                let options = self.draw_options(scope, freshness);
+                let options = self.draw_options(cluster, scope, freshness);
                 match self.random.draw_usize(0, 2) {
                     0 => Operation::Get(self.draw_key(scope), options),
                     1 => Operation::GetMany(self.draw_keys(scope), options),
@@ -288,8 +292,16 @@ impl OperationGenerator {
         }
     }
 
-    fn draw_options(&mut self, scope: Option<usize>, freshness: Freshness) -> ReadOptions {
-        let stores = scope.map(|index| get_voter_stores(&self.key_space.regions[index]).to_vec());
+    fn draw_options(
+        &mut self,
+        cluster: &Cluster,
+        scope: Option<usize>,
+        freshness: Freshness,
+    ) -> ReadOptions {
+        let stores = scope.map(|index| {
+            get_voter_stores(&cluster.find_region(&self.key_space.regions[index].range.start))
+                .to_vec()
+        });
         ReadOptions { freshness, store: stores.map(|stores| self.random.choose(&stores)) }
     }
 

@@ -1,11 +1,12 @@
 //! A recorded feed consumer.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 use torpor_routing::{Delivery, FeedEvent, FeedOptions, FeedStart, Network};
 
 use super::Session;
@@ -30,6 +31,11 @@ pub struct FeedProgress(Rc<Cell<Option<Timestamp>>>);
 impl FeedProgress {
     pub fn starting_after(start_ts: Timestamp) -> Self {
         Self(Rc::new(Cell::new(Some(start_ts))))
+    }
+
+    /// Makes the next consumer start at a fresh timestamp.
+    pub fn reset(&self) {
+        self.0.set(None);
     }
 
     pub fn get_resolved_ts(&self) -> Option<Timestamp> {
@@ -92,8 +98,8 @@ struct Subscription<'a> {
     recorder: &'a Recorder,
     record_index: usize,
     group_values: FxHashMap<u64, Timestamp>,
-    /// For each region of the history.
-    region_groups: Vec<Option<u64>>,
+    /// Each group holds from its key to the next one.
+    range_groups: BTreeMap<Key, Option<u64>>,
 }
 
 impl<'a> Subscription<'a> {
@@ -104,33 +110,48 @@ impl<'a> Subscription<'a> {
             recorder,
             record_index: history.subscriptions.len() - 1,
             group_values: FxHashMap::default(),
-            region_groups: vec![None; history.regions.len()],
+            range_groups: BTreeMap::from([(Key::new(), None)]),
         }
     }
 
     fn record_event(&mut self, event: FeedEvent) {
         let moment = self.recorder.take_moment();
-        let history = &mut *self.recorder.history.borrow_mut();
+        let recorder = self.recorder;
+        let history = &mut *recorder.history.borrow_mut();
         let record = match event {
             FeedEvent::Txn(write) => FeedRecord::Write(write),
             FeedEvent::Resolved(resolved_ts) => FeedRecord::Resolved(resolved_ts),
-            FeedEvent::Region { region, group, .. } => {
-                let region_index = history.get_region_index(region);
-                self.region_groups[region_index] = Some(group);
+            FeedEvent::Region { range, group, .. } => {
+                self.assign_group(&range, group);
                 let value =
                     self.group_values.get(&group).expect("a group is announced before its regions");
-                FeedRecord::RegionResolved(region_index, *value)
+                FeedRecord::RangeResolved(range, *value)
             }
             FeedEvent::GroupResolved { group, ts } => {
                 self.group_values.insert(group, ts);
+                let ends = self.range_groups.keys().skip(1).cloned().chain([Key::new()]);
                 let members =
-                    self.region_groups.iter().enumerate().filter(|(_, id)| **id == Some(group));
-                let records =
-                    members.map(|(index, _)| (moment, FeedRecord::RegionResolved(index, ts)));
+                    self.range_groups.iter().zip(ends).filter(|((_, id), _)| **id == Some(group));
+                let records = members.map(|((start, _), end)| {
+                    (moment, FeedRecord::RangeResolved(KeyRange::new(start.clone(), end), ts))
+                });
                 return history.subscriptions[self.record_index].events.extend(records);
             }
         };
         history.subscriptions[self.record_index].events.push((moment, record));
+    }
+
+    fn assign_group(&mut self, range: &KeyRange, group: u64) {
+        if !range.end.is_empty() {
+            let (_, next_group) = self
+                .range_groups
+                .range(..=range.end.clone())
+                .next_back()
+                .expect("the map starts at the empty key");
+            self.range_groups.insert(range.end.clone(), *next_group);
+        }
+        self.range_groups.retain(|start, _| !range.contains(start));
+        self.range_groups.insert(range.start.clone(), Some(group));
     }
 
     fn record_error(&self, error: &Error) {

@@ -64,6 +64,7 @@ impl Replica {
         {
             self.revoke_claim(self.get_term(), context);
         }
+        context.counters.increment(Counter::EpochChanges);
         context.sessions.remove_region(&previous.descriptor);
         context.sessions.add_region(&self.state.descriptor, context.config.store);
         self.consider_campaign(context);

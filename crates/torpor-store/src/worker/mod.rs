@@ -8,6 +8,7 @@ mod round;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{MonotonicTime, RegionId};
 
 pub(crate) use self::context::{Context, Ticket, TicketHolder};
@@ -44,6 +45,11 @@ impl Worker {
             context: Context::new(config, worker_index, engine, coverage, liveness, now),
             memory_use: MemoryUse::default(),
         }
+    }
+
+    /// Lists the applied descriptor of every replica, at a cost that follows their number.
+    pub fn list_descriptors(&self) -> impl Iterator<Item = &RegionDescriptor> {
+        self.replicas.values().map(|replica| &replica.state.descriptor)
     }
 
     pub fn get_counters(&self) -> &Counters {

@@ -1,0 +1,98 @@
+//! An engine that notes which transactions reach it.
+//!
+//! Only committed writes do. With a short retention the audit's feed lacks the old ones, so this
+//! tells the checkers which of the transactions without an outcome have committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use torpor_proto::message::DataChunk;
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::txn::{Outcome, RetryKey};
+use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
+use torpor_store::engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
+
+/// The commit timestamp and the origin tag of every write that any store has applied.
+pub(crate) type AppliedWrites = Arc<Mutex<BTreeSet<(Timestamp, Bytes)>>>;
+
+pub(super) struct RecordingEngine {
+    pub inner: Arc<MemoryEngine>,
+    pub applied_writes: AppliedWrites,
+}
+
+impl Engine for RecordingEngine {
+    fn write(&self, batch: WriteBatch) {
+        let writes =
+            batch.writes.iter().map(|write| (write.commit_ts, write.header.origin.clone()));
+        self.applied_writes.lock().extend(writes);
+        self.inner.write(batch);
+    }
+
+    fn flush(&self) {
+        self.inner.flush();
+    }
+
+    fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
+        self.inner.get(key, read_ts)
+    }
+
+    fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
+        self.inner.get_cached(key, read_ts)
+    }
+
+    fn scan(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version) -> bool,
+    ) {
+        self.inner.scan(range, read_ts, is_reverse, visit);
+    }
+
+    fn read_changes(
+        &self,
+        range: &KeyRange,
+        from: Timestamp,
+        to: Timestamp,
+        byte_limit: usize,
+    ) -> ChangePage {
+        self.inner.read_changes(range, from, to, byte_limit)
+    }
+
+    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {
+        self.inner.get_outcome(key)
+    }
+
+    fn export_chunk(
+        &self,
+        range: &KeyRange,
+        since: Timestamp,
+        cursor: &Bytes,
+        byte_limit: usize,
+    ) -> Option<DataChunk> {
+        self.inner.export_chunk(range, since, cursor, byte_limit)
+    }
+
+    fn get_collection_point(&self) -> CollectionPoint {
+        self.inner.get_collection_point()
+    }
+
+    fn raise_collection_point(&self, point: CollectionPoint) {
+        self.inner.raise_collection_point(point);
+    }
+
+    fn has_data(&self, range: &KeyRange) -> bool {
+        self.inner.has_data(range)
+    }
+
+    fn delete_range(&self, range: &KeyRange) {
+        self.inner.delete_range(range);
+    }
+
+    fn visit_region_records(&self, visit: &mut dyn FnMut(RegionId, &[u8])) {
+        self.inner.visit_region_records(visit);
+    }
+}
