@@ -131,7 +131,7 @@ impl Environment {
         }
     }
 
-    fn observe_message(&mut self, from: NodeId, to: NodeId, message: &NodeMessage) {
+    pub fn observe_message(&mut self, from: NodeId, to: NodeId, message: &NodeMessage) {
         match message {
             NodeMessage::Region(message) => {
                 self.record_traffic(message.region, from, classify_message(&message.body));

@@ -212,7 +212,7 @@ impl Directory {
     /// Returns the first regions that overlap `range`.
     pub fn get_routes(&self, range: &KeyRange, limit: u32) -> Result<Vec<RegionDescriptor>, Error> {
         limits::check_range(range)?;
-        Ok(collect_page(self.get_created_regions()?.list_overlapping(range), limit))
+        collect_routes(self.get_created_regions()?.list_overlapping(range), limit)
     }
 
     /// Returns the last regions that overlap `range`, in ascending order.
@@ -223,7 +223,7 @@ impl Directory {
     ) -> Result<Vec<RegionDescriptor>, Error> {
         limits::check_range(range)?;
         let regions = self.get_created_regions()?.list_regions_before(&range.end);
-        let mut page = collect_page(regions.take_while(|it| it.range.overlaps(range)), limit);
+        let mut page = collect_routes(regions.take_while(|it| it.range.overlaps(range)), limit)?;
         page.reverse();
         Ok(page)
     }
@@ -263,4 +263,19 @@ fn collect_page(regions: impl Iterator<Item = Region>, limit: u32) -> Vec<Region
         has_space
     });
     page.map(Region::into_descriptor).collect()
+}
+
+/// Ends the page before the first fragment. No replica ever had that range in that epoch, and a feed
+/// relies on an epoch to name the range that a store serves.
+fn collect_routes(
+    regions: impl Iterator<Item = Region>,
+    limit: u32,
+) -> Result<Vec<RegionDescriptor>, Error> {
+    let mut regions = regions.peekable();
+    if let Some(Region { range, .. }) = regions.next_if(|region| region.record.is_fragment) {
+        return Err(Error::Unavailable(format!(
+            "the region of {range:?} has changed, and has not reported yet"
+        )));
+    }
+    Ok(collect_page(regions.take_while(|region| !region.record.is_fragment), limit))
 }

@@ -3,14 +3,20 @@
 use std::time::Duration;
 
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
-use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, PlacementResponse};
+use torpor_proto::placement::{
+    FromPlacement, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
+};
 use torpor_proto::{Error, NodeId};
 
 use super::bootstrap::create_addresses;
 use super::{Cluster, Pending};
 use crate::config::{AUDITOR, ZONES};
+use crate::environment::Event;
+use crate::network::{Packet, Payload};
 use crate::node::Runtime;
 use crate::session::Session;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::region::RegionCommand;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,6 +63,17 @@ impl Cluster {
             }
             response => Ok(response),
         }
+    }
+
+    /// Sends `command` to one store, as if from the placement service. The child of a split needs an
+    /// ID that the service never assigns.
+    pub fn send_command(&mut self, store: NodeId, command: RegionCommand) {
+        let member = NodeId(1);
+        let message = NodeMessage::FromPlacement(FromPlacement::Commands(vec![command]));
+        self.environment.observe_message(member, store, &message);
+        let payload = Payload::Message { stamp: None, message };
+        let packet = Packet { from: member, to: store, sent_at: self.get_time(), payload };
+        self.environment.queue.push(self.get_time(), Event::Arrival(packet));
     }
 
     /// Registers a new store in the zone of `neighbor`, which it may replace.
