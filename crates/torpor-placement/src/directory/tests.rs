@@ -9,6 +9,7 @@ use torpor_proto::placement::RegionReport;
 use torpor_proto::region::Peer;
 use torpor_proto::{Epoch, ReplicaId};
 
+use super::record::Region;
 use super::*;
 use crate::state::State;
 
@@ -33,7 +34,8 @@ fn create_state(split_key_count: u16) -> State {
 }
 
 fn list_routes(state: &State) -> Vec<RegionDescriptor> {
-    state.directory.get_routes(&KeyRange::default(), u32::MAX).unwrap()
+    let (regions, range) = (state.directory.get_created_regions().unwrap(), KeyRange::default());
+    regions.list_overlapping(&range).map(|region| region.into_descriptor()).collect()
 }
 
 /// Changes `regions` at random, and returns every descriptor that they have had.
@@ -101,9 +103,21 @@ fn assert_routes_partition_the_keys(state: &State) {
         );
     }
     let range = KeyRange::new(make_key(333), make_key(1280));
+    let regions: Vec<_> =
+        state.directory.get_created_regions().unwrap().list_overlapping(&range).collect();
+    let count_whole = |regions: &mut dyn Iterator<Item = &Region>| {
+        regions.take_while(|region| !region.record.is_fragment).count()
+    };
+    let (head_count, tail_count) =
+        (count_whole(&mut regions.iter()), count_whole(&mut regions.iter().rev()));
+    let descriptors: Vec<_> = regions.into_iter().map(Region::into_descriptor).collect();
     assert_eq!(
-        state.directory.get_last_routes(&range, 8192),
-        state.directory.get_routes(&range, 8192)
+        state.directory.get_routes(&range, 8192).unwrap_or_default(),
+        descriptors[..head_count]
+    );
+    assert_eq!(
+        state.directory.get_last_routes(&range, 8192).unwrap_or_default(),
+        descriptors[descriptors.len() - tail_count..]
     );
 }
 

@@ -99,7 +99,16 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        let mut candidates = self.list_nearest(NodeRole::Placement);
+        let mut candidates = match request {
+            // A member that is cut from its leader serves the same stale routes at every try.
+            PlacementRequest::GetRoutes { .. } | PlacementRequest::GetLastRoutes { .. } => self
+                .shared
+                .nodes
+                .list_nodes(NodeRole::Placement, self.get_network().get_random())
+                .into_iter()
+                .collect(),
+            _ => self.list_nearest(NodeRole::Placement),
+        };
         // A client that is cut from one member can be cut from all, and a store relays the request.
         // A store never asks another to relay, so no request travels in a cycle.
         if !self.shared.nodes.is_in_store()

@@ -17,6 +17,7 @@ use crate::history::{FeedRecord, ObservedRow};
 use crate::node::Runtime;
 use crate::regions::get_voter_stores;
 use crate::session::{ConsumerOptions, FeedProgress, Session, TxnDraft};
+use crate::time::VirtualTime;
 use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse, Setting};
 
 /// The time after the last repair by which every node serves, and then the timeout of each probe.
@@ -37,6 +38,7 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
         cluster.advance(Duration::from_millis(10));
     }
     wait_until_settled(cluster)?;
+    wait_for_clocks(cluster);
     let regions = cluster.get_regions();
     let results = cluster.execute(AUDITOR, async move |session| {
         let session = &session.with_timeout(RECOVERY_TIMEOUT);
@@ -100,6 +102,15 @@ fn wait_until_settled(cluster: &mut Cluster) -> CheckResult {
         None,
         format!("the regions do not settle: {state}"),
     ))
+}
+
+/// Wrong clocks on two members can have put timestamps, and with them the retry window, ahead.
+fn wait_for_clocks(cluster: &mut Cluster) {
+    let timestamp = cluster.execute(AUDITOR, async |session| {
+        session.get_router().get_timestamp(RECOVERY_TIMEOUT).await
+    });
+    cluster
+        .advance(VirtualTime::from_timestamp(timestamp.unwrap_or_default()) - cluster.get_time());
 }
 
 fn get_first_key(region: &RegionDescriptor) -> Key {

@@ -93,13 +93,15 @@ fn collect_stalls<'a>(
     let end_time = subscription.ended.unwrap_or(end_time);
     let endings =
         (0..=minimum_index).filter(is_published).map(|index| (index, Timestamp::MAX, end_time));
-    let stalls = updates.chain(endings).map(|(index, next_ts, end_time)| {
-        let (resolved_ts, received_time) = values[index];
-        if next_ts > resolved_ts {
-            values[index] = (next_ts, end_time);
-        }
-        Stall { subscription, span: spans.get(index), resolved_ts, received_time, end_time }
-    });
+    let stalls = updates.filter(|(index, ..)| is_published(index)).chain(endings).map(
+        |(index, next_ts, end_time)| {
+            let (resolved_ts, received_time) = values[index];
+            if next_ts > resolved_ts {
+                values[index] = (next_ts, end_time);
+            }
+            Stall { subscription, span: spans.get(index), resolved_ts, received_time, end_time }
+        },
+    );
     stalls.filter(|stall| stall.end_time - stall.get_start_time() > COUNTED_LAGS[0].1).collect()
 }
 

@@ -166,7 +166,7 @@ impl RegionActivity {
     }
 
     fn may_have_read(&self, timeline: &Timeline, now: VirtualTime) -> bool {
-        let is_connected = |connectivity: &Connectivity| connectivity.is_clique(self.voters);
+        let is_connected = |connectivity: &Connectivity| connectivity.is_clique(self.stores);
         self.last_read.is_some_and(|read_time| {
             timeline.find_interval(read_time, SETTLE_DURATION, now, is_connected).is_none()
         })

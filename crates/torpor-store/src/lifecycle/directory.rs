@@ -51,7 +51,10 @@ impl Replica {
 
     pub(crate) fn is_in_doubt(&self, context: &Context) -> bool {
         let has_leader = if self.is_leader() {
-            self.has_answering_majority(context)
+            // The stores can answer although their replicas have long been replaced.
+            self.get_links()
+                .iter()
+                .any(|link| link.is_accepting && context.liveness.is_answering(link.peer.store))
         } else {
             self.get_claimant().is_some_and(|store| context.liveness.is_answering(store))
         };

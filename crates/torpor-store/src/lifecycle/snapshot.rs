@@ -195,7 +195,10 @@ impl Worker {
         let region = offer.state.descriptor.id;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
         // It may have reported the source as frozen, and must then keep that data for the merge.
+        let is_undecided = offer.state.is_frozen()
+            || offer.state.get_covered_range() != offer.state.descriptor.range;
         if replica.state.merge.is_some()
+            && is_undecided
             && offer.state.descriptor.epoch == replica.state.descriptor.epoch
         {
             return self.abandon_pull(region);

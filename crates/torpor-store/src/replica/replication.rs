@@ -34,6 +34,12 @@ impl Replica {
         {
             return;
         }
+        // A leader that stepped down because it could not commit does not take the region back yet.
+        let is_abstaining =
+            self.get_awake().is_some_and(|awake| context.now < awake.abstains_until);
+        if message.body == RaftBody::TimeoutNow && is_abstaining {
+            return;
+        }
         if self.find_replica(from.replica).is_none() {
             self.wake(context).unknown_peer = Some(from);
         }
@@ -200,6 +206,7 @@ impl Replica {
                 Some(deadline) if !has_progress && context.now < deadline => continue,
                 Some(_) if !has_progress => {
                     context.counters.increment(Counter::Retransmissions);
+                    context.doubts.add(self.state.descriptor.id, context.now);
                     awake.group.retransmit(follower);
                     awake.touch(self.state.descriptor.id, context);
                 }

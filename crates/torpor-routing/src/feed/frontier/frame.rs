@@ -39,6 +39,15 @@ impl Frontier {
         let batch_ts = if frame.has_more { Timestamp::ZERO } else { progress_ts.min(ceiling) };
         for (region, error) in frame.dropped {
             match self.find_active_slot(store, region) {
+                // A slot that is behind its span can be too old when the span is not.
+                Some((id, slot_index)) if matches!(error, Error::TooOld(_)) => {
+                    let resolved_ts = self.get_resolved_ts(id);
+                    if self.too_old_slots.insert((id, slot_index), resolved_ts) == Some(resolved_ts)
+                    {
+                        return Err(error);
+                    }
+                    self.set_slot(id, slot_index, Slot::Queued);
+                }
                 Some(_) if !error.is_retryable() => return Err(error),
                 Some((id, slot_index)) => self.handle_dropped_slot(id, slot_index),
                 None => {}

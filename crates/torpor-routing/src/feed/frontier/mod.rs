@@ -53,6 +53,8 @@ pub(super) struct Frontier {
     stall_timers: BTreeMap<Tick, Vec<SpanId>>,
     /// When to subscribe again at a slot that its store has dropped.
     dropped_slots: VecDeque<(Tick, SpanId, usize)>,
+    /// The span's resolved timestamp when each slot was last refused as too old.
+    too_old_slots: FxHashMap<(SpanId, usize), Timestamp>,
     /// The spans whose routes a store has called stale.
     route_checks: BTreeSet<SpanId>,
     /// The ceilings of the latest ticks, the oldest first.
@@ -82,6 +84,7 @@ impl Frontier {
             tick: Tick::default(),
             stall_timers: BTreeMap::new(),
             dropped_slots: VecDeque::new(),
+            too_old_slots: FxHashMap::default(),
             route_checks: BTreeSet::new(),
             recent_ceilings: VecDeque::new(),
             next_group_number: 1,
