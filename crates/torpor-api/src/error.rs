@@ -16,6 +16,7 @@ pub fn to_status(error: Error) -> Status {
         ErrorCode::OutcomeUnknown => Code::Unknown,
         ErrorCode::Unavailable => Code::Unavailable,
         ErrorCode::Overloaded | ErrorCode::DiskFull => Code::ResourceExhausted,
+        ErrorCode::Fenced => Code::FailedPrecondition,
         ErrorCode::TooOld => Code::OutOfRange,
         ErrorCode::TooLarge | ErrorCode::InvalidArgument => Code::InvalidArgument,
     };

@@ -6,9 +6,12 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use prost::bytes::Bytes;
 use tokio::time::{Instant, MissedTickBehavior};
+use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp};
-use torpor_routing::{Checkpoint, Delivery, FeedEvent, FeedOptions, FeedStart, RegionTable};
+use torpor_routing::{
+    Checkpoint, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, RegionTable,
+};
 
 use crate::error::invalid_argument;
 use crate::v1::feed_event::Event;
@@ -35,17 +38,29 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         Some(feed_request::From::FromTs(ts)) => FeedStart::After(Timestamp(ts)),
         Some(feed_request::From::FromCheckpoint(text)) => FeedStart::Checkpoint(text.parse()?),
     };
-    let prefix_ranges = request.prefixes.iter().map(|prefix| KeyRange::from_prefix(prefix));
+    if request.name.is_empty() && (request.shard.is_some() || request.auto_ack) {
+        return Err(invalid_argument("shard and auto_ack require the name of a feed"));
+    }
+    let named = NamedShard { name: request.name, shard_index: request.shard };
     let options = FeedOptions {
-        ranges: prefix_ranges.chain(request.ranges.into_iter().map(KeyRange::from)).collect(),
+        ranges: join_ranges(&request.prefixes, request.ranges),
         start,
         delivery: match delivery {
             v1::Delivery::Ordered => Delivery::Ordered,
             v1::Delivery::PerRegion | v1::Delivery::PerRegionCompact => Delivery::PerRegion,
         },
+        has_initial_scan: request.initial_scan,
+        has_old_values: request.old_values,
+        skipped_origins: request.skip_origins,
+        named: Some(named).filter(|named| !named.name.is_empty()),
     };
     let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };
     Ok((options, FeedFormat { delivery, until_ts }))
+}
+
+pub(crate) fn join_ranges(prefixes: &[Bytes], ranges: Vec<v1::KeyRange>) -> Vec<KeyRange> {
+    let prefix_ranges = prefixes.iter().map(|prefix| KeyRange::from_prefix(prefix));
+    prefix_ranges.chain(ranges.into_iter().map(KeyRange::from)).collect()
 }
 
 /// Converts `source`, a feed that starts after `start`. An item can be empty.
@@ -110,6 +125,14 @@ impl Converter {
                     self.is_finished = true;
                     break;
                 }
+                FeedEvent::ScanPage { rows, checkpoint } => {
+                    output.extend(rows.into_iter().map(convert_row));
+                    output.push(Event::ScanProgress(v1::ScanProgress {
+                        ts: checkpoint.timestamp.0,
+                        checkpoint: checkpoint.to_string(),
+                        complete: checkpoint.scan_key.is_none(),
+                    }));
+                }
                 _ if delivery == v1::Delivery::PerRegion => self.regions.apply(&event),
                 FeedEvent::Region { region, range, group } => {
                     let range = Some(range.into());
@@ -129,7 +152,7 @@ impl Converter {
     }
 
     fn build_resolved(&self, timestamp: Timestamp) -> Event {
-        let checkpoint = Checkpoint { timestamp, ..self.start }.to_string();
+        let checkpoint = Checkpoint { timestamp, ..self.start.clone() }.to_string();
         Event::Resolved(v1::Resolved { ts: timestamp.0, checkpoint })
     }
 
@@ -148,10 +171,16 @@ fn convert_txn(write: &CommittedWrite) -> Event {
     let changes = (write.mutations.iter()).map(|mutation| v1::Change {
         key: mutation.key().clone(),
         value: mutation.value().cloned(),
+        old_value: write.get_old_value(mutation.key()).cloned(),
     });
     Event::Txn(v1::FeedTxn {
         commit_ts: write.commit_ts.0,
         id: Bytes::copy_from_slice(&write.header.id.0),
         changes: changes.collect(),
+        origin: write.header.origin.clone(),
     })
+}
+
+fn convert_row(Row { key, value, commit_ts }: Row) -> Event {
+    Event::Row(v1::Row { key, value: Some(value), commit_ts: commit_ts.0, store_id: 0 })
 }

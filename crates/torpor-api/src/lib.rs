@@ -5,6 +5,8 @@ mod cluster;
 pub mod direct;
 pub mod error;
 pub mod feed;
+pub mod feed_delivery;
+pub mod named_feed;
 pub mod read;
 pub mod write;
 

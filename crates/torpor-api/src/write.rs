@@ -9,16 +9,30 @@ use crate::error::invalid_argument;
 use crate::v1::{self, condition, mutation};
 
 impl From<v1::PutRequest> for v1::CommitRequest {
-    fn from(v1::PutRequest { key, value, identity }: v1::PutRequest) -> Self {
+    fn from(
+        v1::PutRequest { key, value, identity, origin, partition_key }: v1::PutRequest,
+    ) -> Self {
         let kind = Some(mutation::Kind::Put(mutation::Put { key, value }));
-        Self { mutations: vec![v1::Mutation { kind }], identity, ..Self::default() }
+        Self {
+            mutations: vec![v1::Mutation { kind }],
+            identity,
+            origin,
+            partition_key,
+            ..Self::default()
+        }
     }
 }
 
 impl From<v1::DeleteRequest> for v1::CommitRequest {
-    fn from(v1::DeleteRequest { key, identity }: v1::DeleteRequest) -> Self {
+    fn from(v1::DeleteRequest { key, identity, origin, partition_key }: v1::DeleteRequest) -> Self {
         let kind = Some(mutation::Kind::Delete(mutation::Delete { key }));
-        Self { mutations: vec![v1::Mutation { kind }], identity, ..Self::default() }
+        Self {
+            mutations: vec![v1::Mutation { kind }],
+            identity,
+            origin,
+            partition_key,
+            ..Self::default()
+        }
     }
 }
 
@@ -35,7 +49,8 @@ impl TryFrom<v1::CommitRequest> for CommitRequest {
             read_set: parse_read_set(request.read_set.unwrap_or_default())?,
             id: identity.map(|(id, _)| id),
             first_try_ms: identity.map(|(_, first_try_ms)| first_try_ms),
-            ..Self::default()
+            origin: request.origin,
+            partition_key: Some(request.partition_key).filter(|key| !key.is_empty()),
         })
     }
 }

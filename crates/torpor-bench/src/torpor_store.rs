@@ -136,7 +136,9 @@ impl Store for TorporStore {
             Ok(match event {
                 FeedEvent::Txn(write) => Some(FeedItem::Transaction(write)),
                 FeedEvent::Resolved(resolved_ts) => Some(FeedItem::Resolved(resolved_ts)),
-                FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => None,
+                FeedEvent::Region { .. }
+                | FeedEvent::GroupResolved { .. }
+                | FeedEvent::ScanPage { .. } => None,
             })
         }))
     }

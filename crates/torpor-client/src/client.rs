@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_routing::Router;
@@ -24,6 +25,7 @@ pub type Transaction = torpor_routing::Transaction<DirectNetwork>;
 pub struct Client {
     router: Router<DirectNetwork>,
     pub(crate) timeout: Duration,
+    origin: Bytes,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,15 +39,25 @@ pub struct ScanOptions {
 impl Client {
     pub async fn connect(config: ClientConfig) -> Result<Self, Error> {
         let (network, topology) = DirectNetwork::connect(&config).await?;
-        Ok(Self { router: Router::new(network, config.zone, topology), timeout: config.timeout })
+        Ok(Self {
+            router: Router::new(network, config.zone, topology),
+            timeout: config.timeout,
+            origin: Bytes::new(),
+        })
     }
 
     /// Returns a clone whose calls have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { router: self.router.clone(), timeout }
+        Self { timeout, ..self.clone() }
     }
 
-    /// Returns the limit of each call, all its retries included.
+    /// Returns a clone whose writes have this origin, unless they set their own. The feed delivers
+    /// it, so that a consumer can skip its own writes.
+    pub fn with_origin(&self, origin: impl Into<Bytes>) -> Self {
+        Self { origin: origin.into(), ..self.clone() }
+    }
+
+    /// Returns the limit of each call, all retries included.
     pub fn get_timeout(&self) -> Duration {
         self.timeout
     }
@@ -122,7 +134,7 @@ impl Client {
         &self,
         prefix: &[u8],
     ) -> Result<impl Stream<Item = Result<u64, Error>> + Send + use<>, Error> {
-        self.router.delete_prefix(prefix, self.timeout)
+        self.router.delete_prefix(prefix, self.origin.clone(), self.timeout)
     }
 
     /// Applies `mutations` atomically, and returns the commit timestamp.
@@ -141,11 +153,14 @@ impl Client {
         mutations: Vec<Mutation>,
     ) -> Result<Outcome, Error> {
         let request = CommitRequest { conditions, mutations, ..CommitRequest::default() };
-        self.router.commit(request, self.timeout).await
+        self.commit_txn(&self.prepare_txn(request)?).await
     }
 
     /// Checks `request` against the limits, and gives it an ID for [`commit_txn`](Self::commit_txn).
-    pub fn prepare_txn(&self, request: CommitRequest) -> Result<Txn, Error> {
+    pub fn prepare_txn(&self, mut request: CommitRequest) -> Result<Txn, Error> {
+        if request.origin.is_empty() {
+            request.origin = self.origin.clone();
+        }
         self.router.prepare_txn(request)
     }
 
@@ -175,12 +190,14 @@ impl Client {
         &self,
         body: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<(T, Timestamp), E> {
-        self.router.run_transaction(self.timeout, body).await
+        self.router.run_transaction(self.timeout, self.origin.clone(), body).await
     }
 
     /// Begins a transaction that the caller commits, and repeats after [`Error::Conflict`].
     pub fn begin(&self) -> Transaction {
-        self.router.begin(self.timeout)
+        let mut transaction = self.router.begin(self.timeout);
+        transaction.set_origin(self.origin.clone());
+        transaction
     }
 
     /// Starts a change feed. The timeout covers only the start: the feed outlasts any outage.

@@ -46,7 +46,7 @@ impl Feed {
     /// Returns the checkpoint of a [`FeedEvent::Resolved`]. A feed that starts from it has no gap
     /// and no duplicate.
     pub fn get_checkpoint(&self, resolved_ts: Timestamp) -> Checkpoint {
-        Checkpoint { timestamp: resolved_ts, ..self.start }
+        Checkpoint { timestamp: resolved_ts, ..self.start.clone() }
     }
 
     /// Returns the next events, at least one. It is cancel safe.
@@ -98,5 +98,12 @@ async fn poll_stores(
 }
 
 fn count_bytes(event: &FeedEvent) -> usize {
-    size_of::<FeedEvent>() + if let FeedEvent::Txn(write) = event { write.count_bytes() } else { 0 }
+    let content_bytes = match event {
+        FeedEvent::Txn(write) => write.count_bytes(),
+        FeedEvent::ScanPage { rows, .. } => {
+            rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len()).sum()
+        }
+        _ => 0,
+    };
+    size_of::<FeedEvent>() + content_bytes
 }

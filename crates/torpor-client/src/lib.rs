@@ -22,6 +22,7 @@
 mod client;
 mod config;
 mod feed;
+mod named_feeds;
 mod network;
 mod operate;
 
@@ -29,6 +30,7 @@ pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;
 pub use feed::Feed;
 pub use network::DirectNetwork;
+pub use torpor_proto::named_feed::{FeedDefinition, NamedFeed};
 pub use torpor_proto::operator::{
     ClusterSettings, NodeList, NodeState, NodeSummary, Progress, Setting,
 };
@@ -39,7 +41,7 @@ pub use torpor_proto::{
     Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
 pub use torpor_routing::{
-    Checkpoint, ClusterChange, CommitRequest, Delivery, FeedEvent, FeedOptions, FeedStart,
-    Freshness, GetResult, MultiGetResult, ReadOptions, RegionInfo, RegionTable, Scan, ScanPage,
-    ScanRow,
+    Checkpoint, ClusterChange, CommitRequest, CreateFeedOptions, Delivery, FeedEvent, FeedOptions,
+    FeedStart, FeedStatus, Freshness, GetResult, MultiGetResult, NamedShard, ReadOptions,
+    RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
 };

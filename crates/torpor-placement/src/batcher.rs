@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{BatchId, FromPlacement, RegionReport};
 use torpor_proto::request::Response;
-use torpor_proto::{Error, NodeId, Term, Timestamp};
+use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
 use crate::clock::RunningTime;
 use crate::counters::{Counter, Counters};
@@ -34,7 +34,7 @@ impl BatchRequest {
         match self {
             Self::Timestamps { count } => *count as usize,
             Self::Decisions(batch) => batch.requests.len(),
-            Self::Directory(_) => 1,
+            Self::Directory(_) | Self::Feed(_) => 1,
             Self::Regions(reports) => reports.len(),
         }
     }
@@ -47,6 +47,7 @@ impl BatchRequest {
                     size_of_val(&batch.requests[..]) + size_of_val(&batch.finalized[..])
                 }
                 Self::Directory(request) => request.count_bytes(),
+                Self::Feed(request) => codec::encode(request).len(),
                 Self::Regions(reports) => reports.iter().map(count_report_bytes).sum(),
             }
     }
@@ -121,8 +122,9 @@ impl Queue {
 
 pub(crate) struct Batcher {
     next_id: BatchId,
-    /// Timestamps, decisions, directory requests and region reports. None waits behind another kind.
-    queues: [Queue; 4],
+    /// Timestamps, decisions, directory requests, region reports and requests about named feeds.
+    /// None waits behind another kind.
+    queues: [Queue; 5],
 }
 
 impl Batcher {
@@ -133,6 +135,7 @@ impl Batcher {
                 Queue::new(100, 1000),
                 Queue::new(250, 1000),
                 Queue::new(500, 3000),
+                Queue::new(250, 1000),
                 Queue::new(250, 1000),
             ],
         }
@@ -149,6 +152,7 @@ impl Batcher {
             BatchRequest::Decisions(_) => 1,
             BatchRequest::Directory(_) => 2,
             BatchRequest::Regions(_) => 3,
+            BatchRequest::Feed(_) => 4,
         }];
         if queue.byte_count >= MAX_QUEUE_BYTES {
             return Err(Error::Overloaded(format!(

@@ -10,6 +10,7 @@ mod counters;
 mod decisions;
 mod directory;
 mod election;
+mod feeds;
 mod io;
 mod leader;
 mod log;

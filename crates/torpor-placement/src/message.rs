@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::message::Lane;
+use torpor_proto::named_feed::FeedRequest;
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, PlacementResponse, RegionReport,
 };
@@ -89,10 +90,14 @@ pub(crate) type Outbox = Vec<(NodeId, Body)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum BatchRequest {
-    Timestamps { count: u32 },
+    Timestamps {
+        count: u32,
+    },
     Decisions(DecisionBatch),
     Directory(DirectoryRequest),
     Regions(Vec<RegionReport>),
+    /// Gives `BatchResult::Directory`.
+    Feed(FeedRequest),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

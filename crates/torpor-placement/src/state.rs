@@ -5,20 +5,33 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::named_feed::FeedUpdate;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage, Page, PageId};
+use crate::feeds::{FeedTable, History};
 
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    Advance { timestamp_bound: Timestamp, collection_point: Timestamp },
-    Decide { records: Vec<DecisionRecord>, finalized: Vec<AttemptId> },
+    Advance {
+        timestamp_bound: Timestamp,
+        collection_point: Timestamp,
+    },
+    Decide {
+        records: Vec<DecisionRecord>,
+        finalized: Vec<AttemptId>,
+    },
     Directory(DirectoryCommand),
+    /// The named feeds can lower the point.
     Collect(CollectionPoint),
+    UpdateFeed {
+        name: String,
+        update: FeedUpdate,
+    },
 }
 
 impl Command {
@@ -40,6 +53,7 @@ pub(crate) enum Chunk {
     Decisions(Vec<DecisionPage>),
     /// These follow the split keys, which they refer to.
     Regions(Vec<(PageId, Page)>),
+    Feeds(FeedTable),
 }
 
 pub(crate) struct State {
@@ -49,6 +63,7 @@ pub(crate) struct State {
     /// The history that stores may drop. `decisions` has a collection point of its own.
     pub store_collection_point: CollectionPoint,
     pub directory: Directory,
+    pub feeds: FeedTable,
 }
 
 impl Default for State {
@@ -58,6 +73,7 @@ impl Default for State {
             decisions: DecisionTable::new(Timestamp::ZERO),
             store_collection_point: CollectionPoint::default(),
             directory: Directory::default(),
+            feeds: FeedTable::default(),
         }
     }
 }
@@ -75,9 +91,17 @@ impl State {
             }
             Command::Directory(command) => self.directory.apply_command(command),
             Command::Collect(point) => {
+                let point = self.feeds.limit_collection(point, self.timestamp_bound);
                 self.store_collection_point = self.store_collection_point.merge(point);
             }
+            Command::UpdateFeed { name, update } => {
+                self.feeds.apply_update(name, &update, self.get_history());
+            }
         }
+    }
+
+    pub fn get_history(&self) -> History {
+        History { collection_point: self.store_collection_point, current_ts: self.timestamp_bound }
     }
 
     /// Takes a consistent image, at the cost of one pointer per page.
@@ -100,6 +124,7 @@ impl State {
         chunks.extend(key_chunks.into_iter().map(Chunk::SplitKeys));
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
+        chunks.push_back(Chunk::Feeds(self.feeds.clone()));
         Image(chunks)
     }
 
@@ -118,6 +143,7 @@ impl State {
                 self.directory = Directory::from_header(directory);
             }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
+            Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {
                 pages.into_iter().for_each(|(id, page)| self.directory.regions.push_page(id, page));

@@ -34,6 +34,9 @@ pub enum Error {
         "the disk of store {0} is nearly full, so its regions take no new data; free space, delete keys or add a store"
     )]
     DiskFull(NodeId),
+    /// A later consumer, or a seek, has taken over the shard of a named feed.
+    #[error("{0}")]
+    Fenced(String),
 }
 
 /// The stable code of an [`Error`], as users see it.
@@ -48,6 +51,7 @@ pub enum ErrorCode {
     TooLarge,
     InvalidArgument,
     DiskFull,
+    Fenced,
 }
 
 impl Error {
@@ -60,6 +64,7 @@ impl Error {
             }
             Self::Overloaded(_) => ErrorCode::Overloaded,
             Self::DiskFull(_) => ErrorCode::DiskFull,
+            Self::Fenced(_) => ErrorCode::Fenced,
             Self::TooOld(_) => ErrorCode::TooOld,
             Self::TooLarge(_) => ErrorCode::TooLarge,
             Self::InvalidArgument(_) => ErrorCode::InvalidArgument,

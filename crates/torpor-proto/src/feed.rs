@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::txn::CommittedWrite;
+use crate::txn::{CommittedWrite, TxnHeader};
 use crate::{Epoch, Error, KeyRange, RegionId, Timestamp};
 
 /// Random, chosen by the consumer.
@@ -19,6 +20,44 @@ pub struct SubscriptionId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
 
+/// The transactions whose partition hash is `index` modulo `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Shard {
+    pub const ALL: Self = Self { index: 0, count: 1 };
+    pub const NONE: Self = Self { index: 1, count: 1 };
+
+    pub fn contains(self, partition_hash: u32) -> bool {
+        partition_hash.checked_rem(self.count) == Some(self.index)
+    }
+}
+
+impl Default for Shard {
+    fn default() -> Self {
+        Self::ALL
+    }
+}
+
+/// Which transactions a store sends, and with what content.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedFilter {
+    pub shard: Shard,
+    pub skipped_origins: Vec<Bytes>,
+    /// Fills [`CommittedWrite::old_values`].
+    pub has_old_values: bool,
+}
+
+impl FeedFilter {
+    /// Depends only on the header, so all parts of a transaction get the same answer.
+    pub fn is_selected(&self, header: &TxnHeader) -> bool {
+        self.shard.contains(header.partition_hash) && !self.skipped_origins.contains(&header.origin)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPoll {
     pub subscription: SubscriptionId,
@@ -27,6 +66,8 @@ pub struct FeedPoll {
     pub sequence: u64,
     /// Read only at sequence 0: the frames hold the changes in these sorted, disjoint ranges.
     pub ranges: Vec<KeyRange>,
+    /// Read only at sequence 0.
+    pub filter: FeedFilter,
     /// Applied before `added`.
     pub removed: Vec<RegionId>,
     pub added: Vec<RegionSubscription>,
@@ -49,7 +90,7 @@ pub struct RegionSubscription {
 /// Applied in field order. Frames of one store's workers merge by concatenating each field.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedFrame {
-    /// The store no longer serves these regions, because of `StaleRoute` or `TooOld`.
+    /// The store no longer serves these regions, because of `StaleRoute`, `TooOld` or `TooLarge`.
     pub dropped: Vec<(RegionId, Error)>,
     /// A region with a batch has left its group, at the group's previous resolved timestamp.
     pub batches: Vec<FeedBatch>,

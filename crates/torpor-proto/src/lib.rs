@@ -8,6 +8,7 @@ pub mod ids;
 pub mod keys;
 pub mod limits;
 pub mod message;
+pub mod named_feed;
 pub mod operator;
 pub mod placement;
 pub mod raft;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::check::Health;
+use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::txn::AttemptId;
@@ -193,6 +194,7 @@ pub enum PlacementRequest {
         replaces: Option<NodeId>,
     },
     Operate(OperatorRequest),
+    Feed(FeedRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +215,7 @@ pub enum PlacementResponse {
         topology: Topology,
     },
     Operator(OperatorResponse),
+    Feed(FeedResponse),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::feed::Shard;
 use crate::limits::{MAX_READ_KEYS, check_key, check_limit, check_range};
 use crate::{Error, Key, KeyRange, NodeId, Timestamp, Value};
 
@@ -20,6 +21,8 @@ pub enum ReadTarget {
         range: KeyRange,
         is_reverse: bool,
         row_limit: u32,
+        /// Selects rows by the transaction that wrote their visible version.
+        shard: Shard,
     },
 }
 

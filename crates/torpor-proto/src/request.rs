@@ -68,6 +68,9 @@ pub enum RegionOperation {
     /// another attempt has recorded one. It waits while another attempt holds the anchor key. Gives
     /// `Response::Outcome` with the final outcome.
     RecordOutcome { key: Box<RetryKey>, outcome: Box<Outcome> },
+    /// Concerns the whole store, whatever the region: estimates the bytes of the versions above each
+    /// of these ascending timestamps. Gives `Response::HistoryBytes`.
+    MeasureHistory(Vec<Timestamp>),
 }
 
 impl RegionOperation {
@@ -87,6 +90,7 @@ pub enum Response {
     Timestamp(Timestamp),
     Placement(Box<PlacementResponse>),
     Done,
+    HistoryBytes(Vec<u64>),
 }
 
 pub type Reply = Result<Response, Error>;

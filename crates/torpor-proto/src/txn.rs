@@ -187,11 +187,26 @@ pub struct CommittedWrite {
     pub header: TxnHeader,
     /// Strictly ascending by key.
     pub mutations: Vec<Mutation>,
+    /// Only in a feed that asks for them: the previous value of each written key that had one,
+    /// ascending by key.
+    pub old_values: Vec<(Key, Value)>,
 }
 
 impl CommittedWrite {
+    pub fn new(commit_ts: Timestamp, header: TxnHeader, mutations: Vec<Mutation>) -> Self {
+        Self { commit_ts, header, mutations, old_values: Vec::new() }
+    }
+
+    /// In a feed with old values, returns `None` only if the written `key` was absent.
+    pub fn get_old_value(&self, key: &[u8]) -> Option<&Value> {
+        let index = self.old_values.binary_search_by(|(other, _)| other[..].cmp(key)).ok()?;
+        Some(&self.old_values[index].1)
+    }
+
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>()
+            + size_of_val(&self.old_values[..])
+            + self.old_values.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>()
             + size_of_val(&self.mutations[..])
             + self.mutations.iter().map(Mutation::count_bytes).sum::<usize>()
     }

@@ -133,7 +133,7 @@ impl Worker<'_> {
             .map(|key| Mutation::Put { key, value: self.generate_value() })
             .collect();
         self.unflushed_bytes.fetch_add(mutations.iter().map(Mutation::count_bytes).sum(), Relaxed);
-        batch.writes.push(Arc::new(CommittedWrite { commit_ts, header, mutations }));
+        batch.writes.push(Arc::new(CommittedWrite::new(commit_ts, header, mutations)));
     }
 
     fn preload(&mut self) {

@@ -22,8 +22,8 @@ use crate::cursor::Cursor;
 use crate::error::OrAbort;
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
-    VERSION_SPACE, encode_deletion_key, encode_region_key, get_commit_ts, get_first_try_ms,
-    get_row_prefix, is_deletion,
+    VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key, get_commit_ts,
+    get_first_try_ms, get_row_prefix, is_deletion,
 };
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
@@ -169,7 +169,10 @@ impl Database {
                 updater.put_value(Family::Deletions, &encode_deletion_key(key), &[]);
             }
             updater.put_value(Family::Versions, key, value);
-            changes.add_entry(&mut updater, get_commit_ts(key).physical_ms(), key, &[]);
+            let commit_ms = get_commit_ts(key).physical_ms();
+            let partition_hash = decode_partition_hash(value).or_abort(self.get_directory());
+            changes.add_entry(&mut updater, commit_ms, key, &partition_hash.to_be_bytes());
+            changes.add_group_size(commit_ms, key.len() + value.len());
         });
         changes.finish_packs(&mut updater);
         retry_records.finish_packs(&mut updater);

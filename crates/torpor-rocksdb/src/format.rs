@@ -133,19 +133,26 @@ pub fn get_flush_number(version: &[u8]) -> Option<u64> {
 }
 
 /// Returns the encoded header and the user value.
-fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<Value>), FormatError> {
+fn split_version(mut version: &[u8]) -> Result<(&[u8], Option<&[u8]>), FormatError> {
     let kind = version.try_get_u8();
     let header_bytes = version.try_get_u64().and_then(|_flush_number| version.try_get_u16());
     let parts = header_bytes.ok().and_then(|size| version.split_at_checked(size.into()));
     match (kind, parts) {
-        (Ok(PUT_KIND), Some((header, value))) => Ok((header, Some(Value::copy_from_slice(value)))),
+        (Ok(PUT_KIND), Some((header, value))) => Ok((header, Some(value))),
         (Ok(DELETE_KIND), Some((header, []))) => Ok((header, None)),
         _ => Err(FormatError("version")),
     }
 }
 
 pub fn decode_version(key: &[u8], version: &[u8]) -> Result<Version, FormatError> {
-    Ok(Version { commit_ts: get_commit_ts(key), value: split_version(version)?.1 })
+    let value = split_version(version)?.1.map(Value::copy_from_slice);
+    Ok(Version { commit_ts: get_commit_ts(key), value })
+}
+
+/// Reads the fields of a `TxnHeader` without copying its origin.
+pub fn decode_partition_hash(version: &[u8]) -> Result<u32, FormatError> {
+    let fields = postcard::from_bytes::<(TxnId, &[u8], u32)>(split_version(version)?.0);
+    Ok(fields.map_err(|_| FormatError("version header"))?.2)
 }
 
 /// Returns a version as a write of one mutation.
@@ -154,10 +161,12 @@ pub fn decode_write(key: &[u8], version: &[u8]) -> Result<CommittedWrite, Format
     // `from_bytes` ignores trailing fields.
     let header = postcard::from_bytes(header).map_err(|_| FormatError("version header"))?;
     let mutation = match value {
-        Some(value) => Mutation::Put { key: decode_user_key(key)?, value },
+        Some(value) => {
+            Mutation::Put { key: decode_user_key(key)?, value: Value::copy_from_slice(value) }
+        }
         None => Mutation::Delete { key: decode_user_key(key)? },
     };
-    Ok(CommittedWrite { commit_ts: get_commit_ts(key), header, mutations: vec![mutation] })
+    Ok(CommittedWrite::new(get_commit_ts(key), header, vec![mutation]))
 }
 
 pub fn is_deletion(version: &[u8]) -> bool {

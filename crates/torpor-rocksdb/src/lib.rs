@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rocksdb::ReadTier;
+use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{Outcome, RetryKey};
@@ -135,14 +136,23 @@ impl Engine for RocksEngine {
         self.storage.open_view().scan_rows(&bounds, read_ts, is_reverse, visit);
     }
 
+    fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {
+        self.storage.open_view().find_partition_hash(&encode_version_key(key, commit_ts))
+    }
+
+    fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64)) {
+        self.storage.open_view().visit_history_sizes(from, visit);
+    }
+
     fn read_changes(
         &self,
         range: &KeyRange,
+        shard: Shard,
         from: Timestamp,
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        self.storage.open_view().read_changes(range, from, to, byte_limit)
+        self.storage.open_view().read_changes(range, shard, from, to, byte_limit)
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {

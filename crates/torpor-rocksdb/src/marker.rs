@@ -14,7 +14,7 @@ use torpor_proto::placement::CollectionPoint;
 
 use crate::OpenError;
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 const FILE_NAME: &str = "TORPOR-ENGINE";
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -4,6 +4,8 @@
 //! A *group* is the entries of one time bucket that one flush wrote, sorted by key and cut into
 //! *packs*. A pack's key is the bucket, the flush number and the key of its last entry. So one seek
 //! finds a key range in a group, and new groups sort after old ones and need almost no compaction.
+//! A group of the change index starts with a record that has no entry key, and holds the size of its
+//! versions.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -22,6 +24,10 @@ const PACK_BYTES: usize = 4 << 10;
 /// A bucket spans 4,096 ms.
 pub fn get_bucket(time_ms: u64) -> u64 {
     time_ms >> 12
+}
+
+pub fn get_bucket_end_ms(bucket: u64) -> u64 {
+    (bucket + 1) << 12
 }
 
 /// Returns the first bucket of an index that `point` still needs.
@@ -69,11 +75,16 @@ pub struct PackWriter {
     family: Family,
     flush_number: u64,
     open_packs: BTreeMap<u64, Pack>,
+    group_sizes: BTreeMap<u64, u64>,
 }
 
 impl PackWriter {
     pub fn new(family: Family, flush_number: u64) -> Self {
-        Self { family, flush_number, open_packs: BTreeMap::new() }
+        Self { family, flush_number, open_packs: BTreeMap::new(), group_sizes: BTreeMap::new() }
+    }
+
+    pub fn add_group_size(&mut self, time_ms: u64, byte_count: usize) {
+        *self.group_sizes.entry(get_bucket(time_ms)).or_default() += byte_count as u64;
     }
 
     /// Takes keys in ascending order.
@@ -89,6 +100,10 @@ impl PackWriter {
     }
 
     pub fn finish_packs(self, updater: &mut Updater) {
+        for (bucket, byte_count) in self.group_sizes {
+            let size_key = encode_pack_key(bucket, self.flush_number, &[]);
+            updater.put_value(self.family, &size_key, &byte_count.to_be_bytes());
+        }
         for (bucket, pack) in self.open_packs {
             let pack_key = encode_pack_key(bucket, self.flush_number, &pack.last_key);
             updater.put_value(self.family, &pack_key, &pack.entries);
@@ -113,6 +128,17 @@ impl<'a> PackReader<'a> {
     pub fn get_group(&self) -> Option<(u64, u64)> {
         let (mut key, _) = self.cursor.get_entry()?;
         Some((key.get_u64(), key.get_u64()))
+    }
+
+    /// Returns the current group's bucket and size, and moves to the next group. A crash during a
+    /// flush can leave a group without a size, which counts as 0.
+    pub fn read_group_size(&mut self) -> Option<(u64, u64)> {
+        let (bucket, flush_number) = self.get_group()?;
+        let (key, mut value) = self.cursor.get_entry()?;
+        let has_size = key == encode_pack_key(bucket, flush_number, &[]);
+        let byte_count = value.try_get_u64().ok().filter(|_| has_size).unwrap_or(0);
+        self.cursor.iterator.seek(encode_pack_key(bucket, flush_number + 1, &[]));
+        Some((bucket, byte_count))
     }
 
     /// Visits the current group's entries in `bounds`, and moves to the next group.

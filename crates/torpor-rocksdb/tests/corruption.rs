@@ -23,7 +23,7 @@ fn create_engine(directory: &Path) {
     let writes = (1..=ROW_COUNT).map(|index| {
         let mutations = vec![Mutation::Put { key: format_key(index), value: format_key(index) }];
         let header = TxnHeader::default();
-        Arc::new(CommittedWrite { commit_ts: Timestamp(index), header, mutations })
+        Arc::new(CommittedWrite::new(Timestamp(index), header, mutations))
     });
     engine.write(WriteBatch { writes: writes.collect(), ..WriteBatch::default() });
     engine.flush();

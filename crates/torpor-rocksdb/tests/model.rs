@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use torpor_proto::feed::Shard;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader, slice_mutations,
@@ -131,7 +132,7 @@ impl Generator {
             false => Mutation::Put { key, value: self.generate_value() },
         });
         let mutations = mutations.collect();
-        self.writes.push(CommittedWrite { commit_ts, header, mutations });
+        self.writes.push(CommittedWrite::new(commit_ts, header, mutations));
         let outcome = match self.rng.random_range(0..8) {
             0 => Outcome::Conflict,
             1 => {
@@ -200,7 +201,7 @@ fn collect_changes(
 ) -> Vec<Arc<CommittedWrite>> {
     let (mut writes, mut from) = (Vec::new(), *from);
     while from < *to {
-        let page = engine.read_changes(range, from, *to, *byte_limit);
+        let page = engine.read_changes(range, Shard::ALL, from, *to, *byte_limit);
         assert!(from < page.to && page.to <= *to, "page.to is {:?}", page.to);
         assert!(page.writes.iter().all(|write| write.commit_ts <= page.to));
         let sizes = page.writes.iter().rev().skip(1).map(|write| write.count_bytes());
@@ -222,7 +223,7 @@ fn collect_export(
     let mut next_cursor = Some(Bytes::new());
     while let Some(cursor) = next_cursor {
         let chunk = engine.export_chunk(range, *since, &cursor, *byte_limit).unwrap();
-        for CommittedWrite { commit_ts, header, mutations } in chunk.writes {
+        for CommittedWrite { commit_ts, header, mutations, .. } in chunk.writes {
             for mutation in mutations {
                 let key = mutation.key().clone();
                 let previous_ts = last_timestamps.insert(key.clone(), commit_ts);

@@ -100,7 +100,7 @@ impl SyntheticCluster {
                     Timestamp(from.saturating_add(Duration::from_millis(index * 19)).0 + region.0);
                 let mutations =
                     vec![Mutation::Put { key: make_key(region.0 - 1), value: vec![0; 256].into() }];
-                Arc::new(CommittedWrite { commit_ts, header: Default::default(), mutations })
+                Arc::new(CommittedWrite::new(commit_ts, Default::default(), mutations))
             });
             frame.batches.push(FeedBatch { region, from, to, writes: writes.collect() });
         }

@@ -11,7 +11,10 @@ mod route_page;
 mod router;
 mod transaction;
 
-pub use feed::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
+pub use feed::{
+    Checkpoint, CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, FeedStatus,
+    NamedShard, RegionTable,
+};
 pub use gateway::{Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{

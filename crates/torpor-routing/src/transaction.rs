@@ -47,11 +47,13 @@ impl<N: Network> Router<N> {
     pub async fn run_transaction<T, E: From<Error>>(
         &self,
         timeout: Duration,
+        origin: Bytes,
         mut body: impl AsyncFnMut(&mut Transaction<N>) -> Result<T, E>,
     ) -> Result<(T, Timestamp), E> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
         loop {
             let mut transaction = Transaction { deadline: retry.deadline, ..self.begin(timeout) };
+            transaction.set_origin(origin.clone());
             let output = body(&mut transaction).await?;
             match transaction.commit().await {
                 Ok(commit_ts) => return Ok((output, commit_ts)),

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use torpor_proto::message::{RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::region::Peer;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::{Error, KeyRange, NodeId, RegionId, ReplicaId};
+use torpor_proto::{Error, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::{MeasureJob, MeasureResult};
 use crate::engine::Engine;
-use crate::feed::{CatchUp, CatchUpResult};
+use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
 use crate::lifecycle::Coverage;
 use crate::read::Lookup;
@@ -27,6 +27,10 @@ pub(crate) enum Job {
     Read {
         token: Token,
         lookup: Lookup,
+    },
+    MeasureHistory {
+        token: Token,
+        timestamps: Vec<Timestamp>,
     },
     CatchUp(CatchUp),
     Export(Export),
@@ -85,6 +89,10 @@ impl Task {
             Job::Read { token, lookup } => {
                 return TaskOutput::Reply { token, reply: lookup.run(engine).map(Response::Read) };
             }
+            Job::MeasureHistory { token, timestamps } => {
+                let response = Response::HistoryBytes(count_history_bytes(engine, &timestamps));
+                return TaskOutput::Reply { token, reply: Ok(response) };
+            }
             Job::Export(export) => return export.run(engine),
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
             Job::Measure(job) => JobResult::Measure(job.run(engine)),
@@ -105,14 +113,14 @@ impl Task {
     /// Returns whether a client waits for the task. The others can take long, and should not hold
     /// up these.
     pub fn is_client_read(&self) -> bool {
-        matches!(self.job, Job::Read { .. } | Job::Prefetch(_))
+        matches!(self.job, Job::Read { .. } | Job::Prefetch(_) | Job::MeasureHistory { .. })
     }
 
     /// Refuses a client's read, for a driver whose queue is full. Returns any other task, which must
     /// run: their number is bounded.
     pub fn refuse(self) -> Result<(Token, Reply), Box<Self>> {
         match self.job {
-            Job::Read { token, .. } => {
+            Job::Read { token, .. } | Job::MeasureHistory { token, .. } => {
                 Ok((token, Err(Error::Overloaded("the store's read queue is full".into()))))
             }
             _ => Err(Box::new(self)),

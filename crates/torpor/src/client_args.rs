@@ -3,12 +3,15 @@
 use std::path::Path;
 use std::time::Duration;
 
-use torpor_client::{Client, ClientConfig, Freshness, NodeId, ReadOptions, Timestamp};
+use torpor_client::{
+    Client, ClientConfig, CommitRequest, Error, Freshness, Key, Mutation, NodeId, Outcome,
+    ReadOptions, Timestamp,
+};
 use torpor_local::{
     DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster, PORTS_PER_NODE, ZONES,
 };
 
-use crate::parse::{parse_duration, parse_timestamp};
+use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -82,5 +85,34 @@ impl ReadArgs {
             (None, None) => Freshness::Fresh,
         };
         ReadOptions { freshness, store: self.store.map(NodeId) }
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct WriteArgs {
+    /// A tag that the feed delivers, and by which a consumer can skip this write
+    #[arg(long, value_parser = create_bytes_parser(), value_name = "TAG")]
+    pub origin: Option<Key>,
+    /// Chooses the write's shard in every named feed [default: its smallest written key]
+    #[arg(long, value_parser = create_bytes_parser(), value_name = "KEY")]
+    pub partition_key: Option<Key>,
+}
+
+impl WriteArgs {
+    /// Commits `request`. A flag replaces its origin or its partition key.
+    pub async fn commit(self, client: &Client, request: CommitRequest) -> Result<Outcome, Error> {
+        let origin = self.origin.unwrap_or(request.origin);
+        let partition_key = self.partition_key.or(request.partition_key);
+        let partition_key = partition_key.filter(|key| !key.is_empty());
+        let request = CommitRequest { origin, partition_key, ..request };
+        client.commit_txn(&client.prepare_txn(request)?).await
+    }
+
+    pub async fn write(self, client: &Client, mutation: Mutation) -> Result<Timestamp, Error> {
+        let request = CommitRequest { mutations: vec![mutation], ..CommitRequest::default() };
+        match self.commit(client, request).await? {
+            Outcome::Committed(commit_ts) => Ok(commit_ts),
+            Outcome::ConditionFailed { .. } | Outcome::Conflict => Err(Error::Conflict),
+        }
     }
 }

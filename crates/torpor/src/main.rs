@@ -37,7 +37,7 @@ enum Command {
     Scan(commands::scan::Args),
     /// Commit one transaction, given as JSON on standard input
     Txn(commands::txn::Args),
-    /// Print the change feed as JSON Lines
+    /// Print the change feed as JSON Lines, or manage named feeds
     Feed(commands::feed::Args),
     /// Load rows from a CSV or JSON Lines file
     Import(commands::import::Args),

@@ -66,6 +66,9 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::DiskFull => "nothing was written; `torpor node list` shows the full stores",
         ErrorCode::Overloaded => "nothing was written; lower the request rate and try again",
         ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
+        ErrorCode::Fenced => {
+            "stop this consumer, and acknowledge only the checkpoints of the latest one"
+        }
         ErrorCode::TooLarge => {
             "keys are limited to 4 KiB, values to 1 MiB, and transactions to 8 MiB and 10,000 keys"
         }

@@ -54,11 +54,7 @@ impl State {
             };
             self.versions.entry(row.key.clone()).or_default().push(row);
         }
-        self.log.push(Arc::new(CommittedWrite {
-            commit_ts,
-            header: TxnHeader::default(),
-            mutations,
-        }));
+        self.log.push(Arc::new(CommittedWrite::new(commit_ts, TxnHeader::default(), mutations)));
     }
 }
 

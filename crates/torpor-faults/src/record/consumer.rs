@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use torpor_api::v1::{self, Delivery, feed_event, feed_request};
@@ -92,7 +92,9 @@ impl Consumer {
             _ => api::Delivery::PerRegion,
         };
         let ranges = vec![encode_span(&self.recording.key_space.build_whole_span())];
-        let mut feed = client.subscribe(FeedOptions { ranges, start, delivery }).await?;
+        let mut feed = client
+            .subscribe(FeedOptions { ranges, start, delivery, ..FeedOptions::default() })
+            .await?;
         loop {
             for event in feed.read_events().await? {
                 let event = match event {
@@ -104,6 +106,7 @@ impl Consumer {
                         self.checkpoint = Some(feed.get_checkpoint(ts).to_string());
                         FeedEvent::Resolved(ts)
                     }
+                    api::FeedEvent::ScanPage { .. } => bail!("the feed has no initial scan"),
                     api::FeedEvent::Region { range, group, .. } => {
                         FeedEvent::SpanGroup { span: decode_span(&range), group }
                     }
@@ -145,6 +148,9 @@ impl Consumer {
                     }
                     feed_event::Event::RegionResolved(v1::RegionResolved { range, ts, .. }) => {
                         FeedEvent::SpanResolved { span: convert_range(range), ts: Timestamp(ts) }
+                    }
+                    feed_event::Event::Row(_) | feed_event::Event::ScanProgress(_) => {
+                        bail!("the feed has no initial scan")
                     }
                     feed_event::Event::Region(v1::RegionMembership { range, group, .. }) => {
                         FeedEvent::SpanGroup { span: convert_range(range), group }

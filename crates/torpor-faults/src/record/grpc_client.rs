@@ -112,11 +112,20 @@ impl GrpcCall<'_> {
             let identity = request.identity;
             let response = match kind.clone() {
                 mutation::Kind::Put(mutation::Put { key, value }) => {
-                    let request = self.build_request(v1::PutRequest { key, value, identity });
+                    let request = self.build_request(v1::PutRequest {
+                        key,
+                        value,
+                        identity,
+                        ..Default::default()
+                    });
                     self.stub.put(request).await?
                 }
                 mutation::Kind::Delete(mutation::Delete { key }) => {
-                    let request = self.build_request(v1::DeleteRequest { key, identity });
+                    let request = self.build_request(v1::DeleteRequest {
+                        key,
+                        identity,
+                        ..Default::default()
+                    });
                     self.stub.delete(request).await?
                 }
             };
@@ -160,6 +169,7 @@ impl GrpcCall<'_> {
                 ranges: read_set.spans.iter().map(|span| encode_span(span).into()).collect(),
             }),
             identity: commit.first_try_ms.map(|first_try_ms| v1::TxnIdentity { id, first_try_ms }),
+            ..v1::CommitRequest::default()
         }
     }
 }

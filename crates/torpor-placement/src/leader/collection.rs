@@ -8,8 +8,8 @@ use super::Leadership;
 use crate::config::Tuning;
 use crate::state::{Command, State};
 
-/// Derived from an issued timestamp and not from a clock, so it never passes a fresh read. Whatever
-/// needs older history must be in `state`, and lower the result here.
+/// Derived from an issued timestamp and not from a clock, so it never passes a fresh read. The named
+/// feeds lower it when it is applied.
 fn get_collectable_point(state: &State, last_issued: Timestamp) -> CollectionPoint {
     let settings = &state.directory.settings;
     CollectionPoint {

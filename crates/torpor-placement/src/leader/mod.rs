@@ -3,6 +3,7 @@
 mod collection;
 mod decisions;
 mod directory;
+mod feeds;
 mod followers;
 mod reports;
 mod snapshot;
@@ -15,6 +16,7 @@ use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
 use self::decisions::DecisionPipeline;
+use self::feeds::FeedPipeline;
 use self::followers::Followers;
 use self::reports::ReportPipeline;
 pub(crate) use self::snapshot::SNAPSHOT_TIMEOUT;
@@ -71,6 +73,7 @@ pub(crate) struct Leadership {
     timestamp_queue: JobQueue<u32>,
     decisions: DecisionPipeline,
     reports: ReportPipeline,
+    feeds: FeedPipeline,
     proposed_collection_point: CollectionPoint,
     /// Each request with the number of its split keys that are known to be staged.
     directory_queue: JobQueue<(DirectoryRequest, usize)>,
@@ -92,6 +95,7 @@ impl Leadership {
             timestamp_queue: JobQueue::default(),
             decisions: DecisionPipeline::default(),
             reports: ReportPipeline::default(),
+            feeds: FeedPipeline::default(),
             proposed_collection_point: CollectionPoint::default(),
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
@@ -107,6 +111,7 @@ impl Leadership {
             BatchRequest::Decisions(batch) => self.decisions.queue.push_job(origin, batch),
             BatchRequest::Directory(request) => self.directory_queue.push_job(origin, (request, 0)),
             BatchRequest::Regions(reports) => self.reports.add_batch(origin, reports),
+            BatchRequest::Feed(request) => self.feeds.add_request(origin, request),
         }
     }
 
@@ -145,6 +150,7 @@ impl Leadership {
         self.decisions.propose_decisions(raft, &state.decisions, allocator, counters);
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         let last_issued = allocator.get_last_issued();
+        self.feeds.run_requests(raft, state, last_issued, &mut self.answers);
         self.advance_collection_point(raft, state, last_issued, &config.tuning);
     }
 

@@ -88,6 +88,12 @@ impl Member {
                 let request = DirectoryRequest::new_operator_request(request);
                 return self.add_directory_request(token, request);
             }
+            PlacementRequest::Feed(request) => match request.validate() {
+                Ok(()) => {
+                    return self.add_request(Requester::Local(token), BatchRequest::Feed(request));
+                }
+                Err(error) => Err(error),
+            },
             PlacementRequest::StageSplitKeys { offset, keys } => {
                 let request = DirectoryRequest::new_stage_split_keys(offset, &keys);
                 return self.add_directory_request(token, request);

@@ -1,49 +1,79 @@
 //! The position from which a feed resumes.
 
-use std::fmt;
+use std::fmt::{self, Write};
 use std::str::FromStr;
 
-use torpor_proto::{ClusterId, Error, Timestamp};
+use torpor_proto::feed::Shard;
+use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
+use torpor_proto::{ClusterId, Error, Key, Timestamp};
 
 const FORMAT_PREFIX: &str = "cp1-";
+/// An error message quotes at most this many characters of a malformed checkpoint.
+const MAX_QUOTED_LENGTH: usize = 120;
 
-/// A resolved timestamp of one cluster. Its text form is opaque, and has a checksum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A position in the history of one cluster. Its text form is opaque, and has a checksum.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub cluster: ClusterId,
-    /// Counts the cluster's restores from a backup, each of which starts a new history.
+    /// Always 0: a restore creates a cluster with a new ID, which refuses every earlier checkpoint.
     pub restore_generation: u32,
     pub timestamp: Timestamp,
+    /// Set during an initial scan: the rows from this key on are still to come.
+    pub scan_key: Option<Key>,
+    /// In a named feed, the consumer that received the checkpoint.
+    pub consumer: Option<ConsumerId>,
 }
 
 impl Checkpoint {
-    /// Returns the timestamp, if the checkpoint belongs to the history of `cluster`.
-    pub fn validate_for_cluster(self, cluster: ClusterId) -> Result<Timestamp, Error> {
+    pub fn new(cluster: ClusterId, timestamp: Timestamp) -> Self {
+        Self { cluster, restore_generation: 0, timestamp, scan_key: None, consumer: None }
+    }
+
+    /// Returns the position, if the checkpoint belongs to the history of `cluster`.
+    pub fn validate_for_cluster(&self, cluster: ClusterId) -> Result<FeedTarget, Error> {
         if (self.cluster, self.restore_generation) != (cluster, 0) {
             return Err(Error::InvalidArgument(format!(
                 "the checkpoint is from cluster {} at restore generation {}, but this is cluster \
-                 {cluster} at restore generation 0; check the endpoints, or start a new feed",
+                 {cluster} at restore generation 0 (a restore creates a new cluster); check the \
+                 endpoints, or start a new feed",
                 self.cluster, self.restore_generation
             )));
         }
-        Ok(self.timestamp)
+        let position = FeedPosition { timestamp: self.timestamp, scan_key: self.scan_key.clone() };
+        Ok(FeedTarget { position, shard: self.consumer.map(|consumer| consumer.shard) })
     }
 
+    /// Leaves the checksum and any surplus to the caller, which formats the result again.
     fn parse_fields(text: &str) -> Option<Self> {
-        let mut fields = text.strip_prefix(FORMAT_PREFIX)?.split('-');
-        let mut parse_field = || u64::from_str_radix(fields.next()?, 16).ok();
-        Some(Self {
-            cluster: ClusterId(parse_field()?),
-            restore_generation: parse_field()?.try_into().ok()?,
-            timestamp: Timestamp(parse_field()?),
-        })
+        let mut fields = text.strip_prefix(FORMAT_PREFIX)?.split('-').peekable();
+        let parse_number = |field: Option<&str>| u64::from_str_radix(field?, 16).ok();
+        let cluster = ClusterId(parse_number(fields.next())?);
+        let restore_generation = parse_number(fields.next())?.try_into().ok()?;
+        let timestamp = Timestamp(parse_number(fields.next())?);
+        let mut checkpoint = Self { restore_generation, ..Self::new(cluster, timestamp) };
+        if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
+            let index = parse_number(field.get(1..))?.try_into().ok()?;
+            let shard = Shard { index, count: parse_number(fields.next())?.try_into().ok()? };
+            let session = Timestamp(parse_number(fields.next())?);
+            checkpoint.consumer = Some(ConsumerId { shard, session });
+        }
+        if let Some(digits) = fields.next()?.strip_prefix('k') {
+            checkpoint.scan_key = Some(hex::decode(digits).ok()?.into());
+        }
+        Some(checkpoint)
     }
 }
 
 impl fmt::Display for Checkpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, restore_generation, timestamp } = self;
-        let fields = format!("{:x}-{restore_generation:x}-{:x}", cluster.0, timestamp.0);
+        let Self { cluster, restore_generation, timestamp, scan_key, consumer } = self;
+        let mut fields = format!("{:x}-{restore_generation:x}-{:x}", cluster.0, timestamp.0);
+        if let Some(ConsumerId { shard, session }) = consumer {
+            write!(fields, "-s{:x}-{:x}-{:x}", shard.index, shard.count, session.0)?;
+        }
+        if let Some(scan_key) = scan_key {
+            write!(fields, "-k{}", hex::encode(scan_key))?;
+        }
         write!(formatter, "{FORMAT_PREFIX}{fields}-{:08x}", crc32fast::hash(fields.as_bytes()))
     }
 }
@@ -55,6 +85,7 @@ impl FromStr for Checkpoint {
         let normalized = text.trim().to_ascii_lowercase();
         let checkpoint = Self::parse_fields(&normalized);
         checkpoint.filter(|checkpoint| checkpoint.to_string() == normalized).ok_or_else(|| {
+            let text = String::from_iter(text.chars().take(MAX_QUOTED_LENGTH));
             Error::InvalidArgument(format!(
                 "{text:?} is not a checkpoint, or is incomplete; copy one from a resolved event"
             ))
@@ -66,29 +97,41 @@ impl FromStr for Checkpoint {
 mod tests {
     use super::*;
 
-    const CHECKPOINT: Checkpoint = Checkpoint {
-        cluster: ClusterId(0xabc),
-        restore_generation: 0,
-        timestamp: Timestamp(0x123),
-    };
+    fn list_checkpoints() -> Vec<Checkpoint> {
+        let consumer = ConsumerId { shard: Shard { index: 2, count: 17 }, session: Timestamp(99) };
+        let scan_keys = [None, Some(Key::new()), Some(Key::from_static(b"\0-\xff"))];
+        let variants = scan_keys.into_iter().flat_map(|scan_key| {
+            [None, Some(consumer)].map(|consumer| Checkpoint {
+                scan_key: scan_key.clone(),
+                consumer,
+                ..Checkpoint::new(ClusterId(0xabc), Timestamp(0x123))
+            })
+        });
+        variants.collect()
+    }
 
     #[test]
     fn text_form_round_trips_with_surrounding_whitespace() {
-        assert_eq!(format!(" {CHECKPOINT}\r\n").parse(), Ok(CHECKPOINT));
+        for checkpoint in list_checkpoints() {
+            assert_eq!(format!(" {checkpoint}\r\n").parse(), Ok(checkpoint));
+        }
     }
 
     #[test]
     fn truncated_or_altered_text_is_refused() {
-        let text = CHECKPOINT.to_string();
-        assert!((0..text.len()).all(|length| text[..length].parse::<Checkpoint>().is_err()));
-        assert!(text.replace("-123-", "-124-").parse::<Checkpoint>().is_err());
+        for text in list_checkpoints().iter().map(Checkpoint::to_string) {
+            assert!((0..text.len()).all(|length| text[..length].parse::<Checkpoint>().is_err()));
+            assert!(text.replace("-123-", "-124-").parse::<Checkpoint>().is_err());
+        }
     }
 
     #[test]
     fn checkpoint_of_another_history_is_refused() {
-        assert_eq!(CHECKPOINT.validate_for_cluster(ClusterId(0xabc)), Ok(Timestamp(0x123)));
-        assert!(CHECKPOINT.validate_for_cluster(ClusterId(1)).is_err());
-        let restored = Checkpoint { restore_generation: 1, ..CHECKPOINT };
+        let checkpoint = Checkpoint::new(ClusterId(0xabc), Timestamp(0x123));
+        let target = checkpoint.validate_for_cluster(ClusterId(0xabc)).unwrap();
+        assert_eq!(target.position, Timestamp(0x123).into());
+        assert!(checkpoint.validate_for_cluster(ClusterId(1)).is_err());
+        let restored = Checkpoint { restore_generation: 1, ..checkpoint };
         assert!(restored.validate_for_cluster(ClusterId(0xabc)).is_err());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::feed::{FeedFrame, FeedPoll, SubscriptionId};
+use torpor_proto::feed::{FeedFilter, FeedFrame, FeedPoll, SubscriptionId};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use super::frontier::Frontier;
@@ -71,6 +71,7 @@ impl Connection {
         &mut self,
         network: &impl Network,
         frontier: &mut Frontier,
+        filter: &FeedFilter,
         ceiling: Timestamp,
     ) -> (Path, FeedPoll, MonotonicTime) {
         let now = network.now();
@@ -79,6 +80,7 @@ impl Connection {
             subscription: self.subscription,
             sequence: self.sequence,
             ranges: Vec::new(),
+            filter: FeedFilter::default(),
             removed: Vec::new(),
             added: Vec::new(),
             ceiling,
@@ -89,6 +91,7 @@ impl Connection {
             self.reconnect_time = now + RECONNECT_INTERVAL;
             poll.subscription = self.subscription;
             poll.ranges = frontier.get_ranges().to_vec();
+            poll.filter = filter.clone();
             HANDSHAKE_TIMEOUT
         } else {
             let has_more_changes = frontier.fill_poll(self.path.node, &mut poll);

@@ -5,9 +5,11 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 
+use super::Checkpoint;
 use crate::ranges::{find_overlapping, subtract_range};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +24,9 @@ pub enum FeedEvent {
     Region { region: RegionId, range: KeyRange, group: u64 },
     /// Precedes the event that gives a group without members a member. Only in per-region delivery.
     GroupResolved { group: u64, ts: Timestamp },
+    /// The next rows of the initial scan, in key order. These events precede all others, and the
+    /// last one has a checkpoint without a `scan_key`.
+    ScanPage { rows: Vec<Row>, checkpoint: Box<Checkpoint> },
 }
 
 /// Each region's resolved timestamp, rebuilt from the events of per-region delivery.
@@ -58,7 +63,7 @@ impl RegionTable {
                 let entry = RegionEntry { region: *region, range: range.clone(), group: *group };
                 self.regions.insert(range.start.clone(), entry);
             }
-            FeedEvent::Txn(_) | FeedEvent::Resolved(_) => {}
+            FeedEvent::Txn(_) | FeedEvent::Resolved(_) | FeedEvent::ScanPage { .. } => {}
         }
     }
 

@@ -4,7 +4,11 @@ mod checkpoint;
 mod connection;
 mod event;
 mod frontier;
+mod initial_scan;
+mod named;
+mod options;
 mod order;
+mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
@@ -14,54 +18,35 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use torpor_proto::limits::{MAX_READ_KEYS, check_limit, check_range};
+use torpor_proto::feed::FeedFilter;
+use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request, Response};
-use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
+use torpor_proto::{ClusterId, Error, Key, MonotonicTime, NodeId, Timestamp};
 
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::event::{FeedEvent, RegionTable};
 use self::frontier::{Frontier, TICK_INTERVAL};
+use self::initial_scan::{Page, PageRequest};
+pub use self::named::CreateFeedOptions;
+use self::options::Subscription;
+pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
-use crate::ranges::merge_ranges;
+pub use self::status::FeedStatus;
 use crate::route_page::{Position, RoutePage};
 use crate::{CallError, Network, Router};
 
 const ROUTE_PAGE_LENGTH: u32 = 8192;
 const MAX_ROUTE_LOADS: usize = 4;
 const ROUTE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the consumer of a named feed reports its progress, and so learns whether it is fenced.
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most calls whose results go into one batch of events.
 const MAX_COMPLETIONS_PER_READ: usize = 16;
 /// The bytes that ordered delivery aims to hold: over a second of 150,000 transactions a second.
 const ORDER_BUFFER_BYTES: usize = 128 << 20;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct FeedOptions {
-    /// In any order, and they may overlap. No range at all means every key.
-    pub ranges: Vec<KeyRange>,
-    pub start: FeedStart,
-    pub delivery: Delivery,
-}
-
-/// A feed delivers the changes above its start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum FeedStart {
-    /// A fresh timestamp.
-    #[default]
-    Now,
-    After(Timestamp),
-    Checkpoint(Checkpoint),
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Delivery {
-    /// Transactions, whole within the subscribed ranges, in commit order.
-    #[default]
-    Ordered,
-    /// Each region's changes and resolved timestamp flow independently of the other regions.
-    PerRegion,
-}
 
 /// A subscription to the change feed.
 ///
@@ -73,6 +58,11 @@ pub struct Feed<N> {
     start_ts: Timestamp,
     /// The latest minimum that has been delivered.
     resolved_ts: Timestamp,
+    filter: FeedFilter,
+    /// The named feed, and this consumer's identity in it.
+    session: Option<(String, ConsumerId)>,
+    /// No region is subscribed until the initial scan has been delivered.
+    is_scanning: bool,
     frontier: Frontier,
     /// Set for ordered delivery.
     order_buffer: Option<OrderBuffer>,
@@ -81,6 +71,8 @@ pub struct Feed<N> {
     route_loads: BTreeSet<Key>,
     /// After a failed or outdated load, the next one waits for a tick.
     is_loading_paused: bool,
+    /// When the next report is due, or `None` while one is in progress.
+    report_time: Option<MonotonicTime>,
     calls: FuturesUnordered<BoxFuture<'static, Completion>>,
     events: Vec<FeedEvent>,
     error: Option<Error>,
@@ -94,64 +86,41 @@ enum Completion {
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
     AddressRefresh,
+    ScanPage(Result<Page, Error>),
+    Report(Result<(), Error>),
 }
 
-impl<N: Network> Router<N> {
-    /// Starts a change feed. `timeout` applies only to this call.
-    pub async fn subscribe(
-        &self,
-        options: FeedOptions,
-        timeout: Duration,
-    ) -> Result<Feed<N>, Error> {
-        let ranges = normalize_ranges(options.ranges)?;
-        let cluster = self.get_topology().cluster;
-        let requested_ts = match options.start {
-            FeedStart::Now => None,
-            FeedStart::After(timestamp) => Some(timestamp),
-            FeedStart::Checkpoint(checkpoint) => Some(checkpoint.validate_for_cluster(cluster)?),
-        };
-        let fresh_ts = self.get_timestamp(timeout).await?;
-        let start_ts = requested_ts.unwrap_or(fresh_ts);
-        if start_ts > fresh_ts {
-            return Err(Error::InvalidArgument(format!(
-                "the feed's start timestamp {start_ts} is in the future; \
-                 the cluster's current timestamp is {fresh_ts}"
-            )));
-        }
-        let is_ordered = options.delivery == Delivery::Ordered;
-        let mut feed = Feed {
-            router: self.clone(),
-            cluster,
+impl<N: Network> Feed<N> {
+    fn new(router: Router<N>, subscription: Subscription) -> Self {
+        let Subscription { ranges, start, fresh_ts, delivery, filter, session } = subscription;
+        let (start_ts, now) = (start.timestamp, router.get_network().now());
+        let is_ordered = delivery == Delivery::Ordered;
+        let mut feed = Self {
+            cluster: router.get_topology().cluster,
+            router,
             start_ts,
             resolved_ts: start_ts,
-            frontier: Frontier::new(ranges, start_ts, fresh_ts, options.delivery),
+            filter,
+            session,
+            is_scanning: false,
+            frontier: Frontier::new(ranges, start_ts, fresh_ts, delivery),
             order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
             connections: BTreeMap::new(),
             route_loads: BTreeSet::new(),
             is_loading_paused: false,
+            report_time: Some(now),
             calls: FuturesUnordered::new(),
             events: Vec::new(),
             error: None,
         };
-        feed.schedule_tick(self.get_network().now());
-        Ok(feed)
+        feed.schedule_tick(now);
+        feed.continue_scan(start.scan_key.as_ref());
+        feed
     }
-}
 
-fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {
-    check_limit("range count of the feed", ranges.len(), MAX_READ_KEYS)?;
-    ranges.iter().try_for_each(check_range)?;
-    if let Some(range) = ranges.iter().find(|range| range.is_empty()) {
-        let message = format!("the feed's range {range:?} is empty; start must be below end");
-        return Err(Error::InvalidArgument(message));
-    }
-    Ok(if ranges.is_empty() { vec![KeyRange::default()] } else { merge_ranges(ranges) })
-}
-
-impl<N: Network> Feed<N> {
     /// Waits for the next events. It outlasts every failure of a node, and is cancel-safe.
     ///
-    /// An error, such as `TooOld`, ends the feed: every later call returns it again.
+    /// An error, such as `TooOld` or `Fenced`, ends the feed: every later call returns it again.
     pub async fn read_events(&mut self) -> Result<Vec<FeedEvent>, Error> {
         poll_fn(|context| self.poll_events(context)).await
     }
@@ -167,7 +136,8 @@ impl<N: Network> Feed<N> {
 
     /// Returns the checkpoint from which a feed continues above `timestamp`.
     pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
-        Checkpoint { cluster: self.cluster, restore_generation: 0, timestamp }
+        let consumer = self.session.as_ref().map(|(_, consumer)| *consumer);
+        Checkpoint { consumer, ..Checkpoint::new(self.cluster, timestamp) }
     }
 
     fn poll_events(&mut self, context: &mut Context) -> Poll<Result<Vec<FeedEvent>, Error>> {
@@ -204,6 +174,21 @@ impl<N: Network> Feed<N> {
                 self.frontier.handle_tick(self.get_ceiling());
                 self.is_loading_paused = false;
                 self.schedule_tick(time);
+                self.start_report(time);
+            }
+            Completion::ScanPage(page) => {
+                let Page { rows, next_key } = page?;
+                self.continue_scan(next_key.as_ref());
+                let checkpoint = Box::new(Checkpoint {
+                    scan_key: next_key,
+                    ..self.get_checkpoint(self.start_ts)
+                });
+                self.events.push(FeedEvent::ScanPage { rows, checkpoint });
+            }
+            // An unreachable placement service does not end the feed.
+            Completion::Report(Err(error)) if !error.is_retryable() => return Err(error),
+            Completion::Report(_) => {
+                self.report_time = Some(self.router.compute_deadline(REPORT_INTERVAL));
             }
             Completion::Routes(start, result) => {
                 self.route_loads.remove(&start);
@@ -293,8 +278,35 @@ impl<N: Network> Feed<N> {
         }));
     }
 
+    fn continue_scan(&mut self, scan_key: Option<&Key>) {
+        self.is_scanning = scan_key.is_some();
+        let Some(scan_key) = scan_key else { return };
+        let request = PageRequest::new(
+            self.frontier.get_ranges(),
+            scan_key,
+            self.filter.shard,
+            self.start_ts,
+        );
+        self.calls.push(request.read_page(self.router.clone()).map(Completion::ScanPage).boxed());
+    }
+
+    fn start_report(&mut self, now: MonotonicTime) {
+        let Some((name, _)) = &self.session else { return };
+        if self.report_time.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        let (router, name) = (self.router.clone(), name.clone());
+        let checkpoint = self.get_checkpoint(self.resolved_ts);
+        self.calls.push(Box::pin(async move {
+            Completion::Report(
+                router.report_feed_progress(&name, &checkpoint, REPORT_TIMEOUT).await,
+            )
+        }));
+    }
+
     fn start_route_loads(&mut self) {
         while !self.is_loading_paused
+            && !self.is_scanning
             && self.route_loads.len() < MAX_ROUTE_LOADS
             && let Some(range) = self.frontier.take_route_request(&self.route_loads)
         {
@@ -331,8 +343,12 @@ impl<N: Network> Feed<N> {
                 return false;
             }
             let router = self.router.clone();
-            let (path, poll, deadline) =
-                connection.build_poll(router.get_network(), &mut self.frontier, ceiling);
+            let (path, poll, deadline) = connection.build_poll(
+                router.get_network(),
+                &mut self.frontier,
+                &self.filter,
+                ceiling,
+            );
             self.calls.push(Box::pin(async move {
                 let request = Request::PollFeed(Box::new(poll));
                 Completion::Poll(store, router.call_path(path, request, deadline).await)

@@ -127,10 +127,14 @@ fn merge_parts(writes: impl Iterator<Item = Arc<CommittedWrite>>, events: &mut V
     while let Some(mut txn) = writes.next() {
         let (commit_ts, first_part_length) = (txn.commit_ts, txn.mutations.len());
         while let Some(part) = writes.next_if(|part| part.commit_ts == commit_ts) {
-            Arc::make_mut(&mut txn).mutations.extend(Arc::unwrap_or_clone(part).mutations);
+            let (txn, part) = (Arc::make_mut(&mut txn), Arc::unwrap_or_clone(part));
+            txn.mutations.extend(part.mutations);
+            txn.old_values.extend(part.old_values);
         }
         if txn.mutations.len() > first_part_length {
-            Arc::make_mut(&mut txn).mutations.sort_by(|left, right| left.key().cmp(right.key()));
+            let txn = Arc::make_mut(&mut txn);
+            txn.mutations.sort_by(|left, right| left.key().cmp(right.key()));
+            txn.old_values.sort_by(|left, right| left.0.cmp(&right.0));
         }
         events.push(FeedEvent::Txn(txn));
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use torpor_proto::limits::{MAX_READ_KEYS, check_key};
 use torpor_proto::txn::{Mutation, Outcome};
@@ -48,6 +49,7 @@ impl<N: Network> Router<N> {
     pub fn delete_prefix(
         &self,
         prefix: &[u8],
+        origin: Bytes,
         timeout: Duration,
     ) -> Result<impl Stream<Item = Result<u64, Error>> + Send + use<N>, Error> {
         if prefix.is_empty() {
@@ -63,8 +65,9 @@ impl<N: Network> Router<N> {
         let router = self.clone();
         let commit_batch = move |mutations: Vec<Mutation>| {
             let (router, key_count) = (router.clone(), mutations.len() as u64);
+            let request =
+                CommitRequest { mutations, origin: origin.clone(), ..CommitRequest::default() };
             async move {
-                let request = CommitRequest { mutations, ..CommitRequest::default() };
                 match router.commit(request, timeout).await? {
                     Outcome::Committed(_) => Ok(key_count),
                     Outcome::ConditionFailed { .. } | Outcome::Conflict => Err(Error::Conflict),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use torpor_proto::feed::Shard;
 use torpor_proto::keys::get_successor;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
 use torpor_proto::read::{Consistency, ReadResponse, ReadTarget, Row};
@@ -63,6 +64,7 @@ impl Scan {
 /// A page that is being filled.
 struct PageBuilder {
     scan: Scan,
+    shard: Shard,
     rows: Vec<ScanRow>,
     byte_count: usize,
     consistency: Consistency,
@@ -106,12 +108,24 @@ impl<N: Network> Router<N> {
         options: ReadOptions,
         timeout: Duration,
     ) -> Result<ScanPage, Error> {
+        self.scan_shard(scan, Shard::ALL, options, timeout).await
+    }
+
+    /// Like [`Router::scan`], for the rows whose visible version was written by `shard`.
+    pub(crate) async fn scan_shard(
+        &self,
+        scan: Scan,
+        shard: Shard,
+        options: ReadOptions,
+        timeout: Duration,
+    ) -> Result<ScanPage, Error> {
         let Scan { range, is_reverse, row_limit } = scan.clone();
-        ReadTarget::Scan { range, is_reverse, row_limit }.validate()?;
+        ReadTarget::Scan { range, is_reverse, row_limit, shard }.validate()?;
         let start_time = self.get_network().now();
         let mut page = PageBuilder {
             remaining: Some(scan.range.clone()).filter(|range| !range.is_empty()),
             scan,
+            shard,
             rows: Vec::new(),
             byte_count: 0,
             consistency: self.choose_snapshot(options.freshness),
@@ -159,7 +173,13 @@ impl<N: Network> Router<N> {
             unread_range = page.scan.skip_range(&range, &region_range);
             let range = range.intersect(&region_range).expect("the region holds the position");
             let part = Scan { range, row_limit, is_reverse: page.scan.is_reverse };
-            reads.push_back(self.scan_first_region(part, page.consistency, options, deadline));
+            reads.push_back(self.scan_first_region(
+                part,
+                page.shard,
+                page.consistency,
+                options,
+                deadline,
+            ));
         }
         while let Some(result) = reads.next().await {
             let (read_range, is_whole, response) = result?;
@@ -177,6 +197,7 @@ impl<N: Network> Router<N> {
     async fn scan_first_region(
         &self,
         scan: Scan,
+        shard: Shard,
         consistency: Consistency,
         options: ReadOptions,
         deadline: MonotonicTime,
@@ -187,7 +208,7 @@ impl<N: Network> Router<N> {
             let position = scan.get_first_position(&scan.range);
             let (route, region_range) = self.locate_region(position, deadline).await?;
             let range = scan.range.intersect(&region_range).expect("the region holds the position");
-            let target = ReadTarget::Scan { range: range.clone(), is_reverse, row_limit };
+            let target = ReadTarget::Scan { range: range.clone(), is_reverse, row_limit, shard };
             let store = options.store;
             match self
                 .read_route(&range.start, route, &target, consistency, store, &mut retry)

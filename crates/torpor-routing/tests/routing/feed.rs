@@ -101,6 +101,7 @@ impl Consumer {
                 self.delivered.keys().for_each(|k| self.check_complete(k, *ts))
             }
             FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => self.check_regions(),
+            FeedEvent::ScanPage { .. } => panic!("the feed has no initial scan"),
         }
     }
 
@@ -334,7 +335,7 @@ fn invalid_start_or_range_is_refused_and_a_collected_start_ends_the_feed() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a");
         let timestamp = cluster.lock().model.issue_timestamp();
-        let foreign = Checkpoint { cluster: ClusterId(2), restore_generation: 0, timestamp };
+        let foreign = Checkpoint::new(ClusterId(2), timestamp);
         let with_start = |start| FeedOptions { start, ..Default::default() };
         for options in [
             with_start(FeedStart::After(timestamp.saturating_add(SECOND))),

@@ -150,7 +150,7 @@ fn transaction_runner_repeats_the_body_after_a_conflict() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a");
         let increments = (0..10).map(|_| {
-            router.run_transaction(TIMEOUT, async |txn| {
+            router.run_transaction(TIMEOUT, Default::default(), async |txn| {
                 let count = txn.get(make_key(0)).await?.map_or(0, |value| value[0]);
                 txn.put(make_key(0), vec![count + 1]);
                 Ok::<_, Error>(count)

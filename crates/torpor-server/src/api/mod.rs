@@ -10,6 +10,7 @@ use futures::stream::BoxStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::to_status;
+use torpor_api::named_feed::parse_seek_target;
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
@@ -124,6 +125,61 @@ impl<N: Network> Torpor for PublicService<N> {
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
         let (operations, request) = self.begin_call(request);
         build_response(streams::serve_feed(operations, request).await)
+    }
+
+    async fn create_feed(
+        &self,
+        request: Request<v1::CreateFeedRequest>,
+    ) -> GrpcResult<v1::NamedFeed> {
+        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let name = request.name.clone();
+        build_response(router.create_feed(&name, request.into(), timeout).await.map(Into::into))
+    }
+
+    async fn list_feeds(
+        &self,
+        request: Request<v1::ListFeedsRequest>,
+    ) -> GrpcResult<v1::ListFeedsResponse> {
+        let (Operations { router, timeout }, _) = self.begin_call(request);
+        let feeds = router.list_feeds(timeout).await.map_err(to_status)?;
+        Ok(Response::new(v1::ListFeedsResponse {
+            feeds: feeds.into_iter().map(Into::into).collect(),
+        }))
+    }
+
+    async fn get_feed_status(
+        &self,
+        request: Request<v1::GetFeedStatusRequest>,
+    ) -> GrpcResult<v1::GetFeedStatusResponse> {
+        let (Operations { router, timeout }, request) = self.begin_call(request);
+        build_response(router.get_feed_status(&request.name, timeout).await.map(Into::into))
+    }
+
+    async fn acknowledge_feed(
+        &self,
+        request: Request<v1::AcknowledgeFeedRequest>,
+    ) -> GrpcResult<v1::AcknowledgeFeedResponse> {
+        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let checkpoint = request.checkpoint.parse().map_err(to_status)?;
+        let result = router.acknowledge_feed(&request.name, &checkpoint, timeout).await;
+        build_response(result.map(|()| v1::AcknowledgeFeedResponse {}))
+    }
+
+    async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
+        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let target = parse_seek_target(request.to).map_err(to_status)?;
+        let result = router.seek_feed(&request.name, request.shard, target, timeout).await;
+        build_response(result.map(Into::into))
+    }
+
+    async fn drop_feed(
+        &self,
+        request: Request<v1::DropFeedRequest>,
+    ) -> GrpcResult<v1::DropFeedResponse> {
+        let (Operations { router, timeout }, request) = self.begin_call(request);
+        build_response(
+            router.drop_feed(&request.name, timeout).await.map(|()| v1::DropFeedResponse {}),
+        )
     }
 
     async fn get_status(

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::{Status, Streaming};
 use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
+use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::v1;
 use torpor_proto::Error;
 use torpor_routing::Network;
@@ -42,11 +43,14 @@ pub async fn serve_feed<N: Network>(
     operations: Operations<N>,
     request: v1::FeedRequest,
 ) -> Result<BoxStream<'static, Result<v1::FeedResponse, Status>>, Error> {
+    let (Operations { router, timeout }, is_auto_ack) = (operations, request.auto_ack);
     let (options, format) = parse_feed_request(request)?;
-    let feed = operations.router.subscribe(options, operations.timeout).await?;
+    let name = options.named.as_ref().map(|named| named.name.clone());
+    let feed = router.subscribe(options, timeout).await?;
+    let recorder = name.map(|name| DeliveryRecorder { router, name, is_auto_ack, timeout });
     let start = feed.get_checkpoint(feed.get_start_ts());
     let source = stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
-    Ok(convert_feed(source, start, format)?
+    Ok(record_delivery(convert_feed(source, start, format)?, recorder)
         .map_err(to_status)
         .map_ok(|events| events.into_iter().map(|event| v1::FeedEvent { event: Some(event) }))
         .map_ok(|events| stream::iter(split_by_size(events)))
@@ -59,7 +63,11 @@ pub fn serve_delete_prefix<N: Network>(
     operations: &Operations<N>,
     request: &v1::DeletePrefixRequest,
 ) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
-    let key_counts = operations.router.delete_prefix(&request.prefix, operations.timeout)?;
+    let key_counts = operations.router.delete_prefix(
+        &request.prefix,
+        request.origin.clone(),
+        operations.timeout,
+    )?;
     let mut deleted_count = 0;
     let build_response = move |key_count| {
         deleted_count += key_count;

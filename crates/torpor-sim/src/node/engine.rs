@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{Outcome, RetryKey};
@@ -52,14 +53,23 @@ impl Engine for RecordingEngine {
         self.inner.scan(range, read_ts, is_reverse, visit);
     }
 
+    fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {
+        self.inner.get_partition_hash(key, commit_ts)
+    }
+
+    fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64)) {
+        self.inner.visit_history_sizes(from, visit);
+    }
+
     fn read_changes(
         &self,
         range: &KeyRange,
+        shard: Shard,
         from: Timestamp,
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        self.inner.read_changes(range, from, to, byte_limit)
+        self.inner.read_changes(range, shard, from, to, byte_limit)
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {

@@ -55,6 +55,7 @@ impl<N: Network> Session<N> {
             ranges: ranges.clone(),
             start: progress.get_resolved_ts().map_or(FeedStart::Now, FeedStart::After),
             delivery: if is_ordered { Delivery::Ordered } else { Delivery::PerRegion },
+            ..FeedOptions::default()
         };
         let mut feed = self.router.subscribe(feed_options, self.timeout).await?;
         let start_ts = progress.get_resolved_ts().unwrap_or(feed.get_start_ts());
@@ -121,6 +122,7 @@ impl<'a> Subscription<'a> {
         let record = match event {
             FeedEvent::Txn(write) => FeedRecord::Write(write),
             FeedEvent::Resolved(resolved_ts) => FeedRecord::Resolved(resolved_ts),
+            FeedEvent::ScanPage { .. } => panic!("the feed has no initial scan"),
             FeedEvent::Region { range, group, .. } => {
                 self.assign_group(&range, group);
                 let value =

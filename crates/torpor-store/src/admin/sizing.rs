@@ -226,8 +226,7 @@ mod tests {
             Mutation::Put { key: key.into(), value: vec![0; 100].into() }
         };
         let mutations = (0..700).map(make_put).collect();
-        let write =
-            CommittedWrite { commit_ts: Timestamp(1), header: Default::default(), mutations };
+        let write = CommittedWrite::new(Timestamp(1), Default::default(), mutations);
         let engine = MemoryEngine::new();
         engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
         let (region, epoch, summary) = (RegionId(1), Epoch(1), DataSummary::default());

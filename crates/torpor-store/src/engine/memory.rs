@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
+use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
@@ -201,7 +202,7 @@ impl Tables {
                     Some(value) => Mutation::Put { key: key.clone(), value },
                     None => Mutation::Delete { key: key.clone() },
                 };
-                let write = CommittedWrite { commit_ts, header, mutations: vec![mutation] };
+                let write = CommittedWrite::new(commit_ts, header, vec![mutation]);
                 *remaining_bytes = remaining_bytes.saturating_sub(write.count_bytes());
                 writes.push(write);
             }
@@ -303,9 +304,20 @@ impl Engine for MemoryEngine {
         }
     }
 
+    fn get_partition_hash(&self, _key: &[u8], commit_ts: Timestamp) -> Option<u32> {
+        Some(self.state.read().visible.writes.get(&commit_ts)?.header.partition_hash)
+    }
+
+    fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64)) {
+        for (commit_ts, write) in self.state.read().visible.writes.range(from.next()..) {
+            visit(*commit_ts, write.count_bytes() as u64);
+        }
+    }
+
     fn read_changes(
         &self,
         range: &KeyRange,
+        shard: Shard,
         from: Timestamp,
         to: Timestamp,
         byte_limit: usize,
@@ -315,10 +327,10 @@ impl Engine for MemoryEngine {
         let mut page_bytes = 0;
         for (&commit_ts, write) in state.visible.writes.range((Excluded(from), Included(to))) {
             let mutations = slice_mutations(&write.mutations, range).to_vec();
-            if mutations.is_empty() {
+            if mutations.is_empty() || !shard.contains(write.header.partition_hash) {
                 continue;
             }
-            let write = CommittedWrite { commit_ts, header: write.header.clone(), mutations };
+            let write = CommittedWrite::new(commit_ts, write.header.clone(), mutations);
             page_bytes += write.count_bytes();
             writes.push(Arc::new(write));
             if page_bytes > byte_limit {
@@ -381,7 +393,7 @@ mod tests {
     fn write_version(engine: &MemoryEngine, commit_ts: u64) {
         let mutations = vec![Mutation::Put { key: "a".into(), value: "1".into() }];
         let header = TxnHeader::default();
-        let write = CommittedWrite { commit_ts: Timestamp(commit_ts), header, mutations };
+        let write = CommittedWrite::new(Timestamp(commit_ts), header, mutations);
         engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
     }
 
@@ -395,8 +407,13 @@ mod tests {
         let mut kept_counts = BTreeSet::new();
         for seed in 0..64 {
             let restarted = engine.simulate_crash(seed);
-            let page =
-                restarted.read_changes(&KeyRange::default(), Timestamp(0), Timestamp(9), 1 << 20);
+            let page = restarted.read_changes(
+                &KeyRange::default(),
+                Shard::ALL,
+                Timestamp(0),
+                Timestamp(9),
+                1 << 20,
+            );
             let kept: Vec<_> = page.writes.iter().map(|write| write.commit_ts.0).collect();
             assert_eq!(kept, [1, 2, 3][..kept.len()]);
             kept_counts.insert(kept.len());

@@ -9,6 +9,7 @@ mod memory;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord};
@@ -80,11 +81,19 @@ pub trait Engine: Send + Sync {
         visit: &mut dyn FnMut(Key, Version) -> bool,
     );
 
-    /// Returns the writes to `range` in `(from, page.to]`, at a cost that follows their number.
+    /// Returns the partition hash in the header of one version, unless that has been collected.
+    fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32>;
+
+    /// Visits, in any order, sizes that add up to about the uncompressed size of the versions above
+    /// `from`. Each comes with a timestamp at most a few seconds above those of its versions.
+    fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64));
+
+    /// Returns `shard`'s writes to `range` in `(from, page.to]`, at a cost that follows their number.
     /// `page.to` is `to`, or less once the page has passed `byte_limit`, but always above `from`.
     fn read_changes(
         &self,
         range: &KeyRange,
+        shard: Shard,
         from: Timestamp,
         to: Timestamp,
         byte_limit: usize,

@@ -1,12 +1,13 @@
-//! Reads the changes that are no longer in memory from the engine's change index.
+//! The part of a frame that needs the engine: changes that are no longer in memory, and old values.
 
 use std::sync::Arc;
 
 use torpor_proto::feed::{FeedBatch, SubscriptionId};
-use torpor_proto::txn::{CommittedWrite, slice_mutations};
+use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, RegionId, Timestamp};
 
-use crate::engine::Engine;
+use super::selection::{Selection, add_old_values};
+use crate::engine::{ChangePage, Engine};
 use crate::io::Token;
 
 /// The most regions in one task, so that a frame is not delayed by many small reads.
@@ -21,13 +22,15 @@ pub(super) struct Interval {
     pub to: Timestamp,
     /// The region has no write above this timestamp in the interval.
     pub newest_commit_ts: Timestamp,
+    /// The selected writes, if they were in memory and lack only their old values.
+    pub recent_writes: Option<Vec<Arc<CommittedWrite>>>,
 }
 
 #[derive(Debug)]
 pub(crate) struct CatchUp {
     pub(super) subscription: SubscriptionId,
     pub(super) token: Token,
-    pub(super) ranges: Arc<[KeyRange]>,
+    pub(super) selection: Arc<Selection>,
     pub(super) intervals: Vec<Interval>,
     pub(super) byte_limit: usize,
 }
@@ -43,53 +46,141 @@ pub(crate) struct CatchUpResult {
 
 impl CatchUp {
     pub fn run(self, engine: &dyn Engine) -> CatchUpResult {
-        let (subscription, token) = (self.subscription, self.token);
         let mut result = CatchUpResult {
-            subscription,
-            token,
+            subscription: self.subscription,
+            token: self.token,
             batches: Vec::new(),
             dropped: Vec::new(),
             has_more: false,
         };
-        let mut remaining_bytes = self.byte_limit;
-        for Interval { region, range, from, to, newest_commit_ts } in self.intervals {
-            if remaining_bytes == 0 {
+        let mut reader =
+            Reader { engine, selection: &self.selection, remaining_bytes: self.byte_limit };
+        for interval in self.intervals {
+            if reader.remaining_bytes == 0 {
                 result.has_more = true;
                 break;
             }
-            let last_ts = to.min(newest_commit_ts);
-            let page = engine.read_changes(&range, from, last_ts, remaining_bytes);
-            if let Err(error) = engine.get_collection_point().check_history(from) {
-                result.dropped.push((region, error));
-                continue;
+            let Interval { region, from, to, .. } = interval;
+            let page = reader.read_interval(interval);
+            // The collection point never falls, so a check after the reads also covers them.
+            match engine.get_collection_point().check_history(from).and(page) {
+                Ok(page) => {
+                    result.has_more |= page.to < to;
+                    result.batches.push(FeedBatch {
+                        region,
+                        from,
+                        to: page.to,
+                        writes: page.writes,
+                    });
+                }
+                Err(error) => result.dropped.push((region, error)),
             }
-            result.has_more |= page.to < last_ts;
-            let page_bytes = page.writes.iter().map(|write| write.count_bytes()).sum();
-            remaining_bytes = remaining_bytes.saturating_sub(page_bytes);
-            let writes = select_writes(page.writes.iter(), &range, &self.ranges);
-            let to = if page.to < last_ts { page.to } else { to };
-            result.batches.push(FeedBatch { region, from, to, writes });
         }
         result
     }
 }
 
-/// Narrows the writes of a region with `region_range` to the sorted, disjoint `ranges`.
-pub(super) fn select_writes<'a>(
-    writes: impl Iterator<Item = &'a Arc<CommittedWrite>>,
-    region_range: &KeyRange,
-    ranges: &[KeyRange],
-) -> Vec<Arc<CommittedWrite>> {
-    let ranges = &ranges[ranges.partition_point(|range| !range.ends_after(&region_range.start))..];
-    let ranges = &ranges[..ranges.partition_point(|range| region_range.ends_after(&range.start))];
-    if ranges.first().is_some_and(|range| range.contains_range(region_range)) {
-        return writes.cloned().collect();
+struct Reader<'a> {
+    engine: &'a dyn Engine,
+    selection: &'a Selection,
+    remaining_bytes: usize,
+}
+
+impl Reader<'_> {
+    /// Returns a non-empty first part of `interval`.
+    fn read_interval(&mut self, mut interval: Interval) -> Result<ChangePage, Error> {
+        let byte_limit = self.remaining_bytes;
+        let mut page = match interval.recent_writes.take() {
+            Some(writes) => ChangePage { writes, to: interval.to },
+            None => self.read_changes(&interval),
+        };
+        if self.selection.filter.has_old_values {
+            let byte_count = self.add_old_values(&mut page, byte_limit)?;
+            self.remaining_bytes = self.remaining_bytes.min(byte_limit.saturating_sub(byte_count));
+        }
+        Ok(page)
     }
-    let select = |write: &Arc<CommittedWrite>| {
-        let selected = ranges.iter().flat_map(|range| slice_mutations(&write.mutations, range));
-        let mutations: Vec<_> = selected.cloned().collect();
-        let (commit_ts, header) = (write.commit_ts, write.header.clone());
-        (!mutations.is_empty()).then(|| Arc::new(CommittedWrite { commit_ts, header, mutations }))
-    };
-    writes.filter_map(select).collect()
+
+    /// Writes that are read and then left out also count, which bounds the time of the task.
+    fn read_changes(&mut self, interval: &Interval) -> ChangePage {
+        let Interval { ref range, from, to, newest_commit_ts, .. } = *interval;
+        let (shard, last_ts) = (self.selection.filter.shard, to.min(newest_commit_ts));
+        let page = self.engine.read_changes(range, shard, from, last_ts, self.remaining_bytes);
+        let page_bytes = page.writes.iter().map(|write| write.count_bytes()).sum();
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(page_bytes);
+        let writes = self.selection.select_writes(page.writes.iter(), range);
+        ChangePage { writes, to: if page.to < last_ts { page.to } else { to } }
+    }
+
+    /// Ends `page` at the write that takes it past `byte_limit`. Returns its size.
+    fn add_old_values(&self, page: &mut ChangePage, byte_limit: usize) -> Result<usize, Error> {
+        let mut byte_count = 0;
+        for index in 0..page.writes.len() {
+            if byte_count >= byte_limit {
+                page.to = page.writes[index].commit_ts.previous();
+                page.writes.truncate(index);
+                break;
+            }
+            add_old_values(Arc::make_mut(&mut page.writes[index]), self.engine)?;
+            byte_count += page.writes[index].count_bytes();
+        }
+        Ok(byte_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::feed::FeedFilter;
+    use torpor_proto::placement::CollectionPoint;
+    use torpor_proto::txn::Mutation;
+
+    use super::*;
+    use crate::engine::{MemoryEngine, WriteBatch};
+
+    /// One key is written at timestamps 10, 20 and 30, each time with the timestamp as its value.
+    fn create_engine() -> MemoryEngine {
+        let writes = [10, 20, 30].map(|ts: u64| {
+            let mutations = vec![Mutation::Put { key: "k".into(), value: ts.to_string().into() }];
+            Arc::new(CommittedWrite::new(Timestamp(ts), Default::default(), mutations))
+        });
+        let engine = MemoryEngine::default();
+        engine.write(WriteBatch { writes: writes.into(), ..WriteBatch::default() });
+        engine
+    }
+
+    /// Reads `(from, 40]` with old values, for writes that a replica still has in memory.
+    fn read_old_values(engine: &MemoryEngine, from: u64, byte_limit: usize) -> CatchUpResult {
+        let (range, from, to) = (KeyRange::default(), Timestamp(from), Timestamp(40));
+        let filter = FeedFilter { has_old_values: true, ..FeedFilter::default() };
+        let page = create_engine().read_changes(&range, filter.shard, from, to, usize::MAX);
+        let selection = Arc::new(Selection { ranges: vec![range.clone()], filter });
+        let (region, recent_writes) = (RegionId(1), Some(page.writes));
+        let intervals =
+            vec![Interval { region, range, from, to, newest_commit_ts: to, recent_writes }];
+        let (subscription, token) = (SubscriptionId(1), Token(1));
+        CatchUp { subscription, token, selection, intervals, byte_limit }.run(engine)
+    }
+
+    fn list_old_values(result: &CatchUpResult) -> Vec<Option<&[u8]>> {
+        let writes = result.batches[0].writes.iter();
+        writes.map(|write| write.get_old_value(b"k").map(|value| &value[..])).collect()
+    }
+
+    #[test]
+    fn old_value_at_the_collection_point_is_read_and_one_below_it_is_refused() {
+        let engine = create_engine();
+        let history_ts = Timestamp(25);
+        engine.raise_collection_point(CollectionPoint { history_ts, first_try_ms: 0 });
+        assert_eq!(list_old_values(&read_old_values(&engine, 25, 1 << 20)), [Some(&b"20"[..])]);
+        let result = read_old_values(&engine, 15, 1 << 20);
+        assert!(result.batches.is_empty());
+        assert!(matches!(result.dropped[..], [(_, Error::TooOld(_))]));
+    }
+
+    #[test]
+    fn batch_that_exceeds_the_byte_limit_ends_below_its_first_omitted_write() {
+        let result = read_old_values(&create_engine(), 0, 1);
+        assert_eq!(list_old_values(&result), [None]);
+        assert_eq!((result.batches[0].to, result.has_more), (Timestamp(19), true));
+    }
 }

@@ -2,7 +2,9 @@
 //! the resolved timestamp, and only when the consumer polls.
 
 mod catch_up;
+mod history_size;
 mod recent_writes;
+mod selection;
 mod subscription;
 
 use std::collections::BTreeMap;
@@ -16,7 +18,9 @@ use torpor_proto::request::Response;
 use torpor_proto::{Error, MonotonicTime, RegionId};
 
 pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
+pub(crate) use self::history_size::count_history_bytes;
 pub(crate) use self::recent_writes::RecentWrites;
+use self::selection::Selection;
 use self::subscription::{PollState, Source, Subscription};
 use crate::Counter;
 use crate::io::Token;
@@ -51,7 +55,8 @@ impl Feeds {
                 let message = format!("the store already serves {MAX_SUBSCRIPTIONS} feeds");
                 return Err(Error::Overloaded(message));
             }
-            self.subscriptions.insert(id, Subscription::new(mem::take(&mut poll.ranges), now));
+            let (ranges, filter) = (mem::take(&mut poll.ranges), mem::take(&mut poll.filter));
+            self.subscriptions.insert(id, Subscription::new(Selection { ranges, filter }, now));
         }
         let is_expected = |subscription: &&mut Subscription| {
             subscription.next_sequence == poll.sequence
@@ -130,11 +135,11 @@ impl Worker {
             return context.send_frame(id, token);
         }
         subscription.poll_state = PollState::AwaitingCatchUp;
-        let ranges = Arc::clone(&subscription.ranges);
+        let selection = Arc::clone(&subscription.selection);
         context.run_task(Job::CatchUp(CatchUp {
             subscription: id,
             token,
-            ranges,
+            selection,
             intervals,
             byte_limit,
         }));

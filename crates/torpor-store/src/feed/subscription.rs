@@ -9,9 +9,10 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId, RegionSubscription};
 use torpor_proto::placement::CollectionPoint;
-use torpor_proto::{Epoch, Error, KeyRange, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{Epoch, Error, MonotonicTime, RegionId, Timestamp};
 
-use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS, select_writes};
+use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
+use super::selection::Selection;
 use crate::StoreConfig;
 use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
@@ -49,7 +50,7 @@ pub(super) struct Source<'a> {
 }
 
 pub(super) struct Subscription {
-    pub ranges: Arc<[KeyRange]>,
+    pub selection: Arc<Selection>,
     pub next_sequence: u64,
     pub last_poll_at: MonotonicTime,
     pub poll_state: PollState,
@@ -64,9 +65,9 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(ranges: Vec<KeyRange>, now: MonotonicTime) -> Self {
+    pub fn new(selection: Selection, now: MonotonicTime) -> Self {
         Self {
-            ranges: ranges.into(),
+            selection: Arc::new(selection),
             next_sequence: 0,
             last_poll_at: now,
             poll_state: PollState::Answered,
@@ -141,17 +142,26 @@ impl Subscription {
                 break;
             }
             let (region, range) = (replica.get_region_id(), &replica.state.descriptor.range);
-            match replica.get_awake().and_then(|awake| awake.recent_writes.list_writes(from, to)) {
-                Some(writes) => {
-                    let writes = select_writes(writes, range, &self.ranges);
+            let recent_writes = (replica.get_awake())
+                .and_then(|awake| awake.recent_writes.list_writes(from, to))
+                .map(|writes| self.selection.select_writes(writes, range));
+            match recent_writes {
+                Some(writes) if writes.is_empty() || !self.selection.filter.has_old_values => {
                     let batch_bytes = writes.iter().map(|write| write.count_bytes()).sum();
                     remaining_bytes = remaining_bytes.saturating_sub(batch_bytes);
                     self.advance_cursor(FeedBatch { region, from, to, writes });
                 }
-                None => {
+                _ => {
                     let (range, newest_commit_ts) =
                         (range.clone(), replica.state.summary.newest_commit_ts);
-                    intervals.push(Interval { region, range, from, to, newest_commit_ts });
+                    intervals.push(Interval {
+                        region,
+                        range,
+                        from,
+                        to,
+                        newest_commit_ts,
+                        recent_writes,
+                    });
                 }
             }
         }

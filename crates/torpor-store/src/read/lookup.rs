@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
+use torpor_proto::feed::Shard;
 use torpor_proto::limits::{MAX_READ_BYTES, MAX_READ_KEYS};
 use torpor_proto::read::{ReadResponse, ReadTarget, Row};
-use torpor_proto::txn::Mutation;
+use torpor_proto::txn::{Mutation, TxnHeader};
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 
 use crate::engine::{Engine, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
 const MAX_VISITED_KEYS: usize = 100_000;
+/// Selecting a key by shard costs a get, which takes as long as this many steps of a scan.
+const SHARD_LOOKUP_COST: usize = 4;
 /// A read of more keys always goes to a task, so that it does not delay the worker.
 const MAX_INLINE_KEYS: usize = 16;
 
@@ -62,10 +65,20 @@ impl Lookup {
         self.read_ts.unwrap_or(Timestamp::MAX)
     }
 
+    fn get_shard(&self) -> Shard {
+        match self.target {
+            ReadTarget::Scan { shard, .. } => shard,
+            ReadTarget::Keys(_) => Shard::ALL,
+        }
+    }
+
     /// At most one lock writes a key at a time, so no key is added twice.
-    pub fn add_committed(&mut self, mutation: &Mutation, commit_ts: Timestamp) {
+    pub fn add_committed(&mut self, mutation: &Mutation, header: &TxnHeader, commit_ts: Timestamp) {
         if commit_ts <= self.get_upper_ts() {
-            let version = Version { commit_ts, value: mutation.value().cloned() };
+            // Another shard's version reads as a deletion, so that it hides the older ones.
+            let value =
+                mutation.value().filter(|_| self.get_shard().contains(header.partition_hash));
+            let version = Version { commit_ts, value: value.cloned() };
             self.overlay.insert(mutation.key().clone(), version);
         }
     }
@@ -88,7 +101,7 @@ impl Lookup {
                 let Ok(response) = self.read_keys(keys, get);
                 response
             }
-            ReadTarget::Scan { range, is_reverse, row_limit } => {
+            ReadTarget::Scan { range, is_reverse, row_limit, .. } => {
                 self.scan(engine, range, *is_reverse, *row_limit as usize)
             }
         };
@@ -141,7 +154,14 @@ impl Lookup {
         if !is_reverse {
             overlay.reverse();
         }
-        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
+        let shard = self.get_shard();
+        engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, mut version| {
+            if shard != Shard::ALL {
+                page.visited_count += SHARD_LOOKUP_COST;
+                // A collected version has no hash, and `check_response` then refuses the read.
+                let hash = engine.get_partition_hash(&key, version.commit_ts);
+                version.value.take_if(|_| !hash.is_some_and(|hash| shard.contains(hash)));
+            }
             let is_before =
                 |(next, _): &mut (Key, _)| if is_reverse { *next > key } else { *next < key };
             while let Some((earlier_key, earlier_version)) = overlay.pop_if(is_before) {

@@ -194,7 +194,7 @@ impl Worker {
             Some(Decision::Committed(commit_ts)) if commit_ts >= lock.min_commit_ts => {
                 context.counters.increment(Counter::ReadsThroughLocks);
                 for mutation in select_mutations(&lock.content.mutations, &read.lookup.target) {
-                    read.lookup.add_committed(mutation, commit_ts);
+                    read.lookup.add_committed(mutation, &lock.content.header, commit_ts);
                 }
             }
             Some(Decision::Committed(_) | Decision::Aborted | Decision::Undecided { .. }) => {}

@@ -59,13 +59,8 @@ impl Lock {
             return None;
         }
         let LockContent { header, first_try_ms, anchor_key, mutations, .. } = &*self.content;
-        let write = (!mutations.is_empty()).then(|| {
-            Arc::new(CommittedWrite {
-                commit_ts,
-                header: header.clone(),
-                mutations: mutations.clone(),
-            })
-        });
+        let write = (!mutations.is_empty())
+            .then(|| Arc::new(CommittedWrite::new(commit_ts, header.clone(), mutations.clone())));
         let record = anchor_key.clone().map(|anchor_key| RetryRecord {
             key: RetryKey { anchor_key, id: header.id, first_try_ms: *first_try_ms },
             recorded_ts: commit_ts,

@@ -124,7 +124,7 @@ impl Proposer<'_> {
             return self.append_record(token, key, outcome, commit_ts);
         }
         let Txn { header, first_try_ms, mutations, .. } = txn;
-        let write = Arc::new(CommittedWrite { commit_ts, header, mutations });
+        let write = Arc::new(CommittedWrite::new(commit_ts, header, mutations));
         let record = RetryRecord { key, recorded_ts: commit_ts, outcome: outcome.clone() };
         let index = self.append(&Command::Write { write: Arc::clone(&write), first_try_ms });
         let effects = Effects::for_commit(commit_ts, Some(write), Some(record));

@@ -1,5 +1,6 @@
 //! Validation against the state at the end of the leader's log: the unapplied entries over the engine.
 
+use torpor_proto::feed::Shard;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::txn::{
     Condition, Expected, Outcome, ReadSet, RetryKey, Txn, find_mutation, slice_mutations,
@@ -104,7 +105,7 @@ impl Proposer<'_> {
 
     fn has_stored_changes(&self, span: &KeyRange, mut from: Timestamp, to: Timestamp) -> bool {
         while from < to {
-            let page = self.context.engine.read_changes(span, from, to, 1);
+            let page = self.context.engine.read_changes(span, Shard::ALL, from, to, 1);
             if !page.writes.is_empty() {
                 return true;
             }

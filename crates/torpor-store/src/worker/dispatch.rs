@@ -18,6 +18,9 @@ impl Worker {
     pub(super) fn handle_request(&mut self, token: Token, request: RegionRequest) {
         let context = &mut self.context;
         context.pending_request_count += 1;
+        if let RegionOperation::MeasureHistory(timestamps) = request.operation {
+            return context.measure_history(token, timestamps);
+        }
         let Some(replica) = self.replicas.get_mut(&request.region) else {
             return context.reply(token, Err(Error::StaleRoute(request.region)));
         };
@@ -43,6 +46,7 @@ impl Worker {
             RegionOperation::Resolve { attempt, epoch, commit_ts } => {
                 replica.resolve_lock(token, attempt, epoch, commit_ts, context);
             }
+            RegionOperation::MeasureHistory(_) => unreachable!("it needs no replica"),
         }
     }
 

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
-use torpor_client::{Error, Key};
+use torpor_client::{Error, Key, Mutation};
 use torpor_proto::limits::check_key;
 
 use crate::bulk::show_progress;
-use crate::client_args::ClientArgs;
+use crate::client_args::{ClientArgs, WriteArgs};
 use crate::output::{print_json, print_line};
 use crate::parse::create_bytes_parser;
 
@@ -15,11 +15,13 @@ pub struct Args {
     #[arg(value_parser = create_bytes_parser(), required_unless_present = "prefix")]
     key: Option<Key>,
     /// Delete every key that begins with this, in many transactions
-    #[arg(long, value_parser = create_bytes_parser(), conflicts_with = "key")]
+    #[arg(long, value_parser = create_bytes_parser(), conflicts_with_all = ["key", "partition_key"])]
     prefix: Option<Key>,
     /// Confirm --prefix
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    write: WriteArgs,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -30,7 +32,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let key = args.key.unwrap_or_default();
     check_key(&key)?;
-    let commit_ts = args.client.connect().await?.delete(key).await?;
+    let commit_ts =
+        args.write.write(&args.client.connect().await?, Mutation::Delete { key }).await?;
     super::put::print_commit(commit_ts, args.client.json)
 }
 
@@ -41,7 +44,9 @@ async fn delete_prefix(prefix: &[u8], args: &Args) -> Result<()> {
             format!("this deletes every key that begins with \"{prefix}\"; confirm it with --yes");
         return Err(Error::InvalidArgument(message).into());
     }
-    let mut key_counts = std::pin::pin!(args.client.connect().await?.delete_prefix(prefix)?);
+    let client =
+        args.client.connect().await?.with_origin(args.write.origin.clone().unwrap_or_default());
+    let mut key_counts = std::pin::pin!(client.delete_prefix(prefix)?);
     let deleted_count = show_progress(async |progress| {
         const INTERRUPTION: &str = "some keys may remain; run the command again";
         progress.start_stage("Deleting", None);

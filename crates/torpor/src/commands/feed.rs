@@ -2,24 +2,29 @@
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use torpor_api::feed::{convert_feed, parse_feed_request};
+use torpor_api::feed::{FeedFormat, convert_feed};
+use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
+use torpor_api::v1;
 use torpor_api::v1::feed_event::Event;
-use torpor_api::v1::{self, feed_request};
-use torpor_client::{Checkpoint, Key, Timestamp};
+use torpor_client::{Delivery, FeedOptions, FeedStart, Key, KeyRange, NamedShard, Timestamp};
 
+use super::named_feed;
 use crate::client_args::ClientArgs;
 use crate::format::JsonObject;
 use crate::output::print_bytes;
 use crate::parse::{create_bytes_parser, parse_timestamp};
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    command: Option<named_feed::Command>,
     /// Only keys that begin with this; can be repeated [default: every key]
     #[arg(long = "prefix", value_parser = create_bytes_parser(), value_name = "PREFIX")]
     prefixes: Vec<Key>,
     /// Start after this timestamp, RFC 3339 time or checkpoint [default: now]
     #[arg(long, value_parser = parse_start, value_name = "TS")]
-    from: Option<feed_request::From>,
+    from: Option<FeedStart>,
     /// Exit after the changes up to and including this timestamp or RFC 3339 time
     #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
     until: Option<Timestamp>,
@@ -29,43 +34,74 @@ pub struct Args {
     /// Print resolved timestamps for groups of regions, so that an idle region prints nothing
     #[arg(long, requires = "per_region")]
     compact: bool,
+    /// Begin with the rows that exist at the start
+    #[arg(long)]
+    initial_scan: bool,
+    /// Print each change's previous value
+    #[arg(long)]
+    old_values: bool,
+    /// Leave out the transactions with this origin; can be repeated
+    #[arg(long = "skip-origin", value_parser = create_bytes_parser(), value_name = "TAG")]
+    skipped_origins: Vec<Key>,
+    /// Consume this named feed from its acknowledged checkpoint, and fence its previous consumer
+    #[arg(long, conflicts_with_all = ["prefixes", "per_region", "initial_scan"])]
+    name: Option<String>,
+    /// The shard to consume, if the named feed has several
+    #[arg(long, requires = "name", value_name = "INDEX")]
+    shard: Option<u32>,
+    /// Acknowledge each checkpoint once it is printed; a reader that fails then loses lines
+    #[arg(long, requires = "name")]
+    auto_ack: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
 
-fn parse_start(text: &str) -> Result<feed_request::From, String> {
-    match parse_timestamp(text) {
-        Ok(timestamp) => Ok(feed_request::From::FromTs(timestamp.0)),
-        Err(_) if text.parse::<Checkpoint>().is_ok() => {
-            Ok(feed_request::From::FromCheckpoint(text.into()))
-        }
-        Err(cause) => Err(format!("{cause}, or the checkpoint of a resolved line")),
-    }
+pub(super) fn parse_start(text: &str) -> Result<FeedStart, String> {
+    parse_timestamp(text).map(FeedStart::After).or_else(|cause| {
+        let checkpoint = text.parse().map(FeedStart::Checkpoint);
+        checkpoint.map_err(|_| format!("{cause}, or the checkpoint of a resolved line"))
+    })
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let delivery = match (args.per_region, args.compact) {
-        (false, _) => v1::Delivery::Ordered,
-        (true, false) => v1::Delivery::PerRegion,
-        (true, true) => v1::Delivery::PerRegionCompact,
+    if let Some(command) = args.command {
+        return named_feed::run(command).await;
+    }
+    let format = FeedFormat {
+        delivery: match (args.per_region, args.compact) {
+            (false, _) => v1::Delivery::Ordered,
+            (true, false) => v1::Delivery::PerRegion,
+            (true, true) => v1::Delivery::PerRegionCompact,
+        },
+        until_ts: args.until.unwrap_or(Timestamp::MAX),
     };
-    let (options, mut format) = parse_feed_request(v1::FeedRequest {
-        prefixes: args.prefixes,
-        from: args.from,
-        delivery: delivery.into(),
-        ..v1::FeedRequest::default()
-    })?;
-    format.until_ts = args.until.unwrap_or(Timestamp::MAX);
-
-    let feed = args.client.connect().await?.subscribe(options).await?;
+    let options = FeedOptions {
+        ranges: args.prefixes.iter().map(|prefix| KeyRange::from_prefix(prefix)).collect(),
+        start: args.from.unwrap_or_default(),
+        delivery: if args.per_region { Delivery::PerRegion } else { Delivery::Ordered },
+        has_initial_scan: args.initial_scan,
+        has_old_values: args.old_values,
+        skipped_origins: args.skipped_origins,
+        named: args.name.clone().map(|name| NamedShard { name, shard_index: args.shard }),
+    };
+    let client = args.client.connect().await?;
+    let feed = client.subscribe(options).await?;
+    let (router, timeout) = (client.get_router().clone(), client.get_timeout());
+    let recorder = args.name.map(|name| DeliveryRecorder {
+        router,
+        name,
+        is_auto_ack: args.auto_ack,
+        timeout,
+    });
     let start = feed.get_checkpoint(feed.get_start_ts());
     let source =
         futures::stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
-    let mut batches = std::pin::pin!(convert_feed(source, start, format)?);
+    let mut batches =
+        std::pin::pin!(record_delivery(convert_feed(source, start, format)?, recorder));
     while let Some(events) = batches.try_next().await? {
         let mut output = Vec::new();
         for event in events {
-            format_event(event).append_line(&mut output);
+            format_event(event, args.old_values).append_line(&mut output);
         }
         // This blocks only the main thread. The runtime's workers keep polling the stores.
         print_bytes(&output)?;
@@ -73,20 +109,35 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn format_event(event: Event) -> JsonObject {
+fn format_event(event: Event, has_old_values: bool) -> JsonObject {
     let start_line = |kind: &str| JsonObject::default().add("type", kind);
     match event {
         Event::Txn(txn) => {
             let changes = txn.changes.iter().map(|change| {
-                JsonObject::default()
+                let object = JsonObject::default()
                     .add_bytes("key", Some(&change.key))
-                    .add_bytes("value", change.value.as_deref())
+                    .add_bytes("value", change.value.as_deref());
+                match has_old_values {
+                    true => object.add_bytes("old_value", change.old_value.as_deref()),
+                    false => object,
+                }
             });
-            start_line("txn")
+            let mut line = start_line("txn")
                 .add_timestamp("commit_ts", txn.commit_ts)
-                .add("id", format!("{:x}", txn.id))
-                .add_list("changes", changes)
+                .add("id", format!("{:x}", txn.id));
+            if !txn.origin.is_empty() {
+                line = line.add_bytes("origin", Some(&txn.origin));
+            }
+            line.add_list("changes", changes)
         }
+        Event::Row(row) => start_line("row")
+            .add_bytes("key", Some(&row.key))
+            .add_bytes("value", row.value.as_deref())
+            .add_timestamp("commit_ts", row.commit_ts),
+        Event::ScanProgress(progress) => start_line("scan_progress")
+            .add("ts", progress.ts.to_string())
+            .add("checkpoint", progress.checkpoint)
+            .add("complete", progress.complete),
         Event::Resolved(resolved) => start_line("resolved")
             .add("ts", resolved.ts.to_string())
             .add("checkpoint", resolved.checkpoint),

@@ -11,6 +11,7 @@ pub mod feed;
 pub mod get;
 pub mod import;
 pub mod init;
+mod named_feed;
 pub mod node;
 pub mod operation_scenario;
 pub mod placement;

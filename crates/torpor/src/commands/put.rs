@@ -4,10 +4,10 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use torpor_client::{Key, Timestamp, Value};
+use torpor_client::{Key, Mutation, Timestamp, Value};
 use torpor_proto::limits::{MAX_VALUE_BYTES, check_key};
 
-use crate::client_args::ClientArgs;
+use crate::client_args::{ClientArgs, WriteArgs};
 use crate::format::{JsonObject, describe_timestamp};
 use crate::output::{print_json, print_line};
 use crate::parse::{create_bytes_parser, read_bounded};
@@ -23,6 +23,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with = "value")]
     value_file: Option<PathBuf>,
     #[command(flatten)]
+    write: WriteArgs,
+    #[command(flatten)]
     client: ClientArgs,
 }
 
@@ -32,7 +34,10 @@ pub async fn run(args: Args) -> Result<()> {
         Some(path) => read_value(path)?.into(),
         None => args.value.unwrap_or_default(),
     };
-    let commit_ts = args.client.connect().await?.put(args.key, value).await?;
+    let commit_ts = args
+        .write
+        .write(&args.client.connect().await?, Mutation::Put { key: args.key, value })
+        .await?;
     print_commit(commit_ts, args.client.json)
 }
 

@@ -7,10 +7,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Deserializer};
 use torpor_api::v1;
-use torpor_client::{Condition, Error, Expected, Key, Mutation, Timestamp};
+use torpor_client::{CommitRequest, Condition, Error, Expected, Key, Mutation, Timestamp};
 use torpor_proto::limits::MAX_TXN_BYTES;
 
-use crate::client_args::ClientArgs;
+use crate::client_args::{ClientArgs, WriteArgs};
 use crate::format::JsonObject;
 use crate::output::{print_json, print_notice};
 use crate::parse::read_bounded;
@@ -24,8 +24,11 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
   {"conditions": [{"key": "a", "value": "1"}], "mutations": [{"put": "a", "value": "2"}, {"delete": "b"}]}
 
 A condition tests a key's "value" (null for absent) or its "commit_ts". For binary data, use
-"key_base64", "value_base64", "put_base64" and "delete_base64". The output is always JSON."#)]
+"key_base64", "value_base64", "put_base64" and "delete_base64". The object can also have an "origin"
+and a "partition_key". The output is always JSON."#)]
 pub struct Args {
+    #[command(flatten)]
+    write: WriteArgs,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -35,8 +38,8 @@ pub async fn run(args: Args) -> Result<()> {
         print_notice("reading a transaction as JSON from standard input; end it with Ctrl-D");
     }
     let input = read_bounded(std::io::stdin(), "the transaction's JSON", MAX_INPUT_BYTES)?;
-    let (conditions, mutations) = parse_txn(&input)?;
-    let outcome = args.client.connect().await?.commit(conditions, mutations).await?;
+    let request = parse_txn(&input)?;
+    let outcome = args.write.commit(&args.client.connect().await?, request).await?;
 
     let response = v1::CommitResponse::try_from(outcome)?;
     let result = JsonObject::default().add("committed", response.committed);
@@ -51,15 +54,18 @@ pub async fn run(args: Args) -> Result<()> {
     })
 }
 
-fn parse_txn(input: &[u8]) -> Result<(Vec<Condition>, Vec<Mutation>), Error> {
+fn parse_txn(input: &[u8]) -> Result<CommitRequest, Error> {
     let input = input.strip_prefix(BYTE_ORDER_MARK).unwrap_or(input);
     let txn: TxnJson = serde_json::from_slice(input).map_err(|error| {
         Error::InvalidArgument(format!("malformed transaction JSON on standard input: {error}"))
     })?;
-    Ok((
-        convert_list("conditions", txn.conditions, ConditionJson::into_condition)?,
-        convert_list("mutations", txn.mutations, MutationJson::into_mutation)?,
-    ))
+    Ok(CommitRequest {
+        conditions: convert_list("conditions", txn.conditions, ConditionJson::into_condition)?,
+        mutations: convert_list("mutations", txn.mutations, MutationJson::into_mutation)?,
+        origin: txn.origin.unwrap_or_default().into(),
+        partition_key: txn.partition_key.map(Key::from),
+        ..CommitRequest::default()
+    })
 }
 
 fn convert_list<T, U>(
@@ -78,6 +84,8 @@ fn convert_list<T, U>(
 struct TxnJson {
     conditions: Option<Vec<ConditionJson>>,
     mutations: Option<Vec<MutationJson>>,
+    origin: Option<String>,
+    partition_key: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -85,8 +85,10 @@ async fn concurrent_imports_and_prefix_delete_put_each_row_in_the_feed_once() {
     let mut stub = TorporClient::new(open_channel(&cluster, 0).await);
     let status = stub.delete_prefix(v1::DeletePrefixRequest::default()).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::InvalidArgument);
-    let response =
-        stub.delete_prefix(v1::DeletePrefixRequest { prefix: "b/".into() }).await.unwrap();
+    let response = stub
+        .delete_prefix(v1::DeletePrefixRequest { prefix: "b/".into(), ..Default::default() })
+        .await
+        .unwrap();
     let responses: Vec<_> = response.into_inner().try_collect().await.unwrap();
     assert_eq!(responses.last().unwrap().deleted_count, 2500);
 

@@ -6,11 +6,11 @@ use serde_json::{Value, json};
 
 use crate::harness::{Output, REGION_COUNT, RunningCommand, TestCluster, parse_timestamp};
 
-fn filter_lines<'a>(lines: &'a [Value], kind: &str) -> Vec<&'a Value> {
+pub fn filter_lines<'a>(lines: &'a [Value], kind: &str) -> Vec<&'a Value> {
     lines.iter().filter(|line| line["type"] == kind).collect()
 }
 
-fn list_changes(lines: &[Value]) -> Value {
+pub fn list_changes(lines: &[Value]) -> Value {
     filter_lines(lines, "txn").iter().map(|txn| txn["changes"].clone()).collect()
 }
 

@@ -99,7 +99,7 @@ async fn commit_checks_conditions_and_read_set_and_is_safe_to_resend() {
     let read_set = Some(v1::ReadSet { read_ts: snapshot.read_ts, keys, ranges: vec![] });
     let request = v1::CommitRequest { read_set, ..build_commit([build_put("c1", "derived")]) };
     assert!(stub.commit(request.clone()).await.unwrap().into_inner().committed);
-    stub.delete(v1::DeleteRequest { key: "d1".into(), identity: None }).await.unwrap();
+    stub.delete(v1::DeleteRequest { key: "d1".into(), ..Default::default() }).await.unwrap();
     assert_error(stub.commit(request).await, Code::Aborted, "conflict");
 }
 
@@ -138,8 +138,11 @@ async fn batch_answers_each_operation_and_feed_delivers_the_writes() {
 
     let mut operations = vec![v1::Operation { id: 0, request: None }];
     operations.extend((1..=1000).map(|id| {
-        let put =
-            v1::PutRequest { key: format!("b{id}").into(), value: "v".into(), identity: None };
+        let put = v1::PutRequest {
+            key: format!("b{id}").into(),
+            value: "v".into(),
+            ..Default::default()
+        };
         v1::Operation { id, request: Some(operation::Request::Put(put)) }
     }));
     let responses = stub.batch(stream::iter([v1::BatchRequest { operations }])).await.unwrap();
@@ -175,7 +178,7 @@ async fn refused_requests_have_stable_codes_and_change_nothing() {
     let unknown_kind = build_commit([build_put("a1", "v"), v1::Mutation { kind: None }]);
     assert_error(stub.commit(unknown_kind).await, Code::InvalidArgument, "invalid_argument");
     let oversized =
-        v1::PutRequest { key: "a1".into(), value: vec![0; 9 << 20].into(), identity: None };
+        v1::PutRequest { key: "a1".into(), value: vec![0; 9 << 20].into(), ..Default::default() };
     assert_error(stub.put(oversized).await, Code::InvalidArgument, "too_large");
     assert_error(
         stub.get(v1::GetRequest::default()).await,

@@ -106,6 +106,14 @@ impl Frontier {
         self.holders.get_minimum().expect("every subscribed key has a holder")
     }
 
+    /// Yields the ranges that hold the minimum back. It visits every span.
+    pub fn list_lowest_ranges(&self) -> impl Iterator<Item = KeyRange> {
+        let minimum = self.get_minimum();
+        let spans = self.spans.list_ids().filter(move |id| self.get_resolved_ts(*id) == minimum);
+        let gaps = self.gaps.values().filter(move |gap| gap.resolved_ts == minimum);
+        spans.map(|id| self.spans[id].get_range()).chain(gaps.map(|gap| gap.range.clone()))
+    }
+
     pub fn get_newest_ts(&self) -> Timestamp {
         self.newest_ts
     }

@@ -73,7 +73,8 @@ impl Frontier {
     ) -> Option<Arc<CommittedWrite>> {
         for floor in self.floors.get(&id).into_iter().flatten() {
             if write.commit_ts <= floor.resolved_ts {
-                let mutations = &mut Arc::make_mut(&mut write).mutations;
+                let CommittedWrite { mutations, old_values, .. } = Arc::make_mut(&mut write);
+                old_values.retain(|(key, _)| !floor.range.contains(key));
                 mutations.retain(|mutation| !floor.range.contains(mutation.key()));
             }
         }

@@ -148,6 +148,10 @@ impl SpanTable {
         self.spans[id.0 as usize].as_ref()
     }
 
+    pub fn list_ids(&self) -> impl Iterator<Item = SpanId> {
+        (0..self.spans.len() as u32).map(SpanId).filter(|id| self.get(*id).is_some())
+    }
+
     pub fn find_region(&self, region: RegionId) -> Option<SpanId> {
         self.by_region.get(&region).copied()
     }

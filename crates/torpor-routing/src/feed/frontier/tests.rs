@@ -25,6 +25,7 @@ fn create_frontier() -> Frontier {
 
 fn build_poll(frontier: &mut Frontier) -> FeedPoll {
     let mut poll = FeedPoll {
+        filter: Default::default(),
         subscription: SubscriptionId(1),
         sequence: 1,
         ranges: Vec::new(),

@@ -187,6 +187,7 @@ impl Model {
         let descriptor = self.find_replica(store, region).ok_or(Error::StaleRoute(region))?;
         let (range, leader) = (&descriptor.range, descriptor.voters[0].store);
         match operation {
+            RegionOperation::MeasureHistory(_) => panic!("the mock has no named feeds"),
             RegionOperation::Read(read) if read.target.is_within(range) => {
                 Ok(Response::Read(self.serve_read(store, read)))
             }
@@ -285,7 +286,7 @@ impl Model {
     }
 
     pub fn apply_txn(&mut self, Txn { header, mutations, .. }: Txn, commit_ts: Timestamp) {
-        self.writes.push(CommittedWrite { commit_ts, header, mutations });
+        self.writes.push(CommittedWrite::new(commit_ts, header, mutations));
     }
 
     /// The model's locks block nothing, so a test runs no conflicting transactions at one time.

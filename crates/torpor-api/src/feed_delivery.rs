@@ -1,0 +1,74 @@
+//! Tells the cluster how far a named feed's events have been delivered, in the `Feed` call and in
+//! `torpor feed`.
+
+use std::time::Duration;
+
+use futures::{Stream, StreamExt};
+use tokio::time::Instant;
+use torpor_proto::Error;
+use torpor_routing::{Checkpoint, Network, Router};
+
+use crate::v1::feed_event::Event;
+
+const AUTO_ACK_INTERVAL: Duration = Duration::from_millis(200);
+/// An acknowledgement that takes longer is left to the next one, so that events keep flowing.
+const AUTO_ACK_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct DeliveryRecorder<N> {
+    pub router: Router<N>,
+    pub name: String,
+    pub is_auto_ack: bool,
+    /// Of the last request, which is made when the feed ends.
+    pub timeout: Duration,
+}
+
+/// Passes `source` through. An item counts as delivered once the next one is requested.
+pub fn record_delivery<N: Network, S: Stream<Item = Result<Vec<Event>, Error>>>(
+    source: S,
+    recorder: Option<DeliveryRecorder<N>>,
+) -> impl Stream<Item = Result<Vec<Event>, Error>> {
+    let state = (Box::pin(source), recorder, None::<Checkpoint>, Instant::now());
+    futures::stream::try_unfold(state, async |(mut source, recorder, delivered, mut ack_time)| {
+        if let (Some(recorder), Some(checkpoint)) = (&recorder, &delivered)
+            && recorder.is_auto_ack
+            && Instant::now() >= ack_time
+        {
+            let (router, name) = (&recorder.router, &recorder.name);
+            let result = router.acknowledge_feed(name, checkpoint, AUTO_ACK_TIMEOUT).await;
+            result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
+            ack_time = Instant::now() + AUTO_ACK_INTERVAL;
+        }
+        let Some(events) = source.next().await.transpose()? else {
+            // Stops the feed's own reports, which can be ahead of its end.
+            drop(source);
+            if let (Some(recorder), Some(checkpoint)) = (recorder, delivered) {
+                recorder.record_end(checkpoint).await?;
+            }
+            return Ok(None);
+        };
+        let checkpoint =
+            events.iter().rev().find_map(get_checkpoint).map(str::parse).transpose()?;
+        Ok(Some((events, (source, recorder, checkpoint.or(delivered), ack_time))))
+    })
+}
+
+impl<N: Network> DeliveryRecorder<N> {
+    async fn record_end(self, checkpoint: Checkpoint) -> Result<(), Error> {
+        let Self { router, name, is_auto_ack, timeout } = self;
+        if is_auto_ack {
+            router.acknowledge_feed(&name, &checkpoint, timeout).await?;
+        }
+        match router.report_feed_progress(&name, &checkpoint, AUTO_ACK_TIMEOUT).await {
+            Err(error) if !error.is_retryable() => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn get_checkpoint(event: &Event) -> Option<&str> {
+    match event {
+        Event::Resolved(resolved) => Some(&resolved.checkpoint),
+        Event::ScanProgress(progress) => Some(&progress.checkpoint),
+        _ => None,
+    }
+}

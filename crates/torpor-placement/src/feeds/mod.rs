@@ -1,0 +1,371 @@
+//! The named feeds, which hold the stores' collection point back.
+//!
+//! Invariant: the collection point is at or below `retained_ts` of every shard that has not failed.
+//! Both sides of it are checked when a log entry is *applied*: an update is refused if it needs
+//! history below the point, and a new point is lowered to the feeds. So no order of the two entries,
+//! and no leader change, can break it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::feed::Shard;
+use torpor_proto::limits::check_limit;
+use torpor_proto::named_feed::{
+    ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS, NamedFeed,
+    ShardState,
+};
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::{Error, Key, Timestamp};
+
+#[cfg(test)]
+mod tests;
+
+/// Far longer than a copy of a request can be delayed.
+const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
+
+/// The timestamps that a feed can be positioned at.
+#[derive(Clone, Copy)]
+pub(crate) struct History {
+    pub collection_point: CollectionPoint,
+    /// At least every issued timestamp, and replicated.
+    pub current_ts: Timestamp,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FeedTable {
+    feeds: BTreeMap<String, Arc<NamedFeed>>,
+    /// The `request_ts` of recent drops. A retried drop succeeds, and a delayed create does not.
+    drops: BTreeMap<String, Timestamp>,
+}
+
+pub(crate) enum Change {
+    Create(NamedFeed),
+    Drop(Timestamp),
+    /// Holds shard indexes, each with its new state.
+    SetShards(Vec<(usize, ShardState)>),
+}
+
+impl FeedTable {
+    pub fn list_feeds(&self) -> impl Iterator<Item = &NamedFeed> {
+        self.feeds.values().map(|feed| &**feed)
+    }
+
+    pub fn get_feed(&self, name: &str) -> Result<&NamedFeed, Error> {
+        self.feeds.get(name).map(|feed| &**feed).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "there is no feed named {name:?}; `torpor feed list` shows the feeds"
+            ))
+        })
+    }
+
+    /// Returns `None` if the table already reflects `update`.
+    pub fn plan_update(
+        &self,
+        name: &str,
+        update: &FeedUpdate,
+        history: History,
+    ) -> Result<Option<Change>, Error> {
+        let shards = match update {
+            FeedUpdate::Create { request_ts, definition, start_ts, allows_existing } => {
+                if self.is_created(name, *request_ts, definition, *allows_existing)? {
+                    return Ok(None);
+                }
+                check_limit("named feed count", self.feeds.len() + 1, MAX_FEEDS)?;
+                history.check_start(definition, *start_ts)?;
+                return Ok(Some(Change::Create(new_feed(
+                    name,
+                    *request_ts,
+                    definition,
+                    *start_ts,
+                ))));
+            }
+            FeedUpdate::Drop { request_ts } if self.is_dropped_since(name, *request_ts) => {
+                return Ok(None);
+            }
+            FeedUpdate::Drop { request_ts } => {
+                let feed = self.get_feed_as_of(name, *request_ts);
+                return feed.map(|_| Some(Change::Drop(*request_ts)));
+            }
+            FeedUpdate::Attach { request_ts, shard_index, start } => {
+                let feed = self.get_feed_as_of(name, *request_ts)?;
+                let consumer = identify_consumer(feed, *shard_index, *request_ts)?;
+                vec![plan_attachment(feed, consumer, start.as_ref(), history)?]
+            }
+            FeedUpdate::Acknowledge { consumer, position } => {
+                vec![plan_acknowledgement(self.get_feed(name)?, *consumer, position, history)?]
+            }
+            FeedUpdate::Seek { request_ts, shard_index, target } => {
+                let feed = self.get_feed_as_of(name, *request_ts)?;
+                plan_seek(feed, *request_ts, *shard_index, target, history)?
+            }
+        };
+        let current_shards = &self.get_feed(name)?.shards;
+        let has_changed = shards.iter().any(|(index, shard)| current_shards[*index] != *shard);
+        Ok(has_changed.then_some(Change::SetShards(shards)))
+    }
+
+    /// An update that has become invalid since it was proposed changes nothing.
+    pub fn apply_update(&mut self, name: String, update: &FeedUpdate, history: History) {
+        match self.plan_update(&name, update, history) {
+            Ok(Some(Change::Create(feed))) => drop(self.feeds.insert(name, Arc::new(feed))),
+            Ok(Some(Change::Drop(request_ts))) => {
+                self.feeds.remove(&name);
+                self.drops.insert(name, request_ts);
+            }
+            Ok(Some(Change::SetShards(shards))) => {
+                let feed = Arc::make_mut(self.feeds.get_mut(&name).expect("the plan has found it"));
+                shards.into_iter().for_each(|(index, shard)| feed.shards[index] = shard);
+            }
+            Ok(None) | Err(_) => {}
+        }
+    }
+
+    /// Fails the shards that exceed their `max_hold`, and lowers `point` to what the others hold.
+    pub fn limit_collection(
+        &mut self,
+        mut point: CollectionPoint,
+        current_ts: Timestamp,
+    ) -> CollectionPoint {
+        let oldest_drop_ts = current_ts.saturating_sub(DROP_RECORD_RETENTION);
+        self.drops.retain(|_, request_ts| *request_ts >= oldest_drop_ts);
+        for feed in self.feeds.values_mut() {
+            let NamedFeed { definition, shards, .. } = Arc::make_mut(feed);
+            for shard in shards.iter_mut().filter(|shard| shard.failed_ts.is_none()) {
+                if shard.retained_ts < get_hold_limit(definition, current_ts) {
+                    shard.failed_ts = Some(current_ts);
+                } else {
+                    point.history_ts = point.history_ts.min(shard.retained_ts);
+                }
+            }
+        }
+        point
+    }
+
+    /// A request that began before the feed was created was meant for an earlier one of that name.
+    fn get_feed_as_of(&self, name: &str, request_ts: Timestamp) -> Result<&NamedFeed, Error> {
+        Some(self.get_feed(name)?).filter(|feed| feed.created_ts < request_ts).ok_or_else(|| {
+            Error::InvalidArgument(format!("feed {name:?} was created after this request began"))
+        })
+    }
+
+    fn is_dropped_since(&self, name: &str, request_ts: Timestamp) -> bool {
+        self.drops.get(name).is_some_and(|drop_ts| *drop_ts >= request_ts)
+    }
+
+    fn is_created(
+        &self,
+        name: &str,
+        request_ts: Timestamp,
+        definition: &FeedDefinition,
+        allows_existing: bool,
+    ) -> Result<bool, Error> {
+        let problem = match self.feeds.get(name) {
+            None if self.is_dropped_since(name, request_ts) => "was dropped during this request",
+            None => return Ok(false),
+            Some(feed) if *feed.definition != *definition => {
+                "already exists, with another definition; drop it, or choose another name"
+            }
+            Some(feed) if feed.created_ts == request_ts || allows_existing => return Ok(true),
+            Some(_) => "already exists; consume it, or choose another name",
+        };
+        Err(Error::InvalidArgument(format!("feed {name:?} {problem}")))
+    }
+}
+
+impl History {
+    fn check_issued(self, timestamp: Timestamp) -> Result<(), Error> {
+        if timestamp > self.current_ts {
+            return Err(Error::InvalidArgument(format!(
+                "timestamp {timestamp} is in the future; the cluster's current timestamp is {}",
+                self.current_ts
+            )));
+        }
+        Ok(())
+    }
+
+    /// Checks that a feed with `definition` can hold the history above `start_ts`.
+    fn check_start(self, definition: &FeedDefinition, start_ts: Timestamp) -> Result<(), Error> {
+        self.check_issued(start_ts)?;
+        self.collection_point.check_history(start_ts)?;
+        let limit_ts = get_hold_limit(definition, self.current_ts);
+        if start_ts < limit_ts {
+            return Err(Error::TooOld(format!(
+                "timestamp {start_ts} is older than the feed's retain and max_hold allow, which \
+                 is {limit_ts}"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the lowest timestamp that a shard may hold.
+fn get_hold_limit(definition: &FeedDefinition, current_ts: Timestamp) -> Timestamp {
+    let limit = |max_hold| current_ts.saturating_sub(definition.retain + max_hold);
+    definition.max_hold.map_or(Timestamp::ZERO, limit)
+}
+
+fn new_feed(
+    name: &str,
+    created_ts: Timestamp,
+    definition: &Arc<FeedDefinition>,
+    start_ts: Timestamp,
+) -> NamedFeed {
+    let scan_key = definition.has_initial_scan.then(Key::new);
+    let shard = ShardState {
+        acknowledged: FeedPosition { timestamp: start_ts, scan_key },
+        retained_ts: start_ts,
+        session: created_ts,
+        is_attached: false,
+        seek_ts: created_ts,
+        failed_ts: None,
+    };
+    let shards = vec![shard; definition.shard_count as usize];
+    NamedFeed { name: name.into(), created_ts, definition: definition.clone(), shards }
+}
+
+/// Returns the shard with `shard_index`, or by default all shards.
+fn select_shards(feed: &NamedFeed, shard_index: Option<u32>) -> Result<Range<u32>, Error> {
+    let count = feed.definition.shard_count;
+    match shard_index {
+        None => Ok(0..count),
+        Some(index) if index < count => Ok(index..index + 1),
+        Some(index) => Err(Error::InvalidArgument(format!(
+            "feed {:?} has no shard {index}; its shards are 0 to {}",
+            feed.name,
+            count - 1
+        ))),
+    }
+}
+
+pub(crate) fn identify_consumer(
+    feed: &NamedFeed,
+    shard_index: Option<u32>,
+    session: Timestamp,
+) -> Result<ConsumerId, Error> {
+    let (indexes, count) = (select_shards(feed, shard_index)?, feed.definition.shard_count);
+    if indexes.len() > 1 {
+        return Err(Error::InvalidArgument(format!(
+            "feed {:?} has {count} shards; give the shard to consume, from 0 to {}",
+            feed.name,
+            count - 1
+        )));
+    }
+    Ok(ConsumerId { shard: Shard { index: indexes.start, count }, session })
+}
+
+/// One shard's checkpoint says nothing about another shard, which could skip changes by using it.
+fn check_target_shard(feed: &NamedFeed, index: u32, target: &FeedTarget) -> Result<(), Error> {
+    let count = feed.definition.shard_count;
+    match target.shard {
+        Some(shard) if shard != Shard::ALL && shard != (Shard { index, count }) => {
+            Err(Error::InvalidArgument(format!(
+                "the checkpoint is from shard {} of {}, so it does not apply to shard {index} of \
+                 {count} of feed {:?}",
+                shard.index, shard.count, feed.name
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the state of `consumer`'s shard, if that has neither failed nor another consumer.
+pub(crate) fn check_consumer(feed: &NamedFeed, consumer: ConsumerId) -> Result<&ShardState, Error> {
+    let (name, index) = (&feed.name, consumer.shard.index);
+    let shard = feed
+        .shards
+        .get(index as usize)
+        .filter(|shard| shard.is_attached && shard.session == consumer.session);
+    let shard = shard.ok_or_else(|| {
+        Error::Fenced(format!(
+            "the consumer that started at {} is fenced: shard {index} of feed {name:?} belongs to \
+             another consumer, or was repositioned by a seek",
+            consumer.session
+        ))
+    })?;
+    check_not_failed(feed, index).map(|()| shard)
+}
+
+fn check_not_failed(feed: &NamedFeed, index: u32) -> Result<(), Error> {
+    let shard = &feed.shards[index as usize];
+    let Some(failed_ts) = shard.failed_ts else { return Ok(()) };
+    Err(Error::TooOld(format!(
+        "shard {index} of feed {:?} failed at {failed_ts}: it exceeded its max-hold of {:?}, so the \
+         changes after its checkpoint at {} may have been collected; seek the feed to a timestamp \
+         within max-hold, or drop it",
+        feed.name,
+        feed.definition.max_hold.unwrap_or_default(),
+        shard.acknowledged.timestamp
+    )))
+}
+
+fn plan_attachment(
+    feed: &NamedFeed,
+    consumer: ConsumerId,
+    start: Option<&FeedTarget>,
+    history: History,
+) -> Result<(usize, ShardState), Error> {
+    let index = consumer.shard.index as usize;
+    if feed.shards[index].session >= consumer.session {
+        // This is a copy of the current consumer's request, or of a fenced one's.
+        return Ok((index, check_consumer(feed, consumer)?.clone()));
+    }
+    check_not_failed(feed, consumer.shard.index)?;
+    let mut shard = feed.shards[index].clone();
+    if let Some(start) = start {
+        check_target_shard(feed, consumer.shard.index, start)?;
+        if start.position.timestamp < shard.retained_ts {
+            history.check_start(&feed.definition, start.position.timestamp)?;
+            shard.retained_ts = start.position.timestamp;
+        }
+    }
+    (shard.session, shard.is_attached) = (consumer.session, true);
+    Ok((index, shard))
+}
+
+fn plan_acknowledgement(
+    feed: &NamedFeed,
+    consumer: ConsumerId,
+    position: &FeedPosition,
+    history: History,
+) -> Result<(usize, ShardState), Error> {
+    let mut shard = check_consumer(feed, consumer)?.clone();
+    history.check_issued(position.timestamp)?;
+    let retained_ts = position.timestamp.saturating_sub(feed.definition.retain);
+    shard.retained_ts = shard.retained_ts.max(retained_ts);
+    shard.acknowledged = shard.acknowledged.max(position.clone());
+    Ok((consumer.shard.index as usize, shard))
+}
+
+fn plan_seek(
+    feed: &NamedFeed,
+    request_ts: Timestamp,
+    shard_index: Option<u32>,
+    target: &FeedTarget,
+    history: History,
+) -> Result<Vec<(usize, ShardState)>, Error> {
+    let target_ts = target.position.timestamp;
+    let mut shards = Vec::new();
+    for index in select_shards(feed, shard_index)? {
+        let shard = &feed.shards[index as usize];
+        if shard.seek_ts >= request_ts {
+            continue;
+        }
+        check_target_shard(feed, index, target)?;
+        history.check_start(&feed.definition, target_ts)?;
+        // What a failed shard once held may be gone.
+        let held_ts = if shard.failed_ts.is_some() { target_ts } else { shard.retained_ts };
+        let new_state = ShardState {
+            acknowledged: target.position.clone(),
+            retained_ts: held_ts.clamp(target_ts.saturating_sub(feed.definition.retain), target_ts),
+            session: shard.session.max(request_ts),
+            is_attached: false,
+            seek_ts: request_ts,
+            failed_ts: None,
+        };
+        shards.push((index as usize, new_state));
+    }
+    Ok(shards)
+}

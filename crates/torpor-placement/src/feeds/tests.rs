@@ -1,0 +1,189 @@
+use torpor_proto::ErrorCode;
+
+use super::*;
+use crate::state::{Command, State};
+
+const NAME: &str = "billing";
+
+fn build_ts(seconds: u64) -> Timestamp {
+    Timestamp::from_physical_ms(seconds * 1000)
+}
+
+/// A state whose current timestamp is 1,000 s.
+struct Fixture {
+    state: State,
+    last_request_ts: Timestamp,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let state = State { timestamp_bound: build_ts(1000), ..State::default() };
+        Self { state, last_request_ts: build_ts(999) }
+    }
+
+    fn issue_request_ts(&mut self) -> Timestamp {
+        self.last_request_ts = self.last_request_ts.next();
+        self.last_request_ts
+    }
+
+    /// Applies `update` as a log entry, and returns what the leader then answers.
+    fn apply_update(&mut self, update: &FeedUpdate) -> Result<(), ErrorCode> {
+        self.state.apply_command(Command::UpdateFeed { name: NAME.into(), update: update.clone() });
+        let plan = self.state.feeds.plan_update(NAME, update, self.state.get_history());
+        plan.map(|change| assert!(change.is_none())).map_err(|error| error.get_code())
+    }
+
+    fn build_create(&mut self, start_s: u64, definition: FeedDefinition) -> FeedUpdate {
+        let (request_ts, start_ts) = (self.issue_request_ts(), build_ts(start_s));
+        let definition = Arc::new(definition);
+        FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: false }
+    }
+
+    fn create_feed(&mut self, start_s: u64, definition: FeedDefinition) -> Result<(), ErrorCode> {
+        let update = self.build_create(start_s, definition);
+        self.apply_update(&update)
+    }
+
+    fn attach_consumer(
+        &mut self,
+        shard: Shard,
+        start_s: Option<u64>,
+    ) -> Result<ConsumerId, ErrorCode> {
+        let request_ts = self.issue_request_ts();
+        let (shard_index, start) = (Some(shard.index), start_s.map(build_target));
+        self.apply_update(&FeedUpdate::Attach { request_ts, shard_index, start })?;
+        Ok(ConsumerId { shard, session: request_ts })
+    }
+
+    fn acknowledge_ts(&mut self, consumer: ConsumerId, seconds: u64) -> Result<(), ErrorCode> {
+        self.apply_update(&FeedUpdate::Acknowledge { consumer, position: build_ts(seconds).into() })
+    }
+
+    fn build_seek(&mut self, seconds: u64) -> FeedUpdate {
+        let (request_ts, target) = (self.issue_request_ts(), build_target(seconds));
+        FeedUpdate::Seek { request_ts, shard_index: None, target }
+    }
+
+    fn seek_feed(&mut self, seconds: u64) -> Result<(), ErrorCode> {
+        let update = self.build_seek(seconds);
+        self.apply_update(&update)
+    }
+
+    /// Applies a collection point, and returns the one that stores get, both in seconds.
+    fn collect_history(&mut self, seconds: u64) -> u64 {
+        let point = CollectionPoint { history_ts: build_ts(seconds), first_try_ms: 0 };
+        self.state.apply_command(Command::Collect(point));
+        self.state.store_collection_point.history_ts.physical_ms() / 1000
+    }
+
+    fn get_acknowledged_ts(&self) -> Timestamp {
+        self.state.feeds.get_feed(NAME).unwrap().shards[0].acknowledged.timestamp
+    }
+}
+
+fn build_target(seconds: u64) -> FeedTarget {
+    FeedTarget { position: build_ts(seconds).into(), shard: None }
+}
+
+#[test]
+fn either_order_of_a_create_and_a_collection_keeps_the_history_or_refuses_the_feed() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.create_feed(100, FeedDefinition::default()), Ok(()));
+    assert_eq!(fixture.collect_history(500), 100);
+
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.collect_history(500), 500);
+    assert_eq!(fixture.create_feed(100, FeedDefinition::default()), Err(ErrorCode::TooOld));
+    assert_eq!(fixture.state.feeds.list_feeds().count(), 0);
+}
+
+#[test]
+fn slowest_shard_and_retain_hold_the_point_and_bound_a_seek() {
+    let mut fixture = Fixture::new();
+    let retain = Duration::from_secs(50);
+    fixture
+        .create_feed(100, FeedDefinition { shard_count: 2, retain, ..Default::default() })
+        .unwrap();
+    let [first, second] =
+        [0, 1].map(|index| fixture.attach_consumer(Shard { index, count: 2 }, None).unwrap());
+    fixture.acknowledge_ts(first, 400).unwrap();
+    assert_eq!(fixture.collect_history(900), 100);
+    fixture.acknowledge_ts(second, 300).unwrap();
+    assert_eq!(fixture.collect_history(900), 250);
+    assert_eq!(fixture.seek_feed(249), Err(ErrorCode::TooOld));
+    assert_eq!(fixture.seek_feed(260), Ok(()));
+    assert_eq!(fixture.collect_history(900), 250);
+    assert_eq!(fixture.seek_feed(800), Ok(()));
+    assert_eq!(fixture.collect_history(900), 750);
+}
+
+#[test]
+fn consumer_that_starts_below_the_checkpoint_holds_its_history_without_moving_the_checkpoint() {
+    let mut fixture = Fixture::new();
+    fixture.create_feed(500, FeedDefinition::default()).unwrap();
+    let consumer = fixture.attach_consumer(Shard::ALL, Some(200)).unwrap();
+    assert_eq!(fixture.collect_history(900), 200);
+    assert_eq!(fixture.attach_consumer(Shard::ALL, Some(199)), Err(ErrorCode::TooOld));
+    fixture.acknowledge_ts(consumer, 300).unwrap();
+    assert_eq!(fixture.collect_history(900), 300);
+    assert_eq!(fixture.get_acknowledged_ts(), build_ts(500));
+}
+
+#[test]
+fn later_consumer_and_seek_fence_acknowledgements_and_delayed_requests_change_nothing() {
+    let mut fixture = Fixture::new();
+    let create = fixture.build_create(100, FeedDefinition::default());
+    fixture.apply_update(&create).unwrap();
+    let [first, second] = [(); 2].map(|()| fixture.attach_consumer(Shard::ALL, None).unwrap());
+    let delayed = FeedUpdate::Attach { request_ts: first.session, shard_index: None, start: None };
+    assert_eq!(fixture.apply_update(&delayed), Err(ErrorCode::Fenced));
+    assert_eq!(fixture.acknowledge_ts(first, 200), Err(ErrorCode::Fenced));
+    assert_eq!(fixture.acknowledge_ts(second, 2000), Err(ErrorCode::InvalidArgument));
+    assert_eq!(fixture.acknowledge_ts(second, 300), Ok(()));
+
+    let seek = fixture.build_seek(150);
+    fixture.apply_update(&seek).unwrap();
+    assert_eq!(fixture.acknowledge_ts(second, 300), Err(ErrorCode::Fenced));
+    let third = fixture.attach_consumer(Shard::ALL, None).unwrap();
+    fixture.acknowledge_ts(third, 400).unwrap();
+    for delayed in [&seek, &create] {
+        assert_eq!(fixture.apply_update(delayed), Ok(()));
+    }
+    assert_eq!(fixture.acknowledge_ts(third, 350), Ok(()));
+    assert_eq!(fixture.get_acknowledged_ts(), build_ts(400));
+
+    let drop = FeedUpdate::Drop { request_ts: fixture.issue_request_ts() };
+    fixture.apply_update(&drop).unwrap();
+    assert_eq!(fixture.apply_update(&create), Err(ErrorCode::InvalidArgument));
+    fixture.create_feed(600, FeedDefinition::default()).unwrap();
+    assert_eq!(fixture.apply_update(&drop), Ok(()));
+    assert_eq!(fixture.acknowledge_ts(third, 700), Err(ErrorCode::Fenced));
+    assert_eq!(fixture.collect_history(900), 600);
+}
+
+#[test]
+fn shard_fails_in_the_step_that_releases_its_history_and_only_a_seek_restores_it() {
+    let mut fixture = Fixture::new();
+    let max_hold = Some(Duration::from_secs(100));
+    fixture.create_feed(950, FeedDefinition { max_hold, ..Default::default() }).unwrap();
+    let consumer = fixture.attach_consumer(Shard::ALL, None).unwrap();
+    assert_eq!(fixture.collect_history(990), 950);
+    fixture.state.timestamp_bound = build_ts(1051);
+    assert_eq!(fixture.collect_history(990), 990);
+    assert_eq!(fixture.acknowledge_ts(consumer, 1000), Err(ErrorCode::TooOld));
+    assert_eq!(fixture.attach_consumer(Shard::ALL, Some(1000)), Err(ErrorCode::TooOld));
+    assert_eq!(fixture.seek_feed(995), Ok(()));
+    assert_eq!(fixture.collect_history(1040), 995);
+    assert!(fixture.attach_consumer(Shard::ALL, None).is_ok());
+}
+
+#[test]
+fn image_keeps_the_feeds() {
+    let mut fixture = Fixture::new();
+    fixture.create_feed(100, FeedDefinition::default()).unwrap();
+    let mut image = std::mem::take(&mut fixture.state).take_image(1024);
+    while let Some(chunk) = image.encode_next_chunk() {
+        fixture.state.load_chunk(&chunk).unwrap();
+    }
+    assert_eq!(fixture.collect_history(500), 100);
+}

@@ -1,0 +1,114 @@
+//! The leader's answers about named feeds. Updates are pipelined, since each is validated again
+//! when it is applied.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use torpor_proto::named_feed::{ConsumerProgress, FeedRequest, FeedResponse, FeedUpdate};
+use torpor_proto::placement::PlacementResponse;
+use torpor_proto::{Error, LogIndex, Timestamp};
+use torpor_raft::RaftGroup;
+
+use super::{Answer, JobQueue, Origin};
+use crate::feeds::{FeedTable, check_consumer, identify_consumer};
+use crate::message::BatchResult;
+use crate::state::{Command, State};
+
+#[derive(Default)]
+pub(super) struct FeedPipeline {
+    /// Each request with the log index that it waits for.
+    queue: JobQueue<(FeedRequest, LogIndex)>,
+    /// By feed name and shard index.
+    progress: BTreeMap<(String, u32), ConsumerProgress>,
+}
+
+impl FeedPipeline {
+    pub fn add_request(&mut self, origin: Origin, request: FeedRequest) {
+        self.queue.push_job(origin, (request, LogIndex::default()));
+    }
+
+    /// An update is answered from a state that reflects it, and that state is committed.
+    pub fn run_requests(
+        &mut self,
+        raft: &mut RaftGroup,
+        state: &State,
+        last_issued: Timestamp,
+        answers: &mut Vec<Answer>,
+    ) {
+        let mut waiting = VecDeque::new();
+        while let Some((origin, (request, mut index))) = self.queue.0.pop_front() {
+            if index <= raft.get_applied().index {
+                if let Some(result) = self.try_answer(&request, state, last_issued).transpose() {
+                    let result = result.map(PlacementResponse::Feed);
+                    answers.push((origin, BatchResult::Directory(result)));
+                    continue;
+                }
+                if let FeedRequest::Update { name, update } = request.clone() {
+                    index = raft.propose(Command::UpdateFeed { name, update }.encode());
+                }
+            }
+            waiting.push_back((origin, (request, index)));
+        }
+        self.queue.0 = waiting;
+    }
+
+    /// Returns `None` for an update that needs a log entry.
+    fn try_answer(
+        &mut self,
+        request: &FeedRequest,
+        state: &State,
+        last_issued: Timestamp,
+    ) -> Result<Option<FeedResponse>, Error> {
+        let feeds = &state.feeds;
+        Ok(Some(match request {
+            FeedRequest::List => FeedResponse::Feeds(feeds.list_feeds().cloned().collect()),
+            FeedRequest::GetStatus { name } => {
+                let feed = feeds.get_feed(name)?.clone();
+                let progress = (0..).zip(&feed.shards).map(|(index, shard)| {
+                    let progress = self.progress.get(&(name.clone(), index)).copied();
+                    progress.filter(|progress| progress.reported_ts > shard.seek_ts)
+                });
+                FeedResponse::Status { progress: progress.collect(), feed }
+            }
+            FeedRequest::Report { name, consumer, sent_ts } => {
+                check_consumer(feeds.get_feed(name)?, *consumer)?;
+                let progress = ConsumerProgress { sent_ts: *sent_ts, reported_ts: last_issued };
+                self.progress.insert((name.clone(), consumer.shard.index), progress);
+                FeedResponse::Done
+            }
+            FeedRequest::Update { name, update } => {
+                if feeds.plan_update(name, update, state.get_history())?.is_some() {
+                    return Ok(None);
+                }
+                self.finish_update(name, update, feeds)?
+            }
+        }))
+    }
+
+    fn finish_update(
+        &mut self,
+        name: &str,
+        update: &FeedUpdate,
+        feeds: &FeedTable,
+    ) -> Result<FeedResponse, Error> {
+        Ok(match update {
+            FeedUpdate::Create { .. } | FeedUpdate::Seek { .. } => {
+                FeedResponse::Feed(feeds.get_feed(name)?.clone())
+            }
+            FeedUpdate::Attach { request_ts, shard_index, .. } => {
+                let feed = feeds.get_feed(name)?;
+                let consumer = identify_consumer(feed, *shard_index, *request_ts)?;
+                let acknowledged = check_consumer(feed, consumer)?.acknowledged.clone();
+                FeedResponse::Attached {
+                    definition: feed.definition.clone(),
+                    consumer,
+                    acknowledged,
+                }
+            }
+            FeedUpdate::Drop { .. } => {
+                self.progress.retain(|(name, _), _| feeds.get_feed(name).is_ok());
+                FeedResponse::Done
+            }
+            FeedUpdate::Acknowledge { .. } => FeedResponse::Done,
+        })
+    }
+}

@@ -1,0 +1,241 @@
+//! Named feeds: what the placement service stores about them, and the requests that change it.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::feed::Shard;
+use crate::limits::{check_limit, check_range};
+use crate::{Error, Key, KeyRange, Timestamp};
+
+pub const MAX_FEEDS: usize = 64;
+pub const MAX_SHARDS: u32 = 256;
+const MAX_NAME_BYTES: usize = 64;
+const MAX_RANGE_COUNT: usize = 1000;
+const MAX_RANGE_BYTES: usize = 32 << 10;
+const MAX_DURATION: Duration = Duration::from_secs(3650 * 24 * 3600);
+
+/// What never changes about a named feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedDefinition {
+    /// No range at all means every key.
+    pub ranges: Vec<KeyRange>,
+    pub shard_count: u32,
+    /// The feed begins with the rows that exist at its start timestamp.
+    pub has_initial_scan: bool,
+    /// How much history is kept behind each shard's acknowledged position.
+    pub retain: Duration,
+    /// A shard fails once it holds this much history in addition to `retain`.
+    pub max_hold: Option<Duration>,
+}
+
+impl Default for FeedDefinition {
+    fn default() -> Self {
+        Self {
+            ranges: Vec::new(),
+            shard_count: 1,
+            has_initial_scan: false,
+            retain: Duration::ZERO,
+            max_hold: None,
+        }
+    }
+}
+
+/// Everything up to a position has been delivered. Positions are ordered as a feed passes them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPosition {
+    pub timestamp: Timestamp,
+    /// Set during the initial scan: the rows from this key on, as of `timestamp`, are still to come.
+    pub scan_key: Option<Key>,
+}
+
+impl From<Timestamp> for FeedPosition {
+    fn from(timestamp: Timestamp) -> Self {
+        Self { timestamp, scan_key: None }
+    }
+}
+
+impl Ord for FeedPosition {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let get_phase = |position: &Self| (position.timestamp, position.scan_key.is_none());
+        get_phase(self).cmp(&get_phase(other)).then_with(|| self.scan_key.cmp(&other.scan_key))
+    }
+}
+
+impl PartialOrd for FeedPosition {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// One consumer's tenure of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumerId {
+    pub shard: Shard,
+    /// The `request_ts` of its `Attach`. No two consumers have the same, in any feed.
+    pub session: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedFeed {
+    pub name: String,
+    /// The `request_ts` of its `Create`.
+    pub created_ts: Timestamp,
+    pub definition: Arc<FeedDefinition>,
+    pub shards: Vec<ShardState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardState {
+    pub acknowledged: FeedPosition,
+    /// Unless the shard has failed, the collection point stays at or below this timestamp, which is
+    /// itself at or below `acknowledged` and the current consumer's start.
+    pub retained_ts: Timestamp,
+    /// Only a consumer with a higher session can attach.
+    pub session: Timestamp,
+    /// Whether the consumer with `session` can acknowledge. Every other one is fenced.
+    pub is_attached: bool,
+    /// The `request_ts` of the latest `Seek`.
+    pub seek_ts: Timestamp,
+    /// When the shard exceeded `max_hold`. Only a `Seek` clears it.
+    pub failed_ts: Option<Timestamp>,
+}
+
+/// What a consumer last reported. Only the placement leader keeps it, in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumerProgress {
+    pub sent_ts: Timestamp,
+    pub reported_ts: Timestamp,
+}
+
+/// Every request is idempotent, and a delayed copy of one changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedRequest {
+    /// Gives `Feeds`.
+    List,
+    /// Gives `Status`.
+    GetStatus { name: String },
+    /// Gives `Done`, or `Fenced` for a consumer that has been replaced.
+    Report { name: String, consumer: ConsumerId, sent_ts: Timestamp },
+    /// Gives `Feed` for `Create` and `Seek`, `Attached` for `Attach`, and otherwise `Done`.
+    Update { name: String, update: FeedUpdate },
+}
+
+/// Each `request_ts` is a timestamp that was issued for this request alone, before its first try.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedUpdate {
+    Create {
+        request_ts: Timestamp,
+        definition: Arc<FeedDefinition>,
+        start_ts: Timestamp,
+        /// A feed with the same name and definition is left as it is, instead of giving an error.
+        allows_existing: bool,
+    },
+    Drop {
+        request_ts: Timestamp,
+    },
+    /// Makes `request_ts` the shard's session, and holds the history from `start` on.
+    Attach {
+        request_ts: Timestamp,
+        /// Can be omitted for a feed with one shard.
+        shard_index: Option<u32>,
+        /// By default the acknowledged position.
+        start: Option<FeedTarget>,
+    },
+    Acknowledge {
+        consumer: ConsumerId,
+        position: FeedPosition,
+    },
+    /// Sets the acknowledged position, and fences the consumer, of one shard or of all.
+    Seek {
+        request_ts: Timestamp,
+        shard_index: Option<u32>,
+        target: FeedTarget,
+    },
+}
+
+/// A position that a user has chosen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedTarget {
+    pub position: FeedPosition,
+    /// Set if the position comes from one shard's checkpoint, and so says nothing about the others.
+    pub shard: Option<Shard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedResponse {
+    Done,
+    Feed(NamedFeed),
+    Feeds(Vec<NamedFeed>),
+    Attached { definition: Arc<FeedDefinition>, consumer: ConsumerId, acknowledged: FeedPosition },
+    Status { feed: NamedFeed, progress: Vec<Option<ConsumerProgress>> },
+}
+
+impl FeedRequest {
+    /// Checks what does not depend on the stored feeds, and so bounds the request's size.
+    pub fn validate(&self) -> Result<(), Error> {
+        let (name, update) = match self {
+            Self::List => return Ok(()),
+            Self::GetStatus { name } | Self::Report { name, .. } => return check_name(name),
+            Self::Update { name, update } => (name, update),
+        };
+        check_name(name)?;
+        let position = match update {
+            FeedUpdate::Create { definition, .. } => return definition.validate(),
+            FeedUpdate::Drop { .. } | FeedUpdate::Attach { start: None, .. } => return Ok(()),
+            FeedUpdate::Acknowledge { position, .. } => position,
+            FeedUpdate::Attach { start: Some(target), .. } | FeedUpdate::Seek { target, .. } => {
+                &target.position
+            }
+        };
+        check_range(&KeyRange::new(position.scan_key.clone().unwrap_or_default(), ""))
+    }
+}
+
+impl FeedDefinition {
+    fn validate(&self) -> Result<(), Error> {
+        if self.shard_count == 0 {
+            return Err(Error::InvalidArgument(
+                "the shard count is 0; it must be at least 1".into(),
+            ));
+        }
+        check_limit("shard count of the feed", self.shard_count as usize, MAX_SHARDS as usize)?;
+        check_limit("range count of the named feed", self.ranges.len(), MAX_RANGE_COUNT)?;
+        let range_bytes = self.ranges.iter().map(|range| range.start.len() + range.end.len()).sum();
+        check_limit("range bound bytes of the named feed", range_bytes, MAX_RANGE_BYTES)?;
+        if self.max_hold.is_some_and(|max_hold| max_hold < Duration::from_secs(1)) {
+            return Err(Error::InvalidArgument("max_hold is below the minimum of 1 s".into()));
+        }
+        if self.retain.max(self.max_hold.unwrap_or_default()) > MAX_DURATION {
+            return Err(Error::TooLarge("retain and max_hold are limited to 3,650 days".into()));
+        }
+        Ok(())
+    }
+}
+
+fn check_name(name: &str) -> Result<(), Error> {
+    check_limit("feed name size in bytes", name.len(), MAX_NAME_BYTES)?;
+    let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if name.is_empty() || !name.bytes().all(is_valid) {
+        return Err(Error::InvalidArgument(format!(
+            "feed name {name:?} is invalid; use ASCII letters, digits, '-', '_' and '.'"
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_positions_precede_the_changes_of_their_timestamp() {
+        let positions =
+            [(4, None), (5, Some("")), (5, Some("b")), (5, None), (6, None)].map(|(ts, key)| {
+                FeedPosition { timestamp: Timestamp(ts), scan_key: key.map(Key::from) }
+            });
+        assert!(positions.is_sorted_by(|left, right| left < right));
+    }
+}

@@ -1,0 +1,153 @@
+//! Requests about named feeds, whose checkpoints the placement service stores.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_proto::named_feed::{
+    ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget, FeedUpdate, NamedFeed,
+};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::{Error, MonotonicTime, Timestamp};
+
+use super::options::{Subscription, normalize_ranges};
+use super::{Checkpoint, FeedStart, NamedShard};
+use crate::network::expect_response;
+use crate::{Network, Router};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CreateFeedOptions {
+    pub definition: FeedDefinition,
+    /// The feed's first change is above this timestamp. By default a fresh one.
+    pub start_ts: Option<Timestamp>,
+    /// A feed with the same name and definition is left as it is, instead of giving an error.
+    pub allows_existing: bool,
+}
+
+impl<N: Network> Router<N> {
+    /// Once this returns, the cluster keeps every change that the feed has not acknowledged.
+    pub async fn create_feed(
+        &self,
+        name: &str,
+        options: CreateFeedOptions,
+        timeout: Duration,
+    ) -> Result<NamedFeed, Error> {
+        let deadline = self.compute_deadline(timeout);
+        let CreateFeedOptions { mut definition, start_ts, allows_existing } = options;
+        definition.ranges = normalize_ranges(definition.ranges)?;
+        let request_ts = self.get_timestamp(timeout).await?;
+        let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
+        let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
+        expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)
+    }
+
+    /// Returns the named feeds, in ascending order of name.
+    pub async fn list_feeds(&self, timeout: Duration) -> Result<Vec<NamedFeed>, Error> {
+        let response = self.call_feeds(FeedRequest::List, self.compute_deadline(timeout)).await?;
+        expect_response!(response, FeedResponse::Feeds)
+    }
+
+    /// Durably records that everything up to `checkpoint` has been processed. An earlier checkpoint
+    /// changes nothing. Gives `Fenced` if the consumer that received it has been replaced.
+    pub async fn acknowledge_feed(
+        &self,
+        name: &str,
+        checkpoint: &Checkpoint,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let position = checkpoint.validate_for_cluster(self.get_topology().cluster)?.position;
+        let update =
+            FeedUpdate::Acknowledge { consumer: get_consumer(name, checkpoint)?, position };
+        self.update_feed(name, update, self.compute_deadline(timeout)).await.map(drop)
+    }
+
+    /// Sets the sent timestamp that the feed's status shows. A [`Feed`](super::Feed) does this by
+    /// itself, twice a second.
+    pub async fn report_feed_progress(
+        &self,
+        name: &str,
+        checkpoint: &Checkpoint,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let (consumer, sent_ts) = (get_consumer(name, checkpoint)?, checkpoint.timestamp);
+        let request = FeedRequest::Report { name: name.into(), consumer, sent_ts };
+        self.call_feeds(request, self.compute_deadline(timeout)).await.map(drop)
+    }
+
+    /// Moves the acknowledged checkpoint of one shard, or of all, and fences their consumers.
+    pub async fn seek_feed(
+        &self,
+        name: &str,
+        shard_index: Option<u32>,
+        target: FeedStart,
+        timeout: Duration,
+    ) -> Result<NamedFeed, Error> {
+        let deadline = self.compute_deadline(timeout);
+        let request_ts = self.get_timestamp(timeout).await?;
+        let target = (target.get_target(self.get_topology().cluster, request_ts)?)
+            .unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
+        let update = FeedUpdate::Seek { request_ts, shard_index, target };
+        expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)
+    }
+
+    /// Deletes the feed, which ends its consumers and releases its history.
+    pub async fn drop_feed(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+        let deadline = self.compute_deadline(timeout);
+        let request_ts = self.get_timestamp(timeout).await?;
+        self.update_feed(name, FeedUpdate::Drop { request_ts }, deadline).await.map(drop)
+    }
+
+    /// Takes over the shard, and makes `subscription` follow the named feed.
+    pub(super) async fn attach_consumer(
+        &self,
+        NamedShard { name, shard_index }: NamedShard,
+        start: Option<FeedTarget>,
+        subscription: &mut Subscription,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let request_ts = subscription.fresh_ts;
+        let update = FeedUpdate::Attach { request_ts, shard_index, start: start.clone() };
+        let FeedResponse::Attached { definition, consumer, acknowledged } =
+            self.update_feed(&name, update, deadline).await?
+        else {
+            return Err(Error::Unavailable(
+                "a node's response is not the expected Attached".into(),
+            ));
+        };
+        subscription.ranges = normalize_ranges(definition.ranges.clone())?;
+        subscription.start = start.map_or(acknowledged, |start| start.position);
+        // The previous consumer can have acknowledged a timestamp that was issued later.
+        subscription.fresh_ts = request_ts.max(subscription.start.timestamp);
+        subscription.filter.shard = consumer.shard;
+        subscription.session = Some((name, consumer));
+        Ok(())
+    }
+
+    async fn update_feed(
+        &self,
+        name: &str,
+        update: FeedUpdate,
+        deadline: MonotonicTime,
+    ) -> Result<FeedResponse, Error> {
+        self.call_feeds(FeedRequest::Update { name: name.into(), update }, deadline).await
+    }
+
+    pub(super) async fn call_feeds(
+        &self,
+        request: FeedRequest,
+        deadline: MonotonicTime,
+    ) -> Result<FeedResponse, Error> {
+        request.validate()?;
+        let timeout = deadline - self.get_network().now();
+        let response = self.call_placement(PlacementRequest::Feed(request), timeout).await?;
+        expect_response!(response, PlacementResponse::Feed)
+    }
+}
+
+fn get_consumer(name: &str, checkpoint: &Checkpoint) -> Result<ConsumerId, Error> {
+    checkpoint.consumer.ok_or_else(|| {
+        Error::InvalidArgument(format!(
+            "the checkpoint is not from a named feed; use one from the consumer of feed {name:?}, \
+             or seek to this one"
+        ))
+    })
+}

@@ -1,0 +1,151 @@
+//! What a consumer asks for, and how that becomes a subscription.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_proto::feed::{FeedFilter, Shard};
+use torpor_proto::limits::{
+    MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
+};
+use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
+use torpor_proto::{ClusterId, Error, Key, KeyRange, Timestamp};
+
+use super::{Checkpoint, Feed};
+use crate::ranges::merge_ranges;
+use crate::{Network, Router};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FeedOptions {
+    /// In any order, and they may overlap. No range at all means every key.
+    pub ranges: Vec<KeyRange>,
+    pub start: FeedStart,
+    pub delivery: Delivery,
+    /// Begins with the rows that exist at the start timestamp. A checkpoint overrides this, since
+    /// it records how much of the scan remains.
+    pub has_initial_scan: bool,
+    /// Fills [`CommittedWrite::old_values`](torpor_proto::txn::CommittedWrite::old_values).
+    pub has_old_values: bool,
+    /// Leaves out the transactions with these origins. The initial scan still has their rows.
+    pub skipped_origins: Vec<Bytes>,
+    /// Consumes a shard of a named feed, and fences its previous consumer. The named feed defines
+    /// the ranges and the initial scan, and its delivery is ordered.
+    pub named: Option<NamedShard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NamedShard {
+    pub name: String,
+    /// Can be omitted for a feed with one shard.
+    pub shard_index: Option<u32>,
+}
+
+/// A feed delivers the changes above its start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum FeedStart {
+    /// A fresh timestamp. For the consumer of a named feed, the acknowledged checkpoint.
+    #[default]
+    Now,
+    After(Timestamp),
+    Checkpoint(Checkpoint),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Delivery {
+    /// Transactions, whole within the subscribed ranges, in commit order.
+    #[default]
+    Ordered,
+    /// Each region's changes and resolved timestamp flow independently of the other regions.
+    PerRegion,
+}
+
+/// The validated options of one [`Feed`].
+pub(super) struct Subscription {
+    /// Sorted, disjoint and not empty.
+    pub ranges: Vec<KeyRange>,
+    pub start: FeedPosition,
+    /// Issued, and at least `start`.
+    pub fresh_ts: Timestamp,
+    pub delivery: Delivery,
+    pub filter: FeedFilter,
+    /// The named feed, and this consumer's identity in it.
+    pub session: Option<(String, ConsumerId)>,
+}
+
+impl FeedStart {
+    /// Returns `None` for `Now`.
+    pub(super) fn get_target(
+        &self,
+        cluster: ClusterId,
+        fresh_ts: Timestamp,
+    ) -> Result<Option<FeedTarget>, Error> {
+        let target = match self {
+            Self::Now => return Ok(None),
+            Self::After(timestamp) => FeedTarget { position: (*timestamp).into(), shard: None },
+            Self::Checkpoint(checkpoint) => checkpoint.validate_for_cluster(cluster)?,
+        };
+        let start_ts = target.position.timestamp;
+        if start_ts > fresh_ts {
+            return Err(Error::InvalidArgument(format!(
+                "the feed's start timestamp {start_ts} is in the future; \
+                 the cluster's current timestamp is {fresh_ts}"
+            )));
+        }
+        Ok(Some(target))
+    }
+}
+
+impl FeedOptions {
+    fn validate(&self) -> Result<(), Error> {
+        check_limit("skipped origin count", self.skipped_origins.len(), MAX_SKIPPED_ORIGINS)?;
+        for origin in &self.skipped_origins {
+            check_limit("skipped origin size in bytes", origin.len(), MAX_ORIGIN_BYTES)?;
+        }
+        let message = if self.skipped_origins.iter().any(Bytes::is_empty) {
+            "a skipped origin is empty, which would skip every transaction without an origin"
+        } else if self.named.is_some() && (!self.ranges.is_empty() || self.has_initial_scan) {
+            "a named feed defines its keys and its initial scan; give them when you create it"
+        } else if self.named.is_some() && self.delivery != Delivery::Ordered {
+            "a named feed has only ordered delivery"
+        } else {
+            return Ok(());
+        };
+        Err(Error::InvalidArgument(message.into()))
+    }
+}
+
+impl<N: Network> Router<N> {
+    /// Starts a change feed. `timeout` applies only to this call.
+    pub async fn subscribe(
+        &self,
+        options: FeedOptions,
+        timeout: Duration,
+    ) -> Result<Feed<N>, Error> {
+        options.validate()?;
+        let deadline = self.compute_deadline(timeout);
+        let FeedOptions { delivery, has_old_values, skipped_origins, .. } = options;
+        let ranges = normalize_ranges(options.ranges)?;
+        let fresh_ts = self.get_timestamp(timeout).await?;
+        let target = options.start.get_target(self.get_topology().cluster, fresh_ts)?;
+        let mut start = target.as_ref().map_or(fresh_ts.into(), |target| target.position.clone());
+        if options.has_initial_scan && !matches!(options.start, FeedStart::Checkpoint(_)) {
+            start.scan_key = Some(Key::new());
+        }
+        let filter = FeedFilter { shard: Shard::ALL, skipped_origins, has_old_values };
+        let mut subscription =
+            Subscription { ranges, start, fresh_ts, delivery, filter, session: None };
+        if let Some(named) = options.named {
+            self.attach_consumer(named, target, &mut subscription, deadline).await?;
+        }
+        Ok(Feed::new(self.clone(), subscription))
+    }
+}
+
+pub(super) fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {
+    check_limit("range count of the feed", ranges.len(), MAX_READ_KEYS)?;
+    ranges.iter().try_for_each(check_range)?;
+    if let Some(range) = ranges.iter().find(|range| range.is_empty()) {
+        let message = format!("the feed's range {range:?} is empty; start must be below end");
+        return Err(Error::InvalidArgument(message));
+    }
+    Ok(if ranges.is_empty() { vec![KeyRange::default()] } else { merge_ranges(ranges) })
+}

@@ -1,0 +1,65 @@
+//! What one subscription receives of a region's writes.
+
+use std::sync::Arc;
+
+use torpor_proto::feed::FeedFilter;
+use torpor_proto::limits::MAX_OLD_VALUE_BYTES;
+use torpor_proto::txn::{CommittedWrite, slice_mutations};
+use torpor_proto::{Error, KeyRange};
+
+use crate::engine::Engine;
+
+#[derive(Debug)]
+pub(super) struct Selection {
+    /// Sorted and disjoint.
+    pub ranges: Vec<KeyRange>,
+    pub filter: FeedFilter,
+}
+
+impl Selection {
+    /// Narrows the writes of a region with `region_range` to the subscribed transactions and keys.
+    pub fn select_writes<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a Arc<CommittedWrite>>,
+        region_range: &KeyRange,
+    ) -> Vec<Arc<CommittedWrite>> {
+        let writes = writes.filter(|write| self.filter.is_selected(&write.header));
+        let first_index = self.ranges.partition_point(|it| !it.ends_after(&region_range.start));
+        let ranges = &self.ranges[first_index..];
+        let ranges = &ranges[..ranges.partition_point(|it| region_range.ends_after(&it.start))];
+        if ranges.first().is_some_and(|range| range.contains_range(region_range)) {
+            return writes.cloned().collect();
+        }
+        let select = |write: &Arc<CommittedWrite>| {
+            let selected = ranges.iter().flat_map(|range| slice_mutations(&write.mutations, range));
+            let mutations: Vec<_> = selected.cloned().collect();
+            (!mutations.is_empty()).then(|| {
+                Arc::new(CommittedWrite::new(write.commit_ts, write.header.clone(), mutations))
+            })
+        };
+        writes.filter_map(select).collect()
+    }
+}
+
+/// Adds the version that precedes each mutation. `write` is at or below the region's resolved
+/// timestamp, so no earlier version is still a lock. The caller checks the collection point
+/// afterwards, because a collected version would read as an absent key.
+pub(super) fn add_old_values(write: &mut CommittedWrite, engine: &dyn Engine) -> Result<(), Error> {
+    let (commit_ts, mut byte_count) = (write.commit_ts, 0);
+    for key in write.mutations.iter().map(|mutation| mutation.key()) {
+        let Some(value) = engine.get(key, commit_ts.previous()).and_then(|it| it.value) else {
+            continue;
+        };
+        byte_count += value.len();
+        if byte_count > MAX_OLD_VALUE_BYTES {
+            return Err(Error::TooLarge(format!(
+                "the old values of the transaction at {commit_ts} exceed {MAX_OLD_VALUE_BYTES} \
+                 bytes in one region; read the feed without old values until that timestamp, and \
+                 read that transaction's keys at timestamp {}",
+                commit_ts.previous()
+            )));
+        }
+        write.old_values.push((key.clone(), value));
+    }
+    Ok(())
+}
