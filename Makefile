@@ -2,8 +2,14 @@
 
 CARGO := scripts/with-rocksdb.sh cargo
 export PATH := $(PATH):$(HOME)/.cargo/bin
+PYTHON_BIN := $(CURDIR)/target/python/bin
+PROTO_DIRECTORY := crates/torpor-api/proto
+# mypy checks each of these by itself, and pytest runs in each of those.
+PYTHON_SOURCES := examples/billing/billing.py
+PYTHON_TEST_DIRECTORIES := examples/billing
 
 .PHONY: build demo test fault-test lint prerequisites clean
+.PHONY: python-environment python-stubs python-lint python-test
 
 # Leaves the optimized binary at target/release/torpor.
 build: prerequisites
@@ -23,6 +29,27 @@ fault-test: prerequisites
 lint: prerequisites
 	cargo fmt --all --check
 	$(CARGO) clippy --release --locked --workspace --all-targets -- -D warnings
+
+python-environment: target/python/installed
+
+target/python/installed: requirements-dev.txt
+	python3 -m venv target/python
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
+	touch $@
+
+python-stubs: python-environment
+	PATH="$(PYTHON_BIN):$$PATH" python -m grpc_tools.protoc -I $(PROTO_DIRECTORY) \
+		--python_out=examples/billing --grpc_python_out=examples/billing \
+		--mypy_out=quiet:examples/billing --mypy_grpc_out=quiet:examples/billing \
+		torpor/v1/torpor.proto
+
+python-lint: python-stubs
+	$(PYTHON_BIN)/ruff format --check
+	$(PYTHON_BIN)/ruff check
+	set -e; for source in $(PYTHON_SOURCES); do $(PYTHON_BIN)/mypy $$source; done
+
+python-test: build python-stubs
+	set -e; for directory in $(PYTHON_TEST_DIRECTORIES); do $(PYTHON_BIN)/pytest $$directory; done
 
 prerequisites:
 	@scripts/install-prerequisites.sh

@@ -1,0 +1,230 @@
+"""Keeps each customer's total of the charges in Torpor in a SQLite database, exactly.
+
+A charge is the key `charge/<customer>/<id>`, whose value is a decimal number of cents. It can be
+corrected or deleted. The program uses only the generated gRPC stubs; see README.md.
+"""
+
+import argparse
+import itertools
+import logging
+import sqlite3
+import sys
+import time
+import uuid
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+
+import grpc
+from torpor.v1 import torpor_pb2, torpor_pb2_grpc
+
+CHARGE_PREFIX = b"charge/"
+CALL_TIMEOUT_S = 10.0
+RECONNECT_DELAY_S = 0.2
+CHANNEL_OPTIONS = [
+    # One transaction can be larger than the default limit of 4 MiB.
+    ("grpc.max_receive_message_length", 64 << 20),
+    # A store that hangs, or has lost power, closes no connection.
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+# The statuses of fenced, too_old, invalid_argument and permission_denied. Any other is retried.
+FINAL_STATUS_CODES = {
+    grpc.StatusCode.FAILED_PRECONDITION,
+    grpc.StatusCode.OUT_OF_RANGE,
+    grpc.StatusCode.INVALID_ARGUMENT,
+    grpc.StatusCode.PERMISSION_DENIED,
+}
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS totals (
+    customer BLOB PRIMARY KEY,
+    cents INTEGER NOT NULL,
+    event_count INTEGER NOT NULL
+);
+CREATE TABLE IF NOT EXISTS checkpoints (
+    feed TEXT NOT NULL,
+    shard INTEGER NOT NULL,
+    owner TEXT NOT NULL,
+    checkpoint TEXT,
+    PRIMARY KEY (feed, shard)
+);
+"""
+
+
+class BillingError(Exception):
+    """Continuing would give wrong totals."""
+
+
+@dataclass(frozen=True)
+class FeedShard:
+    name: str
+    index: int
+    count: int
+
+
+@dataclass
+class Batch:
+    """The effect on each customer of the events since the last checkpoint."""
+
+    cents: Counter[bytes] = field(default_factory=Counter)
+    event_counts: Counter[bytes] = field(default_factory=Counter)
+
+    def add_change(self, key: bytes, old_value: bytes | None, value: bytes | None) -> None:
+        customer = key.removeprefix(CHARGE_PREFIX).partition(b"/")[0]
+        self.cents[customer] += parse_cents(key, value) - parse_cents(key, old_value)
+        self.event_counts[customer] += 1
+
+    def add_txn(self, txn: torpor_pb2.FeedTxn) -> None:
+        for change in txn.changes:
+            old_value = change.old_value if change.HasField("old_value") else None
+            value = change.value if change.HasField("value") else None
+            self.add_change(change.key, old_value, value)
+
+
+def parse_cents(key: bytes, value: bytes | None) -> int:
+    try:
+        return 0 if value is None else int(value)
+    except ValueError:
+        raise BillingError(f"the value of {key!r} is not a decimal number of cents") from None
+
+
+class Ledger:
+    """The totals, and one shard's checkpoint. Both change in one SQLite transaction."""
+
+    def __init__(self, database_path: str, shard: FeedShard) -> None:
+        """Takes over the shard, so that an earlier process can no longer write its changes."""
+        self._row = {"feed": shard.name, "shard": shard.index, "owner": uuid.uuid4().hex}
+        self._connection = sqlite3.connect(database_path, timeout=60, isolation_level="IMMEDIATE")
+        # An acknowledgement lets Torpor collect history, so the commit before it must be durable.
+        self._connection.execute("PRAGMA synchronous = EXTRA")
+        self._connection.executescript(SCHEMA)
+        with self._connection:
+            self._connection.execute(
+                "INSERT INTO checkpoints (feed, shard, owner) VALUES (:feed, :shard, :owner) "
+                "ON CONFLICT DO UPDATE SET owner = :owner",
+                self._row,
+            )
+
+    def read_checkpoint(self) -> str | None:
+        rows = self._connection.execute(
+            "SELECT checkpoint FROM checkpoints "
+            "WHERE feed = :feed AND shard = :shard AND owner = :owner",
+            self._row,
+        ).fetchall()
+        if not rows:
+            raise BillingError("fenced: a later process owns this shard in the database")
+        checkpoint: str | None = rows[0][0]
+        return checkpoint
+
+    def commit_batch(self, batch: Batch, checkpoint: str) -> None:
+        with self._connection:
+            self._connection.execute(
+                "UPDATE checkpoints SET checkpoint = :checkpoint "
+                "WHERE feed = :feed AND shard = :shard AND owner = :owner",
+                {**self._row, "checkpoint": checkpoint},
+            )
+            self.read_checkpoint()
+            self._connection.executemany(
+                "INSERT INTO totals VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET "
+                "cents = cents + excluded.cents, event_count = event_count + excluded.event_count",
+                [(name, batch.cents[name], count) for name, count in batch.event_counts.items()],
+            )
+
+
+def open_feed(
+    stub: torpor_pb2_grpc.TorporStub, shard: FeedShard, checkpoint: str | None, until_ts: int
+) -> Iterable[torpor_pb2.FeedResponse]:
+    request = torpor_pb2.FeedRequest(
+        name=shard.name, shard=shard.index, old_values=True, until_ts=until_ts
+    )
+    if checkpoint is not None:
+        # The database's checkpoint is ahead of the cluster's after a crash between the two writes.
+        request.from_checkpoint = checkpoint
+        return stub.Feed(request)
+    definition = torpor_pb2.CreateFeedRequest(
+        name=shard.name,
+        prefixes=[CHARGE_PREFIX],
+        shard_count=shard.count,
+        initial_scan=True,
+        if_not_exists=True,
+    )
+    if not stub.CreateFeed(definition, timeout=CALL_TIMEOUT_S).shards[shard.index].scanning:
+        raise BillingError(
+            f"shard {shard.index} of feed {shard.name!r} has been acknowledged, but the database "
+            "has no checkpoint; restore the database, or start again with a new --feed and database"
+        )
+    return stub.Feed(request)
+
+
+def consume_feed(
+    stub: torpor_pb2_grpc.TorporStub, ledger: Ledger, shard: FeedShard, until_ts: int
+) -> None:
+    """An error discards the events after the last checkpoint, and the next call gets them again."""
+    batch = Batch()
+    for response in open_feed(stub, shard, ledger.read_checkpoint(), until_ts):
+        for event in response.events:
+            match event.WhichOneof("event"):
+                case "row":
+                    batch.add_change(event.row.key, None, event.row.value)
+                case "txn":
+                    batch.add_txn(event.txn)
+                case "scan_progress":
+                    # An acknowledgement during the scan would release no history.
+                    ledger.commit_batch(batch, event.scan_progress.checkpoint)
+                    batch = Batch()
+                case "resolved":
+                    ledger.commit_batch(batch, event.resolved.checkpoint)
+                    batch = Batch()
+                    acknowledgement = torpor_pb2.AcknowledgeFeedRequest(
+                        name=shard.name, checkpoint=event.resolved.checkpoint
+                    )
+                    stub.AcknowledgeFeed(acknowledgement, timeout=CALL_TIMEOUT_S)
+                case kind:
+                    raise BillingError(f"the feed has an event of the unexpected kind {kind}")
+
+
+def run_consumer(endpoints: Sequence[str], ledger: Ledger, shard: FeedShard, until_ts: int) -> None:
+    for endpoint in itertools.cycle(endpoints):
+        try:
+            with grpc.insecure_channel(endpoint, options=CHANNEL_OPTIONS) as channel:
+                return consume_feed(torpor_pb2_grpc.TorporStub(channel), ledger, shard, until_ts)
+        except grpc.RpcError as error:
+            if error.code() in FINAL_STATUS_CODES:
+                raise BillingError(error.details()) from None
+            logging.warning("%s failed, trying the next store: %s", endpoint, error.details())
+            time.sleep(RECONNECT_DELAY_S)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--endpoints",
+        default="127.0.0.1:7400,127.0.0.1:7403,127.0.0.1:7406",
+        help="addresses of stores, separated by commas",
+    )
+    parser.add_argument("--database", default="billing.sqlite", help="the SQLite file")
+    parser.add_argument("--feed", default="billing", help="the named feed, created if absent")
+    parser.add_argument("--shards", type=int, default=1, help="the feed's shard count")
+    parser.add_argument("--shard", type=int, default=0, help="the shard of this process")
+    parser.add_argument("--until", type=int, default=0, help="exit at this timestamp")
+    arguments = parser.parse_args()
+    if not 0 <= arguments.shard < arguments.shards:
+        parser.error(f"--shard is {arguments.shard}; expected 0 to {arguments.shards - 1}")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    shard = FeedShard(arguments.feed, arguments.shard, arguments.shards)
+    endpoints = [endpoint.strip() for endpoint in arguments.endpoints.split(",")]
+    try:
+        run_consumer(endpoints, Ledger(arguments.database, shard), shard, arguments.until)
+    except (BillingError, sqlite3.Error) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)
+
+
+if __name__ == "__main__":
+    main()

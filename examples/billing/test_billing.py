@@ -1,0 +1,203 @@
+"""Runs billing.py against a real cluster. `make python-test` builds the binary and the stubs."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import uuid
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import grpc
+import pytest
+from torpor.v1 import torpor_pb2, torpor_pb2_grpc
+
+DIRECTORY = Path(__file__).parent
+BINARY = os.environ.get("TORPOR_BINARY", DIRECTORY.parents[1] / "target/release/torpor")
+# Only a hang reaches this, even on a loaded machine.
+TIMEOUT_S = 120
+SHARD_COUNT = 2
+KILL_COUNT = 30
+CUSTOMER_COUNT = 12
+
+os.environ["no_grpc_proxy"] = "127.0.0.1"  # noqa: SIM112 (gRPC reads the lowercase name)
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.database_path = directory / "billing.sqlite"
+        self.processes = []
+
+    def run_command(self, *arguments):
+        command = [BINARY, "cluster", *arguments, "--data-dir", self.directory / "cluster"]
+        subprocess.run(command, check=True, timeout=TIMEOUT_S, stdout=subprocess.DEVNULL)
+
+    def start_nodes(self):
+        split_keys_path = self.directory / "split-keys"
+        split_keys_path.write_text("charge/03\ncharge/06\ncharge/09\n")
+        options = ["--base-port=0", "--memory=64MB", "--workers=2"]
+        self.run_command("up", "--detach", "--split-keys", split_keys_path, *options)
+        nodes = json.loads((self.directory / "cluster/cluster.json").read_text())["nodes"]
+        self.endpoints = [node["address"] for node in nodes if node["role"] == "store"]
+        # No test kills the last store.
+        self.stub = torpor_pb2_grpc.TorporStub(grpc.insecure_channel(self.endpoints[-1]))
+
+    def start_billing(self, shard, *options):
+        command = [
+            *(sys.executable, DIRECTORY / "billing.py", "--database", self.database_path),
+            *("--endpoints", ",".join(self.endpoints)),
+            *(f"--shards={SHARD_COUNT}", f"--shard={shard}", *options),
+        ]
+        self.processes.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        return self.processes[-1]
+
+    def run_query(self, query):
+        with contextlib.closing(sqlite3.connect(self.database_path, timeout=TIMEOUT_S)) as database:
+            return database.execute(query).fetchall()
+
+    def wait_for_acknowledgement(self, shard, timestamp):
+        deadline = time.monotonic() + TIMEOUT_S
+        while True:
+            feeds = self.stub.ListFeeds(torpor_pb2.ListFeedsRequest(), timeout=TIMEOUT_S).feeds
+            states = [feed.shards[shard] for feed in feeds]
+            if any(not it.scanning and it.acknowledged_ts >= timestamp for it in states):
+                return
+            assert time.monotonic() < deadline, f"shard {shard} has not acknowledged {timestamp}"
+            time.sleep(0.02)
+
+
+@pytest.fixture
+def cluster():
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
+        cluster = Cluster(Path(directory))
+        cleanup.callback(cluster.run_command, "down")
+        cluster.start_nodes()
+        yield cluster
+        for process in cluster.processes:
+            process.kill()
+            process.communicate()
+
+
+class Writer:
+    """Adds, corrects and deletes charges, and knows the totals."""
+
+    def __init__(self, stub, rng):
+        self.stub = stub
+        self.rng = rng
+        self.charges = {}
+        self.event_counts = Counter()
+        self.last_commit_ts = 0
+
+    def commit_txn(self):
+        changes = {}
+        for _ in range(self.rng.randint(1, 4)):
+            key = b"charge/%02d/%d" % (self.rng.randrange(CUSTOMER_COUNT), self.rng.randrange(40))
+            changes[key] = None if self.rng.random() < 0.2 else self.rng.randint(-500, 100_000)
+        request = torpor_pb2.CommitRequest(partition_key=self.rng.randbytes(4))
+        request.identity.id = uuid.uuid4().bytes
+        request.identity.first_try_ms = int(time.time() * 1000)
+        for key, cents in changes.items():
+            mutation = request.mutations.add()
+            if cents is None:
+                mutation.delete.key = key
+            else:
+                mutation.put.key, mutation.put.value = key, b"%d" % cents
+        self.last_commit_ts = self.stub.Commit(request, timeout=TIMEOUT_S).commit_ts
+        self.charges.update(changes)
+        self.event_counts.update(get_customer(key) for key in changes)
+
+    def count_existing_rows(self):
+        """Makes the expected events begin with an initial scan of the current charges."""
+        keys = (key for key, cents in self.charges.items() if cents is not None)
+        self.event_counts = Counter(map(get_customer, keys))
+
+    def write_until(self, stop_event):
+        while not stop_event.is_set():
+            self.commit_txn()
+
+    def get_expected_totals(self):
+        totals = Counter()
+        for key, cents in self.charges.items():
+            totals[get_customer(key)] += cents or 0
+        return sorted((name, totals[name], count) for name, count in self.event_counts.items())
+
+
+def get_customer(key):
+    return key.split(b"/")[1]
+
+
+def kill_repeatedly(cluster, shard, writer, rng):
+    """Half of the kills follow an acknowledgement, so that a slow machine also makes progress."""
+    for _ in range(KILL_COUNT // SHARD_COUNT):
+        process = cluster.start_billing(shard)
+        if rng.random() < 0.5:
+            cluster.wait_for_acknowledgement(shard, writer.last_commit_ts)
+        time.sleep(rng.uniform(0, 0.7))
+        process.kill()
+        assert process.wait() == -signal.SIGKILL, process.stderr.read()
+
+
+def test_totals_are_exact_after_kills_at_random_moments(cluster):
+    seed = int(os.environ.get("TORPOR_SEED", random.getrandbits(32)))
+    print(f"TORPOR_SEED={seed}")
+    writer = Writer(cluster.stub, random.Random(seed))
+    for _ in range(200):
+        writer.commit_txn()
+    writer.count_existing_rows()
+    definition = torpor_pb2.CreateFeedRequest(
+        name="billing", prefixes=[b"charge/"], shard_count=SHARD_COUNT, initial_scan=True
+    )
+    cluster.stub.CreateFeed(definition, timeout=TIMEOUT_S)
+
+    stop_event = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(writer.write_until, stop_event)
+        try:
+            kills = [
+                pool.submit(kill_repeatedly, cluster, shard, writer, random.Random(seed + shard))
+                for shard in range(SHARD_COUNT)
+            ]
+            time.sleep(2)
+            cluster.run_command("kill", "store-1")
+            time.sleep(2)
+            cluster.run_command("start", "store-1")
+            for future in kills:
+                future.result()
+        finally:
+            stop_event.set()
+        writing.result()
+
+    writer.commit_txn()
+    assert cluster.run_query("SELECT * FROM totals"), "no killed process has committed anything"
+    for shard in range(SHARD_COUNT):
+        # The database can already be past the last commit, so the end is a later timestamp.
+        request = torpor_pb2.MultiGetRequest(keys=[b"charge/"])
+        end_ts = cluster.stub.MultiGet(request, timeout=TIMEOUT_S).read_ts
+        process = cluster.start_billing(shard, f"--until={end_ts}")
+        assert process.wait(TIMEOUT_S) == 0, process.stderr.read()
+    totals = cluster.run_query("SELECT customer, cents, event_count FROM totals ORDER BY customer")
+    assert totals == writer.get_expected_totals()
+
+
+def test_second_process_fences_the_first_and_a_lost_database_is_refused(cluster):
+    first = cluster.start_billing(0)
+    cluster.wait_for_acknowledgement(0, 1)
+    second = cluster.start_billing(0)
+    assert first.wait(TIMEOUT_S) == 1
+    assert "fenced" in first.stderr.read()
+
+    second.kill()
+    second.wait()
+    cluster.database_path = cluster.directory / "empty.sqlite"
+    third = cluster.start_billing(0)
+    assert third.wait(TIMEOUT_S) == 1
+    assert "the database has no checkpoint" in third.stderr.read()
