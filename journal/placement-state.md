@@ -11,7 +11,7 @@ resumable job on every member. Instead the staged key pages are the boundaries, 
 the stores: 44 bytes per region, and creation takes 2 to 3 ms on the leader. The initial regions never
 change, which also lets a store fetch them late. Splits, merges and moves can go into a second map of changed
 ranges that is searched first, paged and copied on write like the decision table, and can adjust the
-region count of each copyset. That map does not exist yet.
+region count of each copyset. [changing-directory.md](changing-directory.md) describes what was built instead.
 
 ## Copysets
 
