@@ -126,6 +126,8 @@ impl Database {
     pub fn open_cursor(&self, family: Family, start: &[u8], end: &[u8]) -> Cursor<'_> {
         let mut options = ReadOptions::default();
         options.set_total_order_seek(true);
+        // Region records are read once, at the start.
+        options.fill_cache(family != Family::Metadata);
         options.set_iterate_range(start..end);
         let iterator = self.db.raw_iterator_cf_opt(self.get_handle(family), options);
         Cursor { iterator, directory: self.get_directory() }

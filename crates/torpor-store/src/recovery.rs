@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
+use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
 use torpor_raft::{DurableState, LogAppend, LogGap};
 
 use crate::engine::{Engine, WriteBatch};
@@ -51,6 +52,22 @@ pub fn create_replicas(engine: &dyn Engine, store: NodeId, descriptors: &[Region
     };
     let region_records = descriptors.iter().filter_map(encode_record).collect();
     engine.write(WriteBatch { region_records, ..WriteBatch::default() });
+}
+
+/// Moves the bounds into a few shared buffers. A key of its own costs about 40 bytes more.
+fn pack_range_keys<'a>(ranges: impl Iterator<Item = &'a mut KeyRange>) {
+    const BUFFER_BYTES: usize = 16 << 10;
+    let (mut buffer, mut previous_key) = (BytesMut::new(), Key::new());
+    for key in ranges.flat_map(|range| [&mut range.start, &mut range.end]) {
+        if *key != previous_key {
+            if buffer.capacity() < key.len() {
+                buffer = BytesMut::with_capacity(BUFFER_BYTES);
+            }
+            buffer.extend_from_slice(key);
+            previous_key = buffer.split().freeze();
+        }
+        *key = previous_key.clone();
+    }
 }
 
 pub struct Recovery {
@@ -244,6 +261,7 @@ impl Recovery {
                 Worker::new(config.clone(), index, engine, coverage.clone(), liveness, now)
             })
             .collect();
+        pack_range_keys(self.records.values_mut().map(|it| &mut it.state.descriptor.range));
         for (region, record) in self.records {
             let descriptor = &record.state.descriptor;
             if descriptor.find_store(record.replica).is_some_and(|store| store != config.store) {
@@ -257,6 +275,10 @@ impl Recovery {
         for (region, tombstone) in self.tombstones {
             let is_logged = self.logged_tombstones.contains(&region);
             workers[config.get_worker_index(region)].load_tombstone(region, tombstone, is_logged);
+        }
+        coverage.compact();
+        for worker in &mut workers {
+            worker.context.sessions.compact();
         }
         for range in self.released_ranges {
             workers[0].context.release_uncovered(&range);

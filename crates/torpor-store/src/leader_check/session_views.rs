@@ -47,6 +47,13 @@ impl SessionViews {
         }
     }
 
+    /// Rebuilds the trees with full nodes. Insertion in ascending order leaves them half empty.
+    pub fn compact(&mut self) {
+        for view in self.0.values_mut() {
+            view.shared_regions = mem::take(&mut view.shared_regions).into_iter().collect();
+        }
+    }
+
     pub fn list_neighbors(&self) -> Vec<NodeId> {
         let needed = self.0.iter().filter(|(_, view)| !view.shared_regions.is_empty());
         needed.map(|(&neighbor, _)| neighbor).collect()

@@ -77,6 +77,12 @@ impl Coverage {
         self.0.lock().update(range, 0, |count| count.max(1))
     }
 
+    /// Rebuilds the tree with full nodes. Insertion in key order leaves them half empty.
+    pub fn compact(&self) {
+        let counts = &mut self.0.lock().0;
+        *counts = std::mem::take(counts).into_iter().collect();
+    }
+
     pub fn remove(&self, range: &KeyRange) {
         self.0.lock().update(range, u32::MAX, |count| count - 1);
     }

@@ -44,7 +44,9 @@ impl Replica {
     pub fn take_leader_role(&mut self, matched_index: LogIndex, context: &mut Context) {
         let followers = self.state.descriptor.list_peers().filter(|peer| peer.replica != self.id);
         let links = followers.map(|peer| FollowerLink::new(peer, matched_index));
-        self.role = Role::Leader { links: links.collect() };
+        let mut links: Vec<_> = links.collect();
+        links.shrink_to_fit();
+        self.role = Role::Leader { links };
         context.leader_count += 1;
     }
 

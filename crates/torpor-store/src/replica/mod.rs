@@ -7,7 +7,6 @@ mod status;
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use torpor_proto::check::ClaimIndexes;
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::LogPosition;
@@ -38,7 +37,7 @@ pub(crate) enum Role {
         claim: Option<AcceptedClaim>,
     },
     Leader {
-        links: SmallVec<[FollowerLink; 2]>,
+        links: Vec<FollowerLink>,
     },
 }
 
