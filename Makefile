@@ -8,7 +8,7 @@ PROTO_DIRECTORY := crates/torpor-api/proto
 PYTHON_SOURCES := examples/billing/billing.py
 PYTHON_TEST_DIRECTORIES := examples/billing
 
-.PHONY: build demo test fault-test lint prerequisites clean
+.PHONY: build demo test fault-test mutation-test lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test
 
 # Leaves the optimized binary at target/release/torpor.
@@ -25,6 +25,10 @@ test: prerequisites
 fault-test: prerequisites
 	$(CARGO) build --release --locked -p torpor -p torpor-faults
 	target/release/torpor-faults run
+
+# Removes each rule from a copy of the source, and fails unless a checker or a test detects that.
+mutation-test: prerequisites
+	cargo run --release --locked -p torpor-mutation
 
 lint: prerequisites
 	cargo fmt --all --check
