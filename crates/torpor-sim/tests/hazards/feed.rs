@@ -1,0 +1,146 @@
+//! Change feeds that could skip a write, or stall. The feed checker compares what each consumer has
+//! received with the committed transactions.
+
+use std::time::Duration;
+
+use torpor_proto::{NodeId, Timestamp};
+use torpor_sim::{ClusterConfig, ConsumerOptions, FeedProgress, NodeSet, get_key};
+
+use crate::fixture::*;
+
+fn create_resuming_options(start_ts: Timestamp, is_ordered: bool) -> ConsumerOptions {
+    let progress = FeedProgress::starting_after(start_ts);
+    ConsumerOptions { is_ordered, progress, ..ConsumerOptions::default() }
+}
+
+#[track_caller]
+fn wait_for_checkpoint(script: &mut Script, options: &ConsumerOptions, timestamp: Timestamp) {
+    script.wait_until(10 * SECOND, |_| options.progress.get_resolved_ts() >= Some(timestamp));
+}
+
+fn find_nearest_store(script: &Script) -> NodeId {
+    script.get_stores().iter().find(|store| is_same_zone(*store, script.consumer)).unwrap()
+}
+
+/// Runs `disrupt` while a consumer is in the middle of a backlog of `REGION` and `NEXT_REGION`. That
+/// consumer reads on for a while, and then another one resumes from its checkpoint.
+pub fn interrupt_catch_up(disrupt: impl Fn(&mut Script)) {
+    let mut config = ClusterConfig::default();
+    config.store_tuning.feed_frame_bytes = 1;
+    run_script_with_config(config, |script| {
+        let mut options = create_resuming_options(script.fetch_timestamp(), true);
+        options.processing_duration = 5 * MILLISECOND;
+        let mut commit_timestamps = Vec::new();
+        for index in 0..40 {
+            let key = get_key([REGION, NEXT_REGION][index % 2], index / 4);
+            commit_timestamps.push(script.put(&key, "backlog").unwrap());
+            script.advance(200 * MILLISECOND);
+        }
+        script.advance(2 * SECOND);
+        let client = script.consumer;
+        let consumer = script.start_consumer(client, options.clone());
+        wait_for_checkpoint(script, &options, commit_timestamps[2]);
+        assert!(options.progress.get_resolved_ts() < Some(commit_timestamps[30]));
+        assert!(script.get_count("feed_catch_up_batches") > 0);
+
+        disrupt(script);
+        wait_for_checkpoint(script, &options, commit_timestamps[35]);
+        consumer.cancel();
+        script.start_consumer(client, options.clone());
+        let last_ts = script.put_value("live");
+        wait_for_checkpoint(script, &options, last_ts);
+    });
+}
+
+#[test]
+fn resolved_timestamp_does_not_overtake_a_rare_write_at_a_slow_consumer() {
+    for is_ordered in [false, true] {
+        run_script(|script| {
+            let mut options = create_resuming_options(script.fetch_timestamp(), is_ordered);
+            options.processing_duration = 700 * MILLISECOND;
+            let client = script.consumer;
+            script.start_consumer(client, options.clone());
+            for _ in 0..5 {
+                script.advance(1530 * MILLISECOND);
+                assert!(script.is_hibernated(REGION));
+                script.put_value("rare");
+            }
+            let last_ts = script.put_value("last");
+            wait_for_checkpoint(script, &options, last_ts);
+        });
+    }
+}
+
+#[test]
+fn subscription_during_retried_locks_of_large_values_reproduces_the_store() {
+    let mut config = ClusterConfig::default();
+    config.store_tuning.recent_write_bytes = 100_000;
+    run_script_with_config(config, |script| {
+        let options = create_resuming_options(script.fetch_timestamp(), true);
+        let client = script.get_clients()[0];
+        let writer = script.start_loop(client, async |session, iteration| {
+            let keys = [get_key(REGION, iteration % 3), get_key(NEXT_REGION, iteration % 3)];
+            let draft = create_draft(&keys, vec![iteration as u8; 20_000]);
+            let delays = [Duration::ZERO, 3 * MILLISECOND, 30 * MILLISECOND];
+            session.commit_repeatedly(draft, &delays).await.iter().all(Result::is_ok)
+        });
+        script.advance(SECOND);
+        script.wait_for_count("locks", SECOND);
+        script.start_consumer(client, options.clone());
+        script.advance(SECOND);
+
+        let end_ts = script.fetch_timestamp();
+        wait_for_checkpoint(script, &options, end_ts);
+        assert!(writer.success_count.get() > 10 && script.get_count("retries_deduplicated") > 10);
+        assert!(script.get_count("feed_catch_up_batches") > 0);
+    });
+}
+
+#[test]
+fn disconnect_during_catch_up_leaves_no_gap() {
+    interrupt_catch_up(|script| {
+        let (consumer, stores) = (script.consumer, script.get_stores());
+        script.break_connections(consumer, stores);
+    });
+}
+
+#[test]
+fn loss_of_the_leader_or_the_serving_store_during_catch_up_leaves_no_gap() {
+    interrupt_catch_up(|script| _ = script.cut_power(script.leader));
+    interrupt_catch_up(|script| _ = script.cut_power(find_nearest_store(script)));
+}
+
+#[test]
+fn loss_of_the_store_that_serves_the_whole_feed_scans_no_unchanged_region() {
+    run_script_with_config(create_config(3, 99), |script| {
+        script.cut_power(find_nearest_store(script));
+        let max_lag = script.measure_max_lag(4 * SECOND);
+
+        assert!(max_lag < FAILOVER_TIMEOUT && script.get_lag() < SECOND / 2, "{max_lag:?}");
+        assert_eq!(script.get_count("elections"), 33);
+        assert_eq!(script.get_count("feed_catch_up_batches"), 0);
+    });
+}
+
+#[test]
+fn feed_continues_when_the_leader_is_cut_only_from_the_consumer() {
+    run_script(|script| {
+        // The consumer's own zone, and the leader.
+        let stores = [find_nearest_store(script), script.leader];
+        let writer = script.start_writer(script.key.clone());
+        script.cut_links(stores, script.consumer);
+
+        assert!(script.measure_max_lag(5 * SECOND) < FAILOVER_TIMEOUT);
+        assert!(writer.success_count.get() > 100);
+        assert_eq!(script.find_leader(REGION), Some(script.leader));
+    });
+}
+
+#[test]
+fn feed_continues_when_the_leader_is_cut_only_from_the_timestamp_service() {
+    run_script(|script| {
+        script.cut_links(script.leader, NodeSet::MEMBERS);
+        assert!(script.measure_max_lag(5 * SECOND) < MAX_LAG);
+        assert!(script.followers.contains(&script.find_leader(REGION).unwrap()));
+    });
+}

@@ -1,0 +1,161 @@
+//! Hibernation and wake-up storms.
+
+use std::cell::Cell;
+
+use torpor_proto::{RegionId, Term};
+use torpor_routing::Freshness;
+use torpor_sim::{Fault, NodeSet, filters, get_key};
+
+use crate::fixture::*;
+
+/// The most regions that the simulator supports.
+const MANY_REGIONS: u64 = 99;
+
+#[test]
+fn only_electable_follower_wakes_when_the_lagging_one_campaigns() {
+    let forced_campaign_count = Cell::new(0);
+    run_script(|script| {
+        let (leader, [lagging, current]) = script.get_roles();
+        script.cut_links(leader, lagging);
+        script.put_value("new");
+        script.advance(5 * SECOND);
+        let get_index = |store| script.get_status(REGION, store).applied_index;
+        assert!(script.is_hibernated(REGION) && get_index(lagging) < get_index(current));
+
+        script.cut_links(leader, current);
+        assert_eq!(script.wait_for_new_leader(FAILOVER_TIMEOUT), current);
+        forced_campaign_count.update(|count| count + script.get_count("forced_campaigns"));
+    });
+    assert!(forced_campaign_count.get() > 0, "the lagging follower never campaigned first");
+}
+
+#[test]
+fn follower_that_notices_a_dead_leader_last_grants_its_vote_at_once() {
+    run_script(|script| {
+        let (leader, [first, _]) = script.get_roles();
+        let term = script.get_status(REGION, first).term;
+        script.cut_links(leader, first);
+        script.wait_for_count("suspicions", SECOND);
+        assert!(script.is_hibernated(REGION));
+
+        script.cut_power(leader);
+        let successor = script.wait_for_new_leader(SECOND);
+        assert_eq!(script.get_status(REGION, successor).term, Term(term.0 + 1));
+        assert_eq!(script.get_count("pre_votes_ignored"), 0);
+    });
+}
+
+#[test]
+fn late_append_of_a_dead_leader_does_not_cancel_the_election() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        let appends = script.hold_messages(leader, followers, filters::APPENDS);
+        let put = script.start_put("late");
+        script.expect_message(filters::APPENDS);
+        put.cancel();
+        script.cut_power(leader);
+        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
+        script.expect_message(filters::PRE_VOTE_REQUESTS);
+
+        script.repair(appends);
+        script.advance(10 * MILLISECOND);
+        assert!(followers.iter().all(|it| script.get_status(REGION, *it).leader == Some(leader)));
+        script.repair(pre_votes);
+        let successor = script.wait_for_new_leader(FAILOVER_TIMEOUT);
+        assert_eq!(script.read_value(successor, Freshness::Fresh).unwrap(), "late");
+    });
+}
+
+#[test]
+fn leader_with_a_hung_disk_is_replaced_at_each_stage_of_hibernation() {
+    for (idle_ms, is_hibernated) in [(0, false), (500, false), (980, false), (1200, true)] {
+        run_script(|script| {
+            let leader = script.leader;
+            script.put_value("before");
+            script.advance(idle_ms * MILLISECOND);
+            assert_eq!(script.get_status(REGION, leader).is_hibernated, is_hibernated);
+
+            script.inject(Fault::HangDisk(leader));
+            script.start_put("new");
+            assert!(script.measure_max_lag(4 * SECOND) < MAX_LAG);
+            assert!(script.followers.contains(&script.find_leader(REGION).unwrap()));
+            assert!(script.get_lag() < SECOND);
+        });
+    }
+}
+
+#[test]
+fn dead_follower_keeps_no_leader_awake() {
+    run_script(|script| {
+        script.cut_power(script.followers[0]);
+        let regions = script.get_regions();
+        for region in &regions {
+            script.put(&get_key(region.id, 0), "missed").unwrap();
+        }
+        script.advance(2 * SECOND);
+        assert!(regions.iter().all(|region| script.is_hibernated(region.id)));
+
+        let message_count = script.get_count("region_messages");
+        script.advance(10 * SECOND);
+        assert_eq!(script.get_count("region_messages"), message_count);
+    });
+}
+
+#[test]
+fn waking_every_region_does_not_disturb_a_hot_one() {
+    run_script_with_config(create_config(3, MANY_REGIONS), |script| {
+        let writer = script.start_writer(script.key.clone());
+        let hibernation_count = script.get_count("hibernations");
+        for region in (2..=MANY_REGIONS).map(RegionId) {
+            script.start_commit(&[get_key(region, 0)], "wake");
+        }
+        script.advance(3 * SECOND);
+
+        assert_eq!(script.get_count("hibernations") - hibernation_count, 3 * (MANY_REGIONS - 1));
+        assert_eq!(script.get_count("campaigns"), 0);
+        assert!(writer.max_latency.get() < 20 * MILLISECOND);
+    });
+}
+
+#[test]
+fn restart_of_the_placement_service_wakes_no_region() {
+    run_script(|script| {
+        let writer = script.start_writer(script.key.clone());
+        script.advance(SECOND);
+        let wakeup_count = script.get_count("wakeups");
+        NodeSet::MEMBERS.iter().for_each(|member| _ = script.cut_power(member));
+        script.advance(2 * SECOND);
+        let success_count = writer.success_count.get();
+        script.repair_all();
+        script.advance(4 * SECOND);
+
+        assert!(writer.success_count.get() > success_count);
+        // Only the three replicas of the writer's region, which had nothing to do in the outage.
+        assert!(script.get_count("wakeups") <= wakeup_count + 3);
+        assert_eq!(script.get_count("campaigns"), 0);
+    });
+}
+
+#[test]
+fn failed_store_causes_bounded_batches_of_elections_and_no_timestamp_requests() {
+    let mut config = create_config(3, MANY_REGIONS);
+    config.store_tuning.max_campaigns = 2;
+    run_script_with_config(config, |script| {
+        let count_extra_timestamps = |script: &Script| {
+            let issued_count = script.get_coverage().get_count("placement", "timestamps_issued");
+            issued_count as i64 - script.get_count("check_rounds") as i64
+        };
+        script.cut_power(script.leader);
+        let extra_timestamp_count = count_extra_timestamps(script);
+        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
+        script.expect_message(filters::PRE_VOTE_REQUESTS);
+        script.advance(200 * MILLISECOND);
+        // 2 stores, each with 2 workers, each with `max_campaigns`.
+        assert!((1..=8).contains(&script.get_count("campaigns")));
+
+        script.repair(pre_votes);
+        assert!(script.measure_max_lag(2 * SECOND) < MAX_LAG);
+        assert_eq!(script.get_count("elections"), MANY_REGIONS / 3);
+        assert!(count_extra_timestamps(script) <= extra_timestamp_count + 2);
+    });
+}

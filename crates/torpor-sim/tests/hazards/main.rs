@@ -1,0 +1,9 @@
+//! Scenarios in which similar systems have failed. Each script asserts that it has reached its
+//! situation and its outcome, and then every checker judges its history.
+
+mod feed;
+mod fixture;
+mod hibernation;
+mod reads;
+mod resolved_timestamps;
+mod timestamp_service;

@@ -1,0 +1,202 @@
+//! Reads that could be stale, or wait without bound.
+
+use torpor_routing::Freshness::{At, Fresh};
+use torpor_routing::ReadOptions;
+use torpor_sim::{ClusterConfig, Fault, Links, filters};
+
+use crate::fixture::*;
+
+#[test]
+fn delayed_confirmation_of_a_retried_read_does_not_confirm_a_later_read() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        let replies = script.hold_messages(followers, leader, filters::READ_CONFIRMATIONS);
+        let first_read = script.start_read(leader, Fresh);
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        // The leader repeats its request.
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        first_read.cancel();
+        script.hold_messages(followers, leader, ALL_BUT_READS);
+        script.inject(Fault::CutLinks(Links::one_way(leader, followers)));
+        script.depose_leader();
+
+        let read = script.start_read(leader, Fresh);
+        assert_eq!(script.expect_message(filters::READ_QUERIES).from, leader);
+        script.advance(10 * MILLISECOND);
+        script.repair(replies);
+        assert_eq!(script.wait_for_read(read), None);
+    });
+}
+
+#[test]
+fn delayed_acknowledgement_of_a_round_does_not_confirm_a_later_round() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        let acknowledgements = script.hold_messages(followers, leader, filters::CHECKS);
+        script.advance(300 * MILLISECOND);
+        script.hold_messages(followers, leader, filters::REGION_MESSAGES);
+        script.inject(Fault::CutLinks(Links::one_way(leader, followers)));
+        let commit_ts = script.depose_leader();
+        script.advance(200 * MILLISECOND);
+
+        let stalled_ts = script.get_resolved_ts(leader);
+        script.repair(acknowledgements);
+        script.advance(300 * MILLISECOND);
+        assert!((stalled_ts..commit_ts).contains(&script.get_resolved_ts(leader)));
+    });
+}
+
+#[test]
+fn new_leader_gives_no_read_index_before_its_first_commit() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.put_value("new");
+        let commit_index = script.get_status(REGION, leader).applied_index;
+        script.cut_power(leader);
+        let acceptances = script.hold_all_messages(filters::APPEND_ACCEPTANCES);
+        let successor = script.wait_for_new_leader(FAILOVER_TIMEOUT);
+        assert!(script.get_status(REGION, successor).applied_index < commit_index);
+
+        assert_eq!(followers.map(|store| script.read_value(store, Fresh)), [None, None]);
+        script.repair(acceptances);
+        assert_eq!(followers.map(|store| script.read_value(store, Fresh).unwrap()), ["new"; 2]);
+    });
+}
+
+/// Torpor has no lease to forget. The follower's term is all that it must remember.
+#[test]
+fn restarted_follower_that_voted_confirms_no_read_of_the_old_leader() {
+    run_script(|script| {
+        let (leader, [isolated, restarted]) = script.get_roles();
+        script.cut_links(leader, isolated);
+        script.advance(SECOND);
+        assert_eq!(script.read_value(leader, Fresh).unwrap(), "old");
+        let crash = script.cut_power(restarted);
+        script.repair(crash);
+        script.wait_until(SECOND, |script| script.get_serving_nodes().contains(restarted));
+        script.advance(300 * MILLISECOND);
+        script.inject(Fault::HoldMessages(Links::between(leader, restarted), ALL_BUT_READS));
+        script.depose_leader();
+
+        let read = script.start_read(leader, Fresh);
+        assert_eq!(script.expect_message(filters::READ_CONFIRMATIONS).from, restarted);
+        assert_eq!(script.wait_for_read(read), None);
+    });
+}
+
+#[test]
+fn snapshot_read_is_repeatable_although_it_first_went_to_the_old_leader() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.inject(Fault::HoldMessages(Links::between(leader, followers), ALL_BUT_READS));
+        script.depose_leader();
+        let acceptances = script.hold_all_messages(filters::APPEND_ACCEPTANCES);
+        let put = script.start_put("in flight");
+        script.expect_message(filters::APPEND_ACCEPTANCES);
+        let read_ts = script.fetch_timestamp();
+        assert_eq!(script.read_value(leader, At(read_ts)), None);
+
+        let reads = followers.map(|store| script.start_read(store, At(read_ts)));
+        script.advance(50 * MILLISECOND);
+        assert!(!put.has_ended() && reads.iter().all(|read| !read.has_ended()));
+        script.repair(acceptances);
+        assert_eq!(reads.map(|read| script.wait_for_read(read).unwrap()), ["in flight"; 2]);
+        assert!(script.wait_for_commit(put) < read_ts);
+        assert_eq!(script.read_value(followers[0], At(read_ts)).unwrap(), "in flight");
+    });
+}
+
+#[test]
+fn concurrent_follower_reads_stay_fresh_when_replies_are_reordered_and_lost() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let links = Links::one_way(leader, follower);
+        let max_delay = 10 * MILLISECOND;
+        script.inject(Fault::DegradeLinks { links, loss_percent: 5, max_delay, is_reordering: true });
+        let writer = script.start_writer(script.key.clone());
+        let readers = [(); 4].map(|()| script.start_reader(follower));
+        script.advance(5 * SECOND);
+
+        assert!(writer.success_count.get() > 100 && script.get_count("reads_refused") > 0);
+        assert!(readers.iter().all(|reader| reader.success_count.get() > 5));
+    });
+}
+
+#[test]
+fn read_messages_that_outlive_a_role_change_match_no_other_read() {
+    for filter in [filters::READ_QUERIES, filters::READ_CONFIRMATIONS] {
+        run_script(|script| {
+            let (leader, followers) = script.get_roles();
+            let held = script.hold_all_messages(filter);
+            for store in [leader, followers[0], followers[1]] {
+                script.start_read(store, Fresh);
+                script.expect_message(filter);
+            }
+            let crash = script.cut_power(leader);
+            script.put_value("new");
+            script.repair(crash);
+            script.advance(SECOND);
+            assert_ne!(script.find_leader(REGION), Some(leader));
+
+            let stores = [leader, followers[0], followers[1]];
+            let reads = stores.map(|store| script.start_read(store, Fresh));
+            script.advance(10 * MILLISECOND);
+            script.repair(held);
+            assert_eq!(reads.map(|read| script.wait_for_read(read).unwrap()), ["new"; 3]);
+        });
+    }
+}
+
+#[test]
+fn read_during_a_snapshot_install_finds_every_existing_key() {
+    run_script_with_config(create_snapshot_config(), |script| {
+        let follower = script.followers[0];
+        let past_ts = script.get_resolved_ts(follower);
+        let cut = script.make_snapshot_necessary(follower);
+        script.repair(cut);
+        script.wait_for_count("snapshot_chunks", SECOND);
+        let chunks = script.hold_all_messages(filters::SNAPSHOT_CHUNKS);
+
+        assert_eq!(script.read_value(follower, At(past_ts)).unwrap(), "old");
+        assert_eq!(script.read_value(follower, Fresh), None);
+        assert_eq!(script.get_count("snapshots"), 0);
+        script.repair(chunks);
+        assert_eq!(script.read_value(follower, Fresh).unwrap(), "new");
+    });
+}
+
+#[test]
+fn replica_that_is_far_behind_refuses_at_once_and_the_client_reads_elsewhere() {
+    run_script_with_config(create_snapshot_config(), |script| {
+        let follower = script.followers[0];
+        let cut = script.make_snapshot_necessary(follower);
+        script.hold_all_messages(filters::SNAPSHOT_CHUNKS);
+        script.repair(cut);
+        script.expect_message(filters::SNAPSHOT_CHUNKS);
+
+        let (client, key, start) = (script.find_client(follower), script.key.clone(), script.get_time());
+        let read = script.execute(client, async |it| it.get(key, ReadOptions::default()).await);
+        assert_eq!(read.unwrap().row.unwrap().value, "new");
+        assert_eq!(script.get_count("reads_refused"), 1);
+        assert!(script.get_time() - start < 50 * MILLISECOND);
+    });
+}
+
+#[test]
+fn slow_leader_sheds_reads_and_recovers() {
+    let mut config = ClusterConfig::default();
+    config.store_tuning.max_pending_requests = 16;
+    run_script_with_config(config, |script| {
+        let (leader, followers) = script.get_roles();
+        let replies = script.hold_messages(followers, leader, filters::READ_CONFIRMATIONS);
+        let readers = [(); 64].map(|()| script.start_reader(leader));
+        script.advance(SECOND);
+        assert!(script.get_count("overloads") > 0);
+        // In each of 10 rounds, each of 16 reads asks 2 followers, and they reply.
+        assert!(script.get_count("read_messages") <= 10 * 16 * 2 * 2 + 64);
+
+        script.repair(replies);
+        script.advance(SECOND);
+        assert!(readers.iter().all(|reader| reader.success_count.get() > 10));
+    });
+}

@@ -1,0 +1,112 @@
+//! Timestamps that could fall, or stop.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use torpor_proto::{NodeId, Timestamp};
+use torpor_sim::{Fault, NodeSet};
+
+use crate::fixture::*;
+
+/// Starts a client in each zone. Each timestamp must exceed all that any of them had received before
+/// it was requested. Returns the newest timestamp.
+fn start_timestamp_clients(script: &mut Script) -> Rc<Cell<Timestamp>> {
+    let newest_ts = Rc::new(Cell::new(Timestamp::ZERO));
+    for client in script.get_clients().into_iter().take(3) {
+        let newest_ts = newest_ts.clone();
+        script.start_loop(client, async move |session, _| {
+            let previous_ts = newest_ts.get();
+            let Ok(timestamp) = session.get_router().get_timestamp(SECOND).await else {
+                return false;
+            };
+            assert!(timestamp > previous_ts, "{timestamp:?} follows {previous_ts:?}");
+            newest_ts.update(|newest| newest.max(timestamp));
+            true
+        });
+    }
+    newest_ts
+}
+
+#[track_caller]
+fn wait_for_other_placement_leader(script: &mut Script, leader: NodeId) {
+    script.wait_until(MAX_LAG, |it| it.get_placement_leader().is_some_and(|new| new != leader));
+}
+
+#[test]
+fn reelected_placement_leader_issues_nothing_from_its_earlier_term() {
+    run_script(|script| {
+        let newest_ts = start_timestamp_clients(script);
+        script.start_writer(script.key.clone());
+        let mut leaders = Vec::new();
+        let mut leader = script.get_placement_leader().unwrap();
+        while !leaders.contains(&leader) {
+            leaders.push(leader);
+            let pause = script.inject(Fault::PauseProcess(leader));
+            wait_for_other_placement_leader(script, leader);
+            script.advance(200 * MILLISECOND);
+            script.repair(pause);
+            script.advance(100 * MILLISECOND);
+            leader = script.get_placement_leader().unwrap();
+        }
+        script.advance(SECOND);
+        assert!(script.get_age(newest_ts.get()) < 100 * MILLISECOND);
+    });
+}
+
+#[test]
+fn clock_steps_of_the_placement_leader_neither_lower_nor_skew_timestamps() {
+    for offset_ms in [-3_600_000, 3_600_000] {
+        run_script(|script| {
+            let newest_ts = start_timestamp_clients(script);
+            let node = script.get_placement_leader().unwrap();
+            let step = script.inject(Fault::StepClock { node, offset_ms });
+            assert!(script.measure_max_lag(2 * SECOND) < SECOND);
+            assert_eq!(script.get_placement_leader(), Some(node));
+            assert!(newest_ts.get().physical_ms() <= script.get_time().to_unix_ms());
+
+            script.repair(step);
+            assert!(script.measure_max_lag(2 * SECOND) < SECOND);
+        });
+    }
+}
+
+#[test]
+fn placement_leader_with_a_slow_disk_is_replaced_and_not_reelected() {
+    run_script(|script| {
+        start_timestamp_clients(script);
+        let node = script.get_placement_leader().unwrap();
+        script.inject(Fault::SlowDisk { node, max_latency: 2 * SECOND });
+        wait_for_other_placement_leader(script, node);
+        let successor = script.get_placement_leader();
+
+        assert!(script.measure_max_lag(10 * SECOND) < MAX_LAG);
+        assert_eq!(script.get_placement_leader(), successor);
+    });
+}
+
+/// The slow disks make one election take about 300 ms, as a large batch of elections does.
+#[test]
+fn loss_of_a_zone_with_both_leaders_lags_under_3_s_when_one_survivor_gets_timestamps() {
+    for (seed, disk_ms) in (0..4).flat_map(|seed| [(seed, 1), (seed, 150)]) {
+        let config = torpor_sim::ClusterConfig { seed, ..create_config(3, 30) };
+        run_script_with_config(config, |script| {
+            let member = script.get_placement_leader().unwrap();
+            let mut stores = [script.leader, script.followers[0], script.followers[1]];
+            stores.sort_by_key(|store| !is_same_zone(*store, member));
+            let [lost, without_timestamps, with_timestamps] = stores;
+            for node in [without_timestamps, with_timestamps] {
+                script.inject(Fault::SlowDisk { node, max_latency: disk_ms * MILLISECOND });
+            }
+            script.cut_power(member);
+            script.cut_power(lost);
+            script.cut_links(without_timestamps, NodeSet::MEMBERS);
+
+            let max_lag = script.measure_max_lag(6 * SECOND);
+            println!("seed {seed}, disk latency up to {disk_ms} ms: lag {max_lag:?}");
+            assert!(max_lag < MAX_LAG && script.get_lag() < SECOND);
+            for region in script.get_regions() {
+                assert_eq!(script.find_leader(region.id), Some(with_timestamps));
+            }
+        });
+    }
+}
