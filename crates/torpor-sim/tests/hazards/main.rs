@@ -5,5 +5,6 @@ mod feed;
 mod fixture;
 mod hibernation;
 mod reads;
+mod region_changes;
 mod resolved_timestamps;
 mod timestamp_service;
