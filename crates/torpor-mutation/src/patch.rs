@@ -48,7 +48,10 @@ pub fn patch_sources(
         }
     }
     ensure!(errors.is_empty(), "update crates/torpor-mutation/rules:\n{}", errors.join("\n"));
-    Ok(files.into_iter().map(|(path, (source, edits))| (path, apply_edits(source, edits))).collect())
+    Ok(files
+        .into_iter()
+        .map(|(path, (source, edits))| (path, apply_edits(source, edits)))
+        .collect())
 }
 
 fn create_condition(name: &str) -> String {

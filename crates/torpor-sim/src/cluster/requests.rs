@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, Abortable};
-use torpor_proto::region::ReplicaStatus;
+use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::txn::Outcome;
 use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp, Value};
 use torpor_routing::ReadOptions;
@@ -122,6 +122,15 @@ impl Cluster {
         })?;
         let replica = info.replicas.into_iter().find(|(id, _)| *id == store);
         replica.unwrap_or_else(|| panic!("store {store} has no replica of region {region}")).1
+    }
+
+    /// Returns the state of the replica on `store`, if that serves and has one. No time passes.
+    pub fn inspect_replica(
+        &self,
+        region: RegionId,
+        store: NodeId,
+    ) -> Option<(RegionDescriptor, ReplicaStatus)> {
+        self.nodes[store.0 as usize].process.as_ref()?.find_worker(region)?.inspect_replica(region)
     }
 
     /// Returns `None` unless `node` is a client or a store that serves.

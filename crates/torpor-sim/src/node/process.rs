@@ -113,6 +113,12 @@ impl Process {
         }
     }
 
+    /// Returns the worker that owns `region`, if this process is a store that serves.
+    pub fn find_worker(&self, region: torpor_proto::RegionId) -> Option<&torpor_store::Worker> {
+        let Role::Store(driver) = &self.role else { return None };
+        Some(driver.get_worker(region))
+    }
+
     pub fn add_coverage(&self, coverage: &mut Coverage) {
         match &self.role {
             Role::Store(driver) => driver.add_coverage(coverage),

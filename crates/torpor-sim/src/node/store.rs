@@ -127,6 +127,10 @@ impl StoreDriver {
         }
     }
 
+    pub fn get_worker(&self, region: RegionId) -> &Worker {
+        &self.workers[self.config.get_worker_index(region)]
+    }
+
     pub fn add_coverage(&self, coverage: &mut Coverage) {
         coverage.add_counters("store", self.control.get_counters().iter());
         for worker in &self.workers {

@@ -200,6 +200,11 @@ impl Script {
         self.list_statuses(region).all(|status| status.is_hibernated)
     }
 
+    pub fn is_behind(&self, store: NodeId) -> bool {
+        let leader = self.find_leader(REGION).unwrap();
+        self.get_status(REGION, store).applied_index < self.get_status(REGION, leader).applied_index
+    }
+
     pub fn get_resolved_ts(&self, store: NodeId) -> Timestamp {
         self.get_status(REGION, store).resolved_ts
     }

@@ -112,7 +112,12 @@ fn concurrent_follower_reads_stay_fresh_when_replies_are_reordered_and_lost() {
         let (leader, [follower, _]) = script.get_roles();
         let links = Links::one_way(leader, follower);
         let max_delay = 10 * MILLISECOND;
-        script.inject(Fault::DegradeLinks { links, loss_percent: 5, max_delay, is_reordering: true });
+        script.inject(Fault::DegradeLinks {
+            links,
+            loss_percent: 5,
+            max_delay,
+            is_reordering: true,
+        });
         let writer = script.start_writer(script.key.clone());
         let readers = [(); 4].map(|()| script.start_reader(follower));
         script.advance(5 * SECOND);
@@ -159,7 +164,7 @@ fn read_during_a_snapshot_install_finds_every_existing_key() {
 
         assert_eq!(script.read_value(follower, At(past_ts)).unwrap(), "old");
         assert_eq!(script.read_value(follower, Fresh), None);
-        assert_eq!(script.get_count("snapshots"), 0);
+        assert!(script.is_behind(follower));
         script.repair(chunks);
         assert_eq!(script.read_value(follower, Fresh).unwrap(), "new");
     });
@@ -174,7 +179,8 @@ fn replica_that_is_far_behind_refuses_at_once_and_the_client_reads_elsewhere() {
         script.repair(cut);
         script.expect_message(filters::SNAPSHOT_CHUNKS);
 
-        let (client, key, start) = (script.find_client(follower), script.key.clone(), script.get_time());
+        let (client, key, start) =
+            (script.find_client(follower), script.key.clone(), script.get_time());
         let read = script.execute(client, async |it| it.get(key, ReadOptions::default()).await);
         assert_eq!(read.unwrap().row.unwrap().value, "new");
         assert_eq!(script.get_count("reads_refused"), 1);

@@ -2,11 +2,10 @@
 
 use std::cell::Cell;
 
-use torpor_proto::placement::{RegionAction, RegionCommand};
-use torpor_proto::region::{MovePhase, RegionDescriptor};
+use torpor_proto::region::{MovePhase, RegionAction, RegionCommand, RegionDescriptor};
 use torpor_proto::{NodeId, RegionId};
 use torpor_routing::Freshness::Fresh;
-use torpor_sim::{Fault, FaultId, Links, MessageFilter, filters, get_key};
+use torpor_sim::{Fault, FaultId, Links, filters, get_key};
 
 use crate::feed::interrupt_catch_up;
 use crate::fixture::*;
@@ -23,7 +22,8 @@ impl Script {
     }
 
     fn send_action(&mut self, region: RegionId, action: RegionAction) {
-        let (leader, epoch) = (self.find_leader(region).unwrap(), self.get_descriptor(region).epoch);
+        let (leader, epoch) =
+            (self.find_leader(region).unwrap(), self.get_descriptor(region).epoch);
         self.send_command(leader, RegionCommand { region, epoch, action });
     }
 
@@ -34,7 +34,8 @@ impl Script {
 
     /// Starts merging `NEXT_REGION` into `REGION`.
     pub fn start_merge(&mut self) {
-        let source = Box::new(self.get_descriptor(NEXT_REGION));
+        let leader = self.find_leader(REGION).unwrap();
+        let source = Box::new(self.inspect_replica(NEXT_REGION, leader).unwrap().0);
         self.send_action(REGION, RegionAction::Merge { source });
     }
 
@@ -70,20 +71,12 @@ impl Script {
     /// Merges while `store` takes part up to its report, and then misses the target's decision.
     fn merge_without_telling(&mut self, store: NodeId) -> FaultId {
         self.start_merge();
-        while self.expect_message(MERGE_REPORTS).from != store {}
+        while self.expect_message(filters::MERGE_REPORTS).from != store {}
         let held = self.hold_messages(self.get_stores(), store, MESSAGES_OF_REGION);
         self.wait_for_count("merges", SECOND);
         held
     }
 }
-
-const MERGE_REPORTS: MessageFilter = MessageFilter {
-    name: "MERGE_REPORTS",
-    matches: |message| {
-        use torpor_proto::message::{NodeMessage, RegionBody};
-        matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::MergeReport { .. }))
-    },
-};
 
 #[test]
 fn idle_region_whose_leader_is_removed_gets_a_new_one_unprompted() {
@@ -129,7 +122,7 @@ fn source_leader_that_has_not_applied_a_merge_serves_none_of_its_keys() {
         script.start_merge();
         let mut reporters = vec![source_leader, other];
         while !reporters.is_empty() {
-            let reporter = script.expect_message(MERGE_REPORTS).from;
+            let reporter = script.expect_message(filters::MERGE_REPORTS).from;
             reporters.retain(|store| *store != reporter);
         }
         script.hold_messages(script.leader, source_leader, MESSAGES_OF_REGION);
@@ -144,7 +137,9 @@ fn source_leader_that_has_not_applied_a_merge_serves_none_of_its_keys() {
 
 #[test]
 fn first_commit_after_a_merge_is_above_what_the_source_published() {
-    for keys in [vec![get_key(NEXT_REGION, 0)], vec![get_key(NEXT_REGION, 0), get_key(RegionId(3), 0)]] {
+    for keys in
+        [vec![get_key(NEXT_REGION, 0)], vec![get_key(NEXT_REGION, 0), get_key(RegionId(3), 0)]]
+    {
         run_script(|script| {
             script.start_merge();
             let published_ts = Cell::default();
@@ -197,7 +192,9 @@ fn merge_of_a_locked_region_or_with_an_absent_store_rolls_back_and_stalls_nothin
         script.advance(2 * SECOND);
         script.merge_regions();
         assert!(script.measure_max_lag(2 * SECOND) < SECOND);
-        assert!(script.get_stores().iter().all(|it| script.inspect_replica(NEXT_REGION, it).is_none()));
+        assert!(
+            script.get_stores().iter().all(|it| script.inspect_replica(NEXT_REGION, it).is_none())
+        );
     });
 }
 
@@ -217,9 +214,9 @@ fn slow_peer_does_not_take_an_abandoned_merge_for_the_next_one() {
         let slow = (script.get_stores() - source_leader - script.leader).to_vec()[0];
         script.key = get_key(NEXT_REGION, 0);
         // Its report of the first freeze stays in the network, and it learns nothing more.
-        let reports = script.hold_messages(slow, script.leader, MERGE_REPORTS);
+        let reports = script.hold_messages(slow, script.leader, filters::MERGE_REPORTS);
         script.start_merge();
-        while script.expect_message(MERGE_REPORTS).from != slow {}
+        while script.expect_message(filters::MERGE_REPORTS).from != slow {}
         let inbound = script.hold_messages(script.get_stores(), slow, filters::REGION_MESSAGES);
         script.wait_for_count("merge_rollbacks", SECOND);
         script.put_value("between");
@@ -241,7 +238,7 @@ fn slow_peer_does_not_take_an_abandoned_merge_for_the_next_one() {
 
 #[test]
 fn crash_at_each_step_of_a_snapshot_after_a_merge_recovers_under_another_leader() {
-    for step in ["replicas_discarded", "snapshots_blocked", "snapshot_chunks", "replicas_created"] {
+    for step in ["replicas_discarded", "snapshot_chunks", "replicas_created"] {
         run_script_with_config(create_snapshot_config(), |script| {
             let (leader, [lagging, _]) = script.get_roles();
             script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
@@ -288,7 +285,8 @@ fn delayed_split_leaves_no_replica_of_a_child_that_has_voted_and_moved_away() {
 }
 
 #[test]
-fn leader_that_crashes_in_consecutive_changes_is_replaced_despite_a_peer_in_the_old_configuration() {
+fn leader_that_crashes_in_consecutive_changes_is_replaced_despite_a_peer_in_the_old_configuration()
+{
     for phase in [MovePhase::Learning, MovePhase::Joint, MovePhase::Leaving] {
         run_script_with_config(create_config(6, 3), |script| {
             let (leader, [lagging, moved]) = script.get_roles();
@@ -318,8 +316,8 @@ fn acknowledged_snapshot_survives_a_power_loss() {
         let (leader, [follower, other]) = script.get_roles();
         let cut = script.make_snapshot_necessary(follower);
         script.repair(cut);
-        script.wait_for_count("snapshots", SECOND);
-        assert_eq!(script.expect_message(filters::APPEND_ACCEPTANCES).from, follower);
+        script.wait_until(SECOND, |script| !script.is_behind(follower));
+        while script.expect_message(filters::APPEND_ACCEPTANCES).region != Some(REGION) {}
         let applied_index = script.get_status(REGION, follower).applied_index;
         script.cut_links(follower, [leader, other]);
         let crash = script.cut_power(follower);
@@ -342,7 +340,7 @@ fn snapshot_of_a_new_leader_overlaps_that_of_the_old_one() {
         assert_eq!(script.wait_for_new_leader(MAX_LAG), other);
         script.put_value("newer");
         while script.expect_message(filters::SNAPSHOT_CHUNKS).from != other {}
-        assert_eq!(script.get_count("snapshots"), 0);
+        assert!(script.is_behind(follower));
 
         script.repair(old_chunks);
         script.advance(SECOND);

@@ -2,20 +2,22 @@
 
 use torpor_proto::RegionId;
 use torpor_routing::Freshness::At;
-use torpor_sim::{NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
 #[test]
 fn leader_cut_only_from_its_peers_stays_below_the_commits_of_its_successor() {
     for is_awake in [false, true] {
-        run_script(|script| {
+        let mut config = ClusterConfig::default();
+        config.store_tuning.hibernation_delay = 4 * SECOND;
+        run_script_with_config(config, |script| {
             let (leader, followers) = script.get_roles();
             if is_awake {
-                script.start_writer(get_key(REGION, 1));
-                script.advance(300 * MILLISECOND);
+                script.put_value("awake");
             }
             script.cut_links(leader, followers);
+            script.advance(FAILOVER_TIMEOUT);
             let commit_ts = script.put_value("new");
             script.advance(SECOND);
 
@@ -116,9 +118,10 @@ fn silent_store_and_lost_majority_delay_no_other_region() {
 
 #[test]
 fn locks_of_a_dead_coordinator_stall_no_feed_and_stay_atomic() {
-    for (filter, expected) in
-        [(filters::COMMIT_DECISION_REQUESTS, None), (filters::RESOLVE_REQUESTS, Some("both".into()))]
-    {
+    for (filter, expected) in [
+        (filters::COMMIT_DECISION_REQUESTS, None),
+        (filters::RESOLVE_REQUESTS, Some("both".into())),
+    ] {
         run_script(|script| {
             script.hold_all_messages(filter);
             let commit = script.start_cross_region_commit();

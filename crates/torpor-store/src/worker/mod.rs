@@ -8,7 +8,7 @@ mod round;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::region::RegionDescriptor;
+use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::{MonotonicTime, RegionId};
 
 pub(crate) use self::context::{Context, Ticket, TicketHolder};
@@ -54,6 +54,12 @@ impl Worker {
 
     pub fn get_counters(&self) -> &Counters {
         &self.context.counters
+    }
+
+    /// Returns the descriptor and the status of this worker's replica of `region`, if it has one.
+    pub fn inspect_replica(&self, region: RegionId) -> Option<(RegionDescriptor, ReplicaStatus)> {
+        let replica = self.replicas.get(&region)?;
+        Some((replica.state.descriptor.clone(), replica.get_status(&self.context)))
     }
 
     pub fn handle_input(&mut self, now: MonotonicTime, input: WorkerInput) {
