@@ -287,7 +287,8 @@ impl Script {
     }
 
     pub fn start_put(&mut self, value: &'static str) -> Pending<WriteResult> {
-        self.start_commit(&[self.key.clone()], value)
+        let keys = [self.key.clone()];
+        self.start_commit(&keys, value)
     }
 
     /// Starts a transaction that writes "both" to one key of `REGION` and one of `NEXT_REGION`.
