@@ -32,7 +32,7 @@ mutation-test: prerequisites
 
 lint: prerequisites
 	cargo fmt --all --check
-	$(CARGO) clippy --release --locked --workspace --all-targets -- -D warnings
+	$(CARGO) clippy --release --locked --workspace --all-targets --all-features -- -D warnings
 
 python-environment: target/python/installed
 

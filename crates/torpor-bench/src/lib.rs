@@ -7,6 +7,8 @@ mod capacity;
 mod check;
 mod consumer;
 mod digits;
+#[cfg(feature = "etcd")]
+mod etcd_store;
 mod generator;
 mod key_space;
 mod load;
@@ -23,15 +25,19 @@ mod shard;
 pub mod store;
 mod timer;
 mod torpor_store;
+mod unary_store;
 mod value;
 pub mod workload;
 
 pub use capacity::{CapacityReport, find_capacity};
 pub use check::{Findings, ViolationKind};
+#[cfg(feature = "etcd")]
+pub use etcd_store::{EtcdStore, describe_etcd_cluster};
 pub use load::{Load, MAX_IN_FLIGHT_COUNT};
 pub use options::{RunOptions, choose_thread_count};
 pub use report::{Figures, Report};
 pub use session::{Progress, ProgressCallback, Session};
 pub use store::Store;
 pub use torpor_store::{TorporStore, describe_cluster, ensure_loopback};
+pub use unary_store::UnaryStore;
 pub use workload::Workload;

@@ -1,12 +1,13 @@
 //! Drives Torpor through its Rust client.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::{Stream, TryStreamExt};
 use torpor_client::{Client, ClientConfig};
-use torpor_proto::placement::NodeRole;
+use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::read::Row;
 use torpor_proto::txn::{Mutation, Outcome, ReadSet};
 use torpor_proto::{Error, Key, NodeId, Timestamp};
@@ -60,7 +61,11 @@ pub async fn describe_cluster(
 }
 
 impl TorporStore {
-    fn get_locality(&self, store: NodeId) -> Locality {
+    pub(crate) fn get_topology(&self) -> Arc<Topology> {
+        self.client.get_router().get_topology()
+    }
+
+    pub(crate) fn get_locality(&self, store: NodeId) -> Locality {
         let nodes = &self.client.get_router().get_topology().nodes;
         match nodes.binary_search_by_key(&store, |node| node.id) {
             Ok(index) if nodes[index].zone == self.zone => Locality::Local,

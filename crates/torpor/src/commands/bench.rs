@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use torpor_bench::store::Cluster;
 use torpor_bench::{
-    Load, MAX_IN_FLIGHT_COUNT, RunOptions, Session, TorporStore, Workload, choose_thread_count,
-    describe_cluster, find_capacity,
+    Load, MAX_IN_FLIGHT_COUNT, RunOptions, Session, Store, TorporStore, UnaryStore, Workload,
+    choose_thread_count, describe_cluster, find_capacity,
 };
 
 use super::scenario::{self, Scenario};
@@ -39,6 +40,9 @@ pub struct Args {
     /// Do not write the --preload rows, because an earlier run has written the same
     #[arg(long, requires = "preload")]
     reuse_preload: bool,
+    /// How requests reach the cluster
+    #[arg(long, value_enum, default_value = "client")]
+    driver: Driver,
     /// Allow a cluster that is not on loopback
     #[arg(long)]
     allow_remote: bool,
@@ -53,6 +57,24 @@ pub struct Args {
     process_index: Option<u16>,
     #[command(flatten)]
     client: ClientArgs,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Driver {
+    /// The batching Rust client
+    Client,
+    /// One plain gRPC call for each get or commit, without TLS
+    Unary,
+    /// An etcd cluster at --endpoints, with a workload of puts and gets
+    #[cfg(feature = "etcd")]
+    Etcd,
+}
+
+struct Plan {
+    load: Load,
+    rate: f64,
+    duration: Option<Duration>,
+    is_capacity_search: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -126,30 +148,56 @@ pub async fn run(args: Args) -> Result<()> {
         options.thread_count = choose_thread_count((!args.find_capacity).then_some(own_load));
     }
     options.validate()?;
-    let cluster = describe_cluster(config, args.allow_remote).await?;
+    let plan = Plan { load, rate, duration: args.duration, is_capacity_search: args.find_capacity };
+    let is_json = args.client.json;
+    match args.driver {
+        Driver::Client => {
+            let cluster = describe_cluster(config, args.allow_remote).await?;
+            run_plan::<TorporStore>(cluster, options, plan, is_json).await
+        }
+        Driver::Unary => {
+            let cluster = describe_cluster(config, args.allow_remote).await?;
+            run_plan::<UnaryStore>(cluster, options, plan, is_json).await
+        }
+        #[cfg(feature = "etcd")]
+        Driver::Etcd => {
+            if !args.allow_remote {
+                torpor_bench::ensure_loopback(&config.endpoints).await?;
+            }
+            let cluster = torpor_bench::describe_etcd_cluster(config);
+            run_plan::<torpor_bench::EtcdStore>(cluster, options, plan, is_json).await
+        }
+    }
+}
 
-    if args.find_capacity {
+async fn run_plan<S: Store>(
+    cluster: Cluster<S::Config>,
+    options: RunOptions,
+    plan: Plan,
+    is_json: bool,
+) -> Result<()> {
+    if plan.is_capacity_search {
         let capacity = run_with_progress(false, async |on_progress| {
-            let mut session = Session::<TorporStore>::start(cluster, options, on_progress).await?;
+            let mut session = Session::<S>::start(cluster, options, on_progress).await?;
             find_capacity(
                 &mut session,
-                rate,
-                args.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION),
+                plan.rate,
+                plan.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION),
             )
             .await
         })
         .await?;
-        let print_result = print_report(&capacity, args.client.json);
+        let print_result = print_report(&capacity, is_json);
         return capacity.report.ensure_correct().and(print_result);
     }
     let report = run_with_progress(false, async |on_progress| {
-        let mut session = Session::<TorporStore>::start(cluster, options, on_progress).await?;
+        let mut session = Session::<S>::start(cluster, options, on_progress).await?;
         let measurements =
-            session.run_load(load, args.duration.unwrap_or(DEFAULT_DURATION)).await?;
+            session.run_load(plan.load, plan.duration.unwrap_or(DEFAULT_DURATION)).await?;
         session.finish(measurements).await
     })
     .await?;
     // A violation decides the exit status even if standard output is closed.
-    let print_result = print_report(&report, args.client.json);
+    let print_result = print_report(&report, is_json);
     report.ensure_correct().and(print_result)
 }
