@@ -25,6 +25,8 @@ define_scenario_tests! {
     promises_hold_under_crashes_and_pauses: Crashes,
     promises_hold_under_partitions: Partitions,
     promises_hold_under_combined_faults: Mixed,
+    promises_hold_while_regions_split_merge_and_move: RegionChanges,
+    removed_store_is_rebuilt_elsewhere: StoreRemoval,
     torn_log_recovers_and_flipped_bit_stops_the_store: DamagedData,
     store_with_an_old_disk_serves_nothing: OldStoreDisk,
     store_with_an_empty_disk_serves_nothing: EmptyStoreDisk,

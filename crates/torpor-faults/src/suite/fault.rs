@@ -45,6 +45,8 @@ pub enum Fault {
     /// Cuts random links between any nodes, and kills and pauses random nodes.
     CombineRandomFaults,
     ResetConnections,
+    /// Kills the leader's store, and removes it from the cluster.
+    RemoveLeader,
     TearLog(Tear),
     FlipLogBit,
     FlipEngineBit,
@@ -67,6 +69,7 @@ impl Testbed {
                 Ok(())
             }
             Fault::TearLog(tear) => self.tear_log(&leader, tear).await,
+            Fault::RemoveLeader => self.remove_store(&leader).await,
             Fault::FlipLogBit => self.flip_log_bit(&leader).await,
             Fault::FlipEngineBit => self.flip_engine_bits(&leader).await,
             Fault::LoseDisk(role, loss) => self.lose_disk(role, loss).await,

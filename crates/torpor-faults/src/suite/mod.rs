@@ -6,6 +6,7 @@ mod disruption;
 mod fault;
 mod old_disk;
 mod proxy;
+mod region_changes;
 mod silence;
 mod testbed;
 
@@ -20,6 +21,7 @@ use torpor_local::Role;
 use self::damage::Tear;
 use self::fault::Fault;
 use self::old_disk::DiskLoss;
+use self::region_changes::RegionChanges;
 use self::testbed::{HISTORY_FILE, Testbed};
 use crate::check::check_history;
 use crate::history::{Event, read_history};
@@ -52,6 +54,8 @@ pub enum Scenario {
     Crashes,
     Partitions,
     Mixed,
+    RegionChanges,
+    StoreRemoval,
     DamagedData,
     OldStoreDisk,
     EmptyStoreDisk,
@@ -64,8 +68,12 @@ impl Scenario {
     /// With six stores, a region can lose its majority while others keep theirs.
     fn get_store_count(self) -> usize {
         match self {
-            Self::Crashes | Self::Partitions | Self::Mixed | Self::Silence => 6,
-            _ => 3,
+            Self::DamagedData
+            | Self::OldStoreDisk
+            | Self::EmptyStoreDisk
+            | Self::OldPlacementDisk
+            | Self::EmptyPlacementDisk => 3,
+            _ => 6,
         }
     }
 
@@ -107,6 +115,25 @@ impl Scenario {
                 ];
                 (vec![CombineRandomFaults], faults.repeat(3))
             }
+            // Wherever the replicas are, each of these leaves all regions a majority, or none.
+            Self::RegionChanges => (
+                vec![KillLeader, CutLeaderFromPeers, KillEveryProcess],
+                vec![
+                    PauseLeader,
+                    KillZone,
+                    CutZone,
+                    KillTimestampLeader,
+                    RestartLeaderRepeatedly,
+                    CutLeaderInbound,
+                    CutLeaderOutbound,
+                    CutLeaderFromOneFollower,
+                    CutLeaderFromTimestampService,
+                    ResetConnections,
+                    CombineRandomFaults,
+                    CombineRandomFaults,
+                ],
+            ),
+            Self::StoreRemoval => (vec![RemoveLeader], vec![]),
             Self::DamagedData => (
                 vec![TearLog(Tear::TruncatedBody), FlipLogBit, FlipEngineBit],
                 vec![TearLog(Tear::MissingHeader), FlipLogBit, FlipEngineBit],
@@ -153,6 +180,12 @@ async fn record_scenario(
         faults.extend(long_faults);
         faults.shuffle(&mut testbed.rng);
     }
+    let region_changes = match scenario {
+        Scenario::RegionChanges | Scenario::StoreRemoval => {
+            Some(RegionChanges::start(&mut testbed))
+        }
+        _ => testbed.disable_balancing().await.map(|()| None)?,
+    };
     testbed.wait_until_recovered().await?;
     for fault in faults {
         let start = Instant::now();
@@ -171,5 +204,9 @@ async fn record_scenario(
         tokio::time::sleep(testbed.fault_duration / 3).await;
         println!("{scenario}: {fault:?} took {:.1?}", start.elapsed());
     }
+    if let Some(region_changes) = region_changes {
+        region_changes.finish().await?;
+    }
+    testbed.check_no_node_has_exited()?;
     testbed.recorder.finish().await
 }
