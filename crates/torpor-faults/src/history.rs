@@ -263,9 +263,12 @@ impl HistoryWriter {
 }
 
 pub fn read_history(path: &Path) -> Result<Vec<Record>> {
-    let read_records = || -> Result<_> {
+    let read_records = || -> Result<Vec<Record>> {
         let records = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
-        Ok(records.into_iter().collect::<Result<_, _>>()?)
+        // A recorder that was killed leaves a partial last record.
+        let records =
+            records.into_iter().take_while(|record| !record.as_ref().is_err_and(|e| e.is_eof()));
+        Ok(records.collect::<Result<_, _>>()?)
     };
     read_records().with_context(|| format!("cannot read the history {}", path.display()))
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 
 use self::ledger::Ledger;
-use crate::history::{Event, Record};
+use crate::history::{Event, Record, Timestamp};
 
 /// One violation usually causes many more, so each checker keeps only its first few.
 const MAX_VIOLATIONS_PER_CHECKER: usize = 5;
@@ -24,6 +24,8 @@ const MAX_VIOLATIONS_PER_CHECKER: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum Checker {
+    /// The recorder has read everything back.
+    Completeness,
     /// A transaction has one outcome, in every reply and every feed.
     Outcomes,
     /// Each key is a linearizable register.
@@ -80,12 +82,20 @@ impl fmt::Display for Report {
 }
 
 /// Runs every checker. Without `lag_limit`, the lag is only reported.
+///
+/// A history whose recorder did not finish always fails. It can lack commits that reads have seen,
+/// so only its outcomes and feeds are checked.
 pub fn check_history(records: &[Record], lag_limit: Option<Duration>) -> Result<Report> {
-    let events = (records.first().map(|r| &r.event), records.last().map(|r| &r.event));
-    let (Some(Event::Begin { keys }), Some(Event::End { final_ts })) = events else {
-        bail!("the history lacks its Begin or End record: the recorder did not finish");
+    let Some(Record { event: Event::Begin { keys }, .. }) = records.first() else {
+        bail!("the history lacks its Begin record");
     };
     let mut report = Report::default();
+    let Some(Record { event: Event::End { final_ts }, .. }) = records.last() else {
+        let ledger = Ledger::build(records, keys, Timestamp::ZERO, &mut report)?;
+        feed::check_feeds(records, &ledger, &mut report);
+        report.add_violation(Checker::Completeness, "the recorder did not finish".into());
+        return Ok(report);
+    };
     let ledger = Ledger::build(records, keys, *final_ts, &mut report)?;
     let points = serializability::check_strict_serializability(&ledger, &mut report);
     linearizability::check_linearizability(&ledger, &points, &mut report);

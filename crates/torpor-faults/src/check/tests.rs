@@ -107,8 +107,9 @@ fn correct_history_passes() {
 }
 
 #[test]
-fn history_without_an_end_is_an_error() {
-    assert!(check_history(&History::new().records, None).is_err());
+fn history_without_an_end_fails() {
+    let report = check_history(&History::new().records, None).unwrap();
+    assert!(report.violations.contains_key(&Checker::Completeness));
 }
 
 #[test]

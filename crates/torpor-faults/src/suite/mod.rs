@@ -156,10 +156,15 @@ pub async fn run_scenario(scenario: Scenario, options: &SuiteOptions) -> Result<
         tempfile::Builder::new().prefix(&prefix).tempdir_in(&options.output_directory)?;
     let path = directory.path().canonicalize()?;
     let result = async {
-        record_scenario(scenario, &path, options).await?;
+        let testbed = Testbed::start(&path, scenario.get_store_count(), options).await?;
+        let recording = testbed.recording.clone();
+        // A stall can be the symptom of a wrong answer, so the history is checked in any case.
+        let run_result = run_faults(scenario, testbed, options.form).await;
+        recording.history.flush()?;
         let lag_limit = (options.form == Form::Long).then_some(LAG_LIMIT);
         let report = check_history(&read_history(&path.join(HISTORY_FILE))?, lag_limit)?;
         print!("{report}");
+        run_result?;
         ensure!(report.violations.is_empty(), "the history has violations");
         Ok(())
     };
@@ -169,14 +174,9 @@ pub async fn run_scenario(scenario: Scenario, options: &SuiteOptions) -> Result<
     })
 }
 
-async fn record_scenario(
-    scenario: Scenario,
-    directory: &Path,
-    options: &SuiteOptions,
-) -> Result<()> {
-    let mut testbed = Testbed::start(directory, scenario.get_store_count(), options).await?;
+async fn run_faults(scenario: Scenario, mut testbed: Testbed, form: Form) -> Result<()> {
     let (mut faults, long_faults) = scenario.list_faults();
-    if options.form == Form::Long {
+    if form == Form::Long {
         faults.extend(long_faults);
         faults.shuffle(&mut testbed.rng);
     }
