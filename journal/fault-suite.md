@@ -51,15 +51,27 @@ heard of.
 
 ## Findings
 
-No violation was found in the product: 2 long runs of all scenarios (149,000 acknowledged transactions and 580,000
+With fixed regions, no violation was found in the product: 2 long runs of all scenarios (149,000 acknowledged transactions and 580,000
 reads), and 2 recorders with 200 clients each through the loss of a store and twice of every process.
 
 Cutting a leader's store off costs more lag than killing it: 1.24 s against 0.85 s, and 1.38 s against 0.79 s for a
 zone. The cause was not isolated. The extra 0.4-0.6 s matches the consumer's 500 ms wait before it tries another
 replica, since a cut-off store still answers the consumer.
 
-Two defects were in the suite itself:
+Changing regions exposed two bugs at once. The simulator found both at the same time, and its fixes were used.
 
+- **The feed skipped committed writes after a split, and then stalled for good.** It happened in 6 of 6 runs. Until both
+  sides of a split had reported, the directory served the parent's old epoch with a clipped range, and the consumer
+  took that for a region. With only that fix applied, 6 of 6 runs had an exact feed. The first symptom was the stall,
+  which ended the scenario before its history was checked, so an unfinished history is now checked too.
+- **A consumer in a zone that was cut off lagged by 4.2 s**, in 1 of 3 runs, while the region committed and the other
+  zones' consumers advanced. The likely cause is that it took its routes from the member in its own zone, which was
+  stale. Routes now come from a random member, and the lag has not recurred. A rare lag can hide in so few runs.
+
+Three defects were in the suite itself:
+
+- **A false `outage` violation.** Since the first fix above, a page of routes ends before a clipped region. The suite
+  read one page, so the keys after it had no voters, and were declared to have no majority. It now reads all pages.
 - **Porcupine did not finish.** With 24 clients it took seconds. With 200, outages leave dozens of operations pending
   on one key, and the check was stopped after 300 s. Chunks with more than 12 concurrent operations (68 of 1,501) are
   now narrowed to the proposed order first. Both histories then took 4.6 s together. A timeout

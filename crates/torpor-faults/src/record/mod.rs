@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::task::JoinSet;
@@ -208,13 +208,23 @@ impl Recorder {
 }
 
 impl Recording {
+    /// Replaces the routes only with a set that covers every key. A page can end early.
     pub async fn refresh_regions(&self) -> Result<()> {
-        let range = encode_span(&self.key_space.build_whole_span());
-        let request = PlacementRequest::GetRoutes { range, limit: MAX_ROUTE_COUNT };
-        let response = self.clients[0].get_router().call_placement(request, CALL_TIMEOUT).await?;
-        let PlacementResponse::Regions(regions) = response else {
-            bail!("GetRoutes was answered with {response:?}");
-        };
+        let (router, mut regions) = (self.clients[0].get_router(), Vec::new());
+        let mut range = encode_span(&self.key_space.build_whole_span());
+        loop {
+            let request =
+                PlacementRequest::GetRoutes { range: range.clone(), limit: MAX_ROUTE_COUNT };
+            let response = router.call_placement(request, CALL_TIMEOUT).await?;
+            let PlacementResponse::Regions(page) = response else {
+                bail!("GetRoutes was answered with {response:?}");
+            };
+            range.start = page.last().context("GetRoutes returned no region")?.range.end.clone();
+            regions.extend(page);
+            if range.start.is_empty() || range.is_empty() {
+                break;
+            }
+        }
         *self.regions.lock() = regions;
         Ok(())
     }

@@ -29,7 +29,7 @@ pub enum DiskLoss {
 }
 
 impl Testbed {
-    /// The cluster must have three nodes of `role`. The victim stays out of service.
+    /// The cluster must have three nodes of `role`. The victim rejoins under a new ID.
     pub async fn lose_disk(&mut self, role: Role, loss: DiskLoss) -> Result<()> {
         let mut nodes = self.list_nodes(role);
         nodes.shuffle(&mut self.rng);
@@ -83,6 +83,21 @@ impl Testbed {
             isolated_stores: vec![victim.id],
             ..Outage::default()
         }));
-        Ok(())
+        self.stopped_nodes.remove(&victim.name);
+        self.wait_until_rejoined(&victim).await
+    }
+
+    /// The final reads then include the new replicas.
+    async fn wait_until_rejoined(&self, victim: &Node) -> Result<()> {
+        wait_until("the node has rejoined under a new ID", STEP_TIMEOUT, async || {
+            let status = self.get_client().get_status().await?;
+            let has_rejoined = status.nodes.iter().any(|node| {
+                let is_successor = victim.has_client_port(&node.info.addresses.client);
+                is_successor && node.is_up && node.info.id.0 != victim.id
+            });
+            ensure!(has_rejoined && status.regions.under_replicated == 0, "{status:?}");
+            Ok(())
+        })
+        .await
     }
 }
