@@ -7,12 +7,12 @@ use tokio::sync::mpsc;
 use torpor_client::{Client, Mutation};
 
 use crate::format::RowReader;
-use crate::writer::{Window, Writer, WriterOptions};
+use crate::loader::Loader;
+use crate::writer::{Committer, Window, Writer};
 use crate::{InputOptions, Progress};
 
 /// The origin of imported rows in the change feed.
 pub const IMPORT_ORIGIN: &str = "import";
-const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
@@ -58,16 +58,12 @@ pub async fn import_rows(
         send_window(&mut window)?;
         result
     });
-    let writer_options = WriterOptions {
-        origin: IMPORT_ORIGIN,
-        is_if_absent: options.is_if_absent,
-        max_in_flight_bytes: MAX_IN_FLIGHT_BYTES,
-    };
-    let mut writer = Writer::new(client, writer_options, progress);
+    let committer = Committer::new(client, IMPORT_ORIGIN, options.is_if_absent);
+    let mut loader = Loader::new(client, || Writer::new(&committer, progress));
     while let Some(mutations) = windows.recv().await {
-        writer.write_sorted(mutations).await.context(INTERRUPTION)?;
+        loader.write_window(mutations).await.context(INTERRUPTION)?;
     }
-    let written_count = writer.finish().await.context(INTERRUPTION)?;
+    let written_count = loader.finish().await.context(INTERRUPTION)?;
     match parser.await? {
         Ok(summary) => Ok(ImportSummary { written_count, ..summary }),
         Err(error) if written_count == 0 => Err(error.context("no row was written")),

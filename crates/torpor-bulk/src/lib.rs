@@ -19,6 +19,7 @@ mod backup;
 mod export;
 mod format;
 mod import;
+mod loader;
 mod progress;
 mod snapshot;
 mod writer;

@@ -17,6 +17,7 @@ use crate::Progress;
 
 /// The memory of a window. A larger one gives each region larger batches if keys are scattered.
 const WINDOW_BYTES: usize = 32 << 20;
+const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 const MAX_IN_FLIGHT_BATCHES: usize = 512;
 
 /// Consecutive mutations, which are written or stored together.
@@ -59,7 +60,6 @@ pub(crate) struct Writer {
     /// The first and the last key of each batch in flight. These intervals are disjoint.
     in_flight_keys: BTreeMap<Key, Key>,
     in_flight_bytes: usize,
-    max_in_flight_bytes: usize,
     written_count: u64,
 }
 
@@ -70,28 +70,14 @@ struct BatchResult {
     written_count: usize,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct WriterOptions {
-    pub origin: &'static str,
-    /// Leaves a key unchanged if it has a value that this writer did not write.
-    pub is_if_absent: bool,
-    pub max_in_flight_bytes: usize,
-}
-
 impl Writer {
-    pub fn new(client: &Client, options: WriterOptions, progress: &Progress) -> Self {
-        let committer = Committer {
-            client: client.clone(),
-            origin: Bytes::from_static(options.origin.as_bytes()),
-            own_commits: options.is_if_absent.then(Mutex::default),
-        };
+    pub fn new(committer: &Arc<Committer>, progress: &Progress) -> Self {
         Self {
-            committer: Arc::new(committer),
+            committer: committer.clone(),
             progress: progress.clone(),
             tasks: JoinSet::new(),
             in_flight_keys: BTreeMap::new(),
             in_flight_bytes: 0,
-            max_in_flight_bytes: options.max_in_flight_bytes,
             written_count: 0,
         }
     }
@@ -105,7 +91,7 @@ impl Writer {
                 client.get_router().take_batch(&mut mutations, client.get_timeout()).await?;
             let (first_key, last_key) = (batch[0].key().clone(), batch[batch.len() - 1].key());
             // Waiting for every overlapping batch makes the later mutation of a key commit later.
-            while self.in_flight_bytes >= self.max_in_flight_bytes
+            while self.in_flight_bytes >= MAX_IN_FLIGHT_BYTES
                 || self.tasks.len() >= MAX_IN_FLIGHT_BATCHES
                 || self.overlaps_in_flight(&first_key, last_key)
             {
@@ -124,8 +110,9 @@ impl Writer {
         Ok(())
     }
 
-    /// Waits for every transaction, and returns the number of mutations that were committed.
-    pub async fn finish(mut self) -> Result<u64> {
+    /// Waits for every transaction, and returns the number of mutations that were committed so far.
+    /// It is cancel safe.
+    pub async fn flush(&mut self) -> Result<u64> {
         while !self.tasks.is_empty() {
             self.join_batch().await?;
         }
@@ -147,7 +134,8 @@ impl Writer {
     }
 }
 
-struct Committer {
+/// Commits the batches of all writers of one operation.
+pub(crate) struct Committer {
     client: Client,
     origin: Bytes,
     /// Set for `is_if_absent`. Each transaction has its own commit timestamp, so these identify the
@@ -156,6 +144,12 @@ struct Committer {
 }
 
 impl Committer {
+    /// With `is_if_absent`, a key keeps any value that this committer did not write.
+    pub fn new(client: &Client, origin: &'static str, is_if_absent: bool) -> Arc<Self> {
+        let own_commits = is_if_absent.then(Mutex::default);
+        Arc::new(Self { client: client.clone(), origin: origin.into(), own_commits })
+    }
+
     /// Returns the number of mutations that were committed.
     async fn commit_batch(&self, mut mutations: Vec<Mutation>) -> Result<usize, Error> {
         let Some(own_commits) = &self.own_commits else {

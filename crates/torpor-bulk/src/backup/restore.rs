@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,26 +9,19 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 use torpor_client::{
-    Client, CommitRequest, Condition, Expected, Key, KeyRange, Mutation, Outcome, ScanOptions,
-    Timestamp,
+    Client, CommitRequest, Condition, Expected, KeyRange, Mutation, Outcome, ScanOptions, Timestamp,
 };
-use torpor_proto::operator::{OperatorRequest, OperatorResponse};
-use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 
 use super::RESTORE_MARKER_KEY;
 use super::chunk::Chunk;
 use super::manifest::Manifest;
-use crate::writer::{Writer, WriterOptions};
+use crate::loader::split_before;
+use crate::writer::{Committer, Writer};
 use crate::{Progress, invalid_argument};
 
 const RESTORE_ORIGIN: &str = "restore";
 const PARALLEL_VERIFICATIONS: usize = 6;
 const PARALLEL_CHUNKS: usize = 6;
-const MAX_IN_FLIGHT_BYTES: usize = 12 << 20;
-/// A smaller chunk gets no region of its own.
-const MIN_SPLIT_BYTES: u64 = 8 << 20;
-const SPLIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const SPLIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
@@ -156,7 +148,6 @@ async fn write_layers(
             directory: directory.into(),
             progress: progress.clone(),
             is_snapshot,
-            max_in_flight_bytes: MAX_IN_FLIGHT_BYTES / parallel_count,
         });
         let mut tasks =
             stream::iter(Vec::from_iter(layer.chunks.iter().filter(is_remaining).cloned()))
@@ -176,37 +167,20 @@ struct ChunkLoader {
     directory: Arc<Path>,
     progress: Progress,
     is_snapshot: bool,
-    max_in_flight_bytes: usize,
 }
 
 impl ChunkLoader {
     async fn load_chunk(self: Arc<Self>, chunk: Chunk) -> Result<()> {
-        let needs_region = self.is_snapshot && chunk.byte_count >= MIN_SPLIT_BYTES;
         let directory = self.directory.clone();
         let mut mutations = spawn_blocking(move || chunk.read_mutations(&directory)).await??;
         mutations.retain(|mutation| mutation.key() != RESTORE_MARKER_KEY);
-        if needs_region && let Some(first) = mutations.first() {
-            // Without the split, the region splits by size later. So a failure costs only time.
-            let _ = tokio::time::timeout(SPLIT_TIMEOUT, self.split_region(first.key())).await;
+        if self.is_snapshot {
+            split_before(&self.client, &mutations).await;
         }
-        let options = WriterOptions {
-            origin: RESTORE_ORIGIN,
-            is_if_absent: false,
-            max_in_flight_bytes: self.max_in_flight_bytes,
-        };
-        let mut writer = Writer::new(&self.client, options, &self.progress);
+        let committer = Committer::new(&self.client, RESTORE_ORIGIN, false);
+        let mut writer = Writer::new(&committer, &self.progress);
         writer.write_sorted(mutations).await?;
-        writer.finish().await.map(drop)
-    }
-
-    async fn split_region(&self, key: &Key) {
-        let request = PlacementRequest::Operate(OperatorRequest::Split(key.clone()));
-        while let Ok(PlacementResponse::Operator(OperatorResponse::Progress(progress))) =
-            self.client.get_router().call_placement(request.clone(), SPLIT_TIMEOUT).await
-            && progress.remaining_count > 0
-        {
-            tokio::time::sleep(SPLIT_POLL_INTERVAL).await;
-        }
+        writer.flush().await.map(drop)
     }
 }
 
