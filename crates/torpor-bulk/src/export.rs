@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use torpor_client::{Client, KeyRange, ScanRow, Timestamp};
 
+use crate::hold::{HistoryHold, MIN_LEASE};
 use crate::snapshot::{RowEncoder, SnapshotReader};
 use crate::{Format, Progress};
 
@@ -41,19 +42,34 @@ impl RowEncoder for TextEncoder {
     }
 }
 
-/// Writes the rows of one snapshot to `output`, ascending by key, and flushes it.
+/// Writes the rows of one snapshot to `output`, ascending by key, and flushes it. The cluster keeps
+/// the snapshot's history meanwhile.
 pub async fn export_rows(
     client: &Client,
-    mut output: impl AsyncWrite + Unpin,
+    output: impl AsyncWrite + Unpin,
     options: ExportOptions,
     progress: &Progress,
 ) -> Result<ExportSummary> {
-    const WRITE_ERROR: &str = "cannot write the export";
-    let ExportOptions { format, range, read_ts } = options;
-    let read_ts = match read_ts {
+    let read_ts = match options.read_ts {
         Some(read_ts) => read_ts,
         None => client.get_timestamp().await?,
     };
+    let hold =
+        HistoryHold::new(client, &format!("export-{:016x}", rand::random::<u64>()), MIN_LEASE);
+    let result =
+        hold.run_held(read_ts, write_snapshot(client, output, options, read_ts, progress)).await;
+    hold.release_history().await;
+    result
+}
+
+async fn write_snapshot(
+    client: &Client,
+    mut output: impl AsyncWrite + Unpin,
+    ExportOptions { format, range, .. }: ExportOptions,
+    read_ts: Timestamp,
+    progress: &Progress,
+) -> Result<ExportSummary> {
+    const WRITE_ERROR: &str = "cannot write the export";
     progress.start_stage("Exporting", None);
     let create_encoder = || Ok(TextEncoder { format, pages: Vec::new() });
     let mut reader = SnapshotReader::new(client, vec![range], read_ts, create_encoder, progress);

@@ -18,6 +18,7 @@
 mod backup;
 mod export;
 mod format;
+mod hold;
 mod import;
 mod loader;
 mod progress;

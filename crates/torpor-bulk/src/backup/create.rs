@@ -14,6 +14,7 @@ use torpor_client::{Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRa
 use super::RESTORE_MARKER_KEY;
 use super::chunk::{Chunk, ChunkEncoder};
 use super::manifest::{Cursor, Layer, Manifest, TEMPORARY_FILE_NAME};
+use crate::hold::{HistoryHold, MIN_LEASE};
 use crate::snapshot::SnapshotReader;
 use crate::writer::Window;
 use crate::{Progress, invalid_argument};
@@ -26,7 +27,11 @@ const MAX_PARALLEL_FILE_WRITES: usize = 3;
 const SAVE_INTERVAL_FACTOR: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
-pub struct BackupOptions {}
+pub struct BackupOptions {
+    /// Makes the cluster keep the changes after this backup for this long, so that the next
+    /// incremental backup can run later than the cluster's own history retention allows.
+    pub keep_history: Option<Duration>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BackupKind {
@@ -54,7 +59,7 @@ pub struct BackupSummary {
 pub async fn create_backup(
     client: &Client,
     directory: &Path,
-    _options: BackupOptions,
+    options: BackupOptions,
     progress: &Progress,
 ) -> Result<BackupSummary> {
     if client.get(RESTORE_MARKER_KEY).await?.is_some() {
@@ -63,25 +68,36 @@ pub async fn create_backup(
     let lock = lock_directory(directory)?;
     let (manifest, is_resumed) = begin_layer(client, directory).await?;
     let Layer { timestamp, cursor, .. } = manifest.get_last_layer().clone();
+    let lease = options.keep_history.unwrap_or_default().max(MIN_LEASE);
+    // After an error the hold stays until its lease ends, so that the backup can resume.
+    let hold = HistoryHold::new(client, &format!("backup-{}", manifest.id), lease);
     let mut writer = LayerWriter::new(directory, manifest, lock);
     let (kind, result) = match cursor.expect("the layer is incomplete") {
         Cursor::Key(start) => {
             progress.start_stage("Backing up", None);
             writer.save_manifest().await?;
-            (BackupKind::Full, copy_snapshot(client, start, timestamp, &mut writer, progress).await)
+            let copy = copy_snapshot(client, start, timestamp, &mut writer, progress);
+            (BackupKind::Full, hold.run_held(timestamp, copy).await)
         }
         Cursor::Timestamp(start_ts) => {
             progress.start_stage("Backing up changes", None);
-            let result = copy_changes(client, start_ts, timestamp, &mut writer, progress).await;
-            (BackupKind::Incremental, result)
+            let copy = copy_changes(client, start_ts, timestamp, &mut writer, progress);
+            (BackupKind::Incremental, hold.run_held(start_ts, copy).await)
         }
     };
     let chunks = writer.finish(result).await.map_err(|error| match error.downcast_ref() {
         Some(Error::TooOld(_)) => error.context(
-            "the history that this backup needs has been collected; back up to a new directory",
+            "the history that this backup needs has been collected; back up to a new directory, \
+             with --keep-history for the interval between backups",
         ),
         _ => error.context("the backup was interrupted; run it again to resume"),
     })?;
+    if options.keep_history.is_some() {
+        let failure = "the backup is complete, but the cluster does not keep the later history";
+        hold.renew_lease(timestamp).await.context(failure)?;
+    } else {
+        hold.release_history().await;
+    }
     Ok(BackupSummary {
         kind,
         is_resumed,

@@ -1,6 +1,7 @@
 //! `torpor backup`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -9,6 +10,7 @@ use torpor_bulk::{BackupKind, BackupOptions, create_backup};
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{print_json, print_line};
+use crate::parse::parse_duration;
 
 #[derive(clap::Args)]
 #[command(
@@ -17,13 +19,17 @@ resume an interrupted backup, or to add the changes since a complete one."
 )]
 pub struct Args {
     directory: PathBuf,
+    /// Make the cluster keep the history that the next incremental backup needs for this long, such
+    /// as 2days [default: only the cluster's retention of 1 hour]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    keep_history: Option<Duration>,
     #[command(flatten)]
     client: ClientArgs,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.client.connect().await?;
-    let options = BackupOptions {};
+    let options = BackupOptions { keep_history: args.keep_history };
     let summary = show_progress(async |progress| {
         create_backup(&client, &args.directory, options, progress).await
     })

@@ -2,13 +2,16 @@
 
 use std::path::Path;
 use std::pin::pin;
+use std::time::Duration;
 
 use torpor_bulk::{BackupOptions, Progress, RestoreOptions, create_backup, restore_backup};
-use torpor_client::Client;
+use torpor_client::{Client, Error, Freshness, NodeId, ReadOptions};
 use torpor_local::{ClusterOptions, LocalCluster};
+use torpor_proto::operator::{OperatorRequest, Setting};
+use torpor_proto::placement::PlacementRequest;
 
 use crate::bulk_support::{Rows, advance_until, assert_rows, generate_rows, load_rows};
-use crate::harness::{BINARY, TestCluster};
+use crate::harness::{BINARY, TEST_TIMEOUT, TestCluster, wait_until};
 
 async fn back_up(client: &Client, directory: &Path) -> anyhow::Result<torpor_bulk::BackupSummary> {
     create_backup(client, directory, BackupOptions::default(), &Progress::default()).await
@@ -97,11 +100,10 @@ async fn interrupted_backups_are_refused_and_resume_at_their_timestamp() {
     let mut backup =
         Box::pin(create_backup(&client, &directory, BackupOptions::default(), &progress));
     advance_until(backup.as_mut(), &progress, |state| !state.stage.is_empty()).await;
+    let error = back_up(&client, &directory).await.unwrap_err();
+    assert!(error.to_string().contains("another backup"), "{error:#}");
     let obstacle = directory.join("chunk-00000001.zst");
     std::fs::create_dir(&obstacle).unwrap();
-    assert!(
-        format!("{:#}", back_up(&client, &directory).await.unwrap_err()).contains("another backup")
-    );
     assert!(format!("{:#}", backup.await.unwrap_err()).contains("run it again to resume"));
     target.run(&restore_command).await.assert_error(&["incomplete"]);
 
@@ -175,4 +177,38 @@ async fn backup_and_restore_survive_killed_stores_and_a_restore_resumes() {
     assert!(start_restore().await.unwrap().is_resumed);
     assert!(progress.get_state().row_count < 140_000, "the snapshot was restored twice");
     assert_rows(&target_client, &rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_history_outlasts_the_retention_and_collected_history_fails_loudly() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let [unheld, held] =
+        ["unheld", "held"].map(|name| cluster.directory.path().join(name).display().to_string());
+    load_rows(&client, &generate_rows(100, "old")).await;
+    cluster.run_json_object(&format!("backup {unheld}")).await;
+    assert_eq!(client.list_feeds().await.unwrap(), []);
+    let old_ts = client.put("a/x", "1").await.unwrap();
+    client.put("a/x", "2").await.unwrap();
+    cluster.run_json_object(&format!("backup {held} --keep-history 2days")).await;
+    client.put("a/x", "3").await.unwrap();
+
+    let retention = Setting::HistoryRetention(Duration::from_secs(10));
+    let request = PlacementRequest::Operate(OperatorRequest::UpdateSettings(vec![retention]));
+    client.get_router().call_placement(request, TEST_TIMEOUT).await.unwrap();
+    for store in cluster.local.get_nodes().iter().filter(|node| node.name.starts_with("store")) {
+        let options =
+            ReadOptions { freshness: Freshness::At(old_ts), store: Some(NodeId(store.id)) };
+        let is_collected =
+            async || matches!(client.get_with("a/x", options).await, Err(Error::TooOld(_)));
+        wait_until("the unheld history is collected", is_collected).await;
+    }
+    cluster.run(&format!("backup {unheld}")).await.assert_error(&["[too_old]", "new directory"]);
+    cluster.run(&format!("export --at {old_ts}")).await.assert_error(&["[too_old]"]);
+    assert_eq!(cluster.run_json_object(&format!("restore {unheld} --dry-run")).await["rows"], 100);
+
+    let [feed] = client.list_feeds().await.unwrap().try_into().unwrap();
+    assert!(feed.definition.max_hold >= Some(Duration::from_secs(48 * 3600)));
+    assert_eq!(cluster.run_json_object(&format!("backup {held}")).await["rows"], 1);
+    assert_eq!(client.list_feeds().await.unwrap(), []);
 }

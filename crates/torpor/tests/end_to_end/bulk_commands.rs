@@ -147,12 +147,14 @@ async fn export_is_one_snapshot_despite_writes_and_a_killed_store() {
     let mut export = pin!(export_rows(&client, writer, options, &progress));
     advance_until(export.as_mut(), &progress, |state| state.row_count > 0).await;
     cluster.local.kill_node("store-2").await.unwrap();
+    assert_eq!(client.list_feeds().await.unwrap().len(), 1, "the export holds its history");
     client.delete("a/large/119").await.unwrap();
     load_rows(&client, &generate_rows(2000, "new")).await;
 
     let mut text = String::new();
     let (summary, _) = tokio::join!(export, reader.read_to_string(&mut text));
     assert_eq!(summary.unwrap().row_count, rows.len() as u64);
+    assert_eq!(client.list_feeds().await.unwrap(), []);
     let expected_lines = rows.iter().map(|(key, value)| [key, &b","[..], value, b",,"].concat());
     assert!(text.lines().skip(1).map(str::as_bytes).eq(expected_lines));
 }
