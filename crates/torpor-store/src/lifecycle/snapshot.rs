@@ -144,6 +144,13 @@ impl Worker {
         if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.config.store) {
             return;
         }
+        // A store whose disk is stalled cannot export, and its pull would hold up those from others.
+        let liveness = &self.context.liveness;
+        if liveness.is_answering(offer.source.store)
+            && !liveness.can_replicate_to(offer.source.store)
+        {
+            return;
+        }
         if let Some(pull) = self.context.pulls.pulls.get(&region) {
             let is_current = pull.since.is_none() || pull.offer.leader_term >= offer.leader_term;
             if is_current && pull.offer.recipient >= offer.recipient {
@@ -354,7 +361,7 @@ impl Worker {
             }
             // A new source becomes a neighbor only with its first check message.
             if context.now - pull.started_at >= tuning.leader_timeout
-                && !context.liveness.is_answering(pull.offer.source.store)
+                && !context.liveness.can_replicate_to(pull.offer.source.store)
             {
                 abandoned.push(region);
             }
