@@ -212,6 +212,9 @@ impl<N: Network> Feed<N> {
         let is_refused = match result {
             Ok(Ok(Response::Feed(frame))) => {
                 let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
+                if connection.is_direct() {
+                    self.router.record_contact(store);
+                }
                 return self.frontier.apply_frame(store, *frame, ceiling);
             }
             Ok(Err(error)) if !error.is_retryable() => return Err(error),

@@ -99,22 +99,26 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        let mut candidates = match request {
-            // A member that is cut from its leader serves the same stale routes at every try.
-            PlacementRequest::GetRoutes { .. } | PlacementRequest::GetLastRoutes { .. } => self
-                .shared
-                .nodes
-                .list_nodes(NodeRole::Placement, self.get_network().get_random())
-                .into_iter()
-                .collect(),
-            _ => self.list_nearest(NodeRole::Placement),
+        // A member that is cut from its leader serves the same stale routes at every try, and it
+        // can be the only one that this client reaches. So route requests start at a random node.
+        let needs_variety = matches!(
+            request,
+            PlacementRequest::GetRoutes { .. } | PlacementRequest::GetLastRoutes { .. }
+        );
+        let random = needs_variety.then(|| self.get_network().get_random());
+        let mut candidates = match random {
+            Some(random) => {
+                self.shared.nodes.list_nodes(NodeRole::Placement, random).into_iter().collect()
+            }
+            None => self.list_nearest(NodeRole::Placement),
         };
         // A client that is cut from one member can be cut from all, and a store relays the request.
         // A store never asks another to relay, so no request travels in a cycle.
         if !self.shared.nodes.is_in_store()
             && let Some(store) = self.shared.nodes.find_answering_store()
         {
-            candidates.insert(candidates.len().min(1), store);
+            let is_store_first = random.is_some_and(|random| random >> 63 == 0);
+            candidates.insert(candidates.len().min(usize::from(!is_store_first)), store);
         }
         let build_request = || Request::Placement(Box::new(request.clone()));
         let response = self.call_any_node(&candidates, retry, build_request).await?;

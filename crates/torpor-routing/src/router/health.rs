@@ -96,11 +96,16 @@ impl NodeHealth {
             self.forwarded.record_success();
             return self.proxy.store(proxy.0, Relaxed);
         }
+        self.record_contact(now);
+        self.record_latency(now - send_time);
+    }
+
+    /// Notes an answer on the direct path whose latency says nothing about the node.
+    pub fn record_contact(&self, now: MonotonicTime) {
         self.direct.record_success();
         if self.get_reply_time().is_none_or(|reply_time| now - reply_time >= LATENCY_UNIT) {
             self.reply_time.store(now.0, Relaxed);
         }
-        self.record_latency(now - send_time);
     }
 
     /// Returns whether the node is only slow: it has answered another call since `send_time`.

@@ -103,6 +103,11 @@ impl<N: Network> Router<N> {
         self.shared.nodes.choose_proxy(node, &[], self.get_network().get_random())
     }
 
+    /// Notes that `store` has answered a feed poll, so that it can relay requests for routes.
+    pub(crate) fn record_contact(&self, store: NodeId) {
+        self.shared.nodes.get_health(store).record_contact(self.get_network().now());
+    }
+
     pub(crate) fn compute_deadline(&self, timeout: Duration) -> MonotonicTime {
         self.get_network().now() + timeout
     }

@@ -1,0 +1,118 @@
+# The simulator, and the bugs that it found
+
+## Problem
+
+Only abstract models backed the design. The real code had to run under faults often enough to reach
+rare interleavings: 50,000 simulated minutes in about 10 minutes on 32 cores, or 0.3 CPU-seconds each.
+
+## Choices
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Driver | The server's tokio code on a simulated runtime; a driver of its own | Its own. The cores are free of I/O, so an event queue suffices. The price is that `torpor-server` is not covered |
+| Serializability | A search such as Porcupine's; replay by commit timestamp | Replay. A get or a failed condition has no timestamp, so it takes the lowest valid point in real-time order. That is exact, because a lower point never invalidates a later operation |
+| Fate of a transaction without an outcome | Send it again; the final feed; the engines | Sending it again would execute it. The final feed served until the retention could be 5 s. Now a wrapper notes every write that reaches an engine |
+| P4 | Sampling; intervals | Intervals. For each stall, the checker searches for a 3 s window throughout which one majority was reachable |
+| P5 | Message counts in idle phases; a cause for every message | A cause for every message, which also covers idle regions next to busy ones and during faults |
+| Changing regions | Follow region IDs; key spans | Spans, cut at every boundary that any region had. The checkers then need no notion of a split |
+
+With fixed regions, 50,000 seeds took 6,217 CPU-seconds, or 0.12 s and 122,000 events each, and 461 s
+on 28 threads of a shared, overloaded 32-core machine.
+
+## Bugs
+
+A seed reproduces only at the commit where it failed, so this list names scenarios. Those marked
+*script* have a test in `crates/torpor-sim/tests/`. The others are covered only by random seeds.
+
+### Wrong answers
+
+1. **A feed skipped writes after a split** (P3, 150 of 500 seeds). Until both sides had reported, the
+   directory served the parent's old epoch with a clipped range. The consumer took it for a region,
+   and published resolved timestamps for keys whose writes it never received. The directory now ends a
+   page before such a fragment.
+
+With fixed regions, no seed gave a wrong answer.
+
+### Stalls, with fixed regions
+
+2. A leader whose checks flowed, but whose appends or acknowledgements did not, led for ever. It now
+   steps down. The first fix required two healthy followers and missed the case with one cut off
+   (*script*), and the case of a leader that hears nobody while it is still heard.
+3. A store whose decision requests got no answer stayed healthy, so its locks were never pushed.
+4. A candidate with a slow disk started a new term before its vote request had left, and each pre-vote
+   postponed the healthy voters again. The backoff that fixed it made those voters wait up to 1.5 s, so
+   a voter now starts to back off later than a candidate.
+5. A candidate hibernated between its request and the votes, and then ignored them (*script*). This
+   looked like bug 4 until a trace showed granted votes with no append after them.
+6. A voter with a hung disk granted pre-votes, so the other two split their votes repeatedly (*script*).
+7. On a lossy link, sessions ended before they had carried all claims, while the leader still answered.
+8. A follower that restarted or resumed during an outage of the timestamp service campaigned in every
+   region (P5).
+9. A lost snapshot chunk was requested again only after 2 s, although the majority needed that replica.
+10. The placement leader kept leading over slow or lossy links.
+11. The placement leader kept leading with a hung disk if it heard only one follower (*script*).
+12. Waiters for a hot key filled a worker, which then refused the lock holder's other lock. The holder
+    retried for 3 s with its first lock held. An attempt now ends at its first failed lock.
+13. A consumer chose proxies among stores that it could not reach.
+14. A consumer cut from the placement members needed 3.5 s for its first routes.
+
+### Stalls, with changing regions
+
+15. A member cut from its leader served the same stale routes for ever (*script*). Route requests now
+    start at a random member or relay.
+16. The stores that answered feed polls did not count as reachable, so route requests were relayed
+    through others.
+17. `TooOld` from a replica whose cursor was behind ended a feed whose span was current.
+18. A replica that missed a merge's rollback refused every snapshot that had to replace it.
+19. A removed leader never asked the directory while its former peers' stores answered (P5).
+20. Leadership returned at once to a preferred leader that had just stepped down for bug 2 (*script*).
+21. A snapshot pull from a store with a hung disk was never abandoned, and blocked other offers.
+
+## Checks and settings that were wrong
+
+- **Check traffic.** A flat limit of two checks per round failed on the extra rounds after elections and
+  resets, which the design requires. It is now 1.2 per round in calm periods, and 10 otherwise.
+- **Causes in P5.** Only the last replaced leader counted, and a message that a hung disk had delayed
+  had no cause. An election is also allowed when a member is impaired but not absent, or when a
+  follower cannot reach its leader during an outage of the timestamp service.
+- **Bounded staleness.** When the service's time lags the clock, no timestamp meets the bound. Such a
+  read must now be fresh.
+- **Clocks in P4.** A dead member's clock counted as a correct one. One wrong and one absent clock can
+  be undecidable after a restart. A script keeps the decidable case covered.
+- **Backlog in P4.** A consumer that starts a minute in the past cannot be current in 3 s with 500-byte
+  frames. It must now advance at least every 3 s.
+- **Chunk size.** 300-byte chunks at 20 ms each made one snapshot take 2 s, five times as many chunks
+  as a full region takes by default. The smallest chunk now grows with the round trip.
+
+## Does it catch bugs?
+
+Fourteen rules were removed one at a time, for up to 600 seeds each with fixed regions. Six were caught
+at once. Two important ones survived: the follower's term in a read, and the new placement leader's
+start above the bound. Each needed two faults in a particular order, so the schedule now has both pairs
+as single kinds: a pause with a cut from the peers, and a step of all member clocks with a failover.
+They are then caught in 11 of 1,500 and 40 of 179 seeds.
+
+Six survived, and were not examined: no claim indexes before a commit in the term; a commit timestamp
+above the round's; a timestamp of the term before a lock; ignoring a late duplicate lock in a read;
+refusing a read at an expired lock; and the applied-index check of a snapshot's sender.
+
+## Open failures
+
+With fixed regions, 27 of 50,000 seeds failed: 12 for P4, 3 for P5 and 12 for recovery.
+RESULT
+
+- **Lock convoy** (recovery; one of the 12 traced). Dozens of cross-region transactions queue on one
+  key and time out after 3 s, so few commit until the load has drained. A wounded attempt also keeps
+  its position in other regions' queues, since nobody tells its coordinator.
+- **A missing replica that the majority needs** (P4). A store that missed a split must first delete the
+  range, which takes a checkpoint, and a full disk refuses the replica altogether.
+- **Routes after a split** (P4). The consumer needs the directory, and a slow placement leader delays
+  the reports.
+- **Chains of elections** (P4). A third replica with a slow link or disk, or two split votes, use up
+  the 3 s.
+- **A slow placement service** (P4). With timestamps 400 ms late no store counts as stable, so a leader
+  without any timestamps is not replaced.
+- **Answers to held messages** (P5). A replica answers an old leader's released messages. The checker
+  has no cause for that.
+- **Not diagnosed** (P4). After a power loss of the whole cluster, no replica of one region campaigned
+  for 9 s. A transfer to a store that was cut one way from the third stalled a region for 4.6 s.
