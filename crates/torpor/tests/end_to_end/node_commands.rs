@@ -72,7 +72,7 @@ async fn drained_store_is_empty_and_exits_when_it_is_removed() {
 
 #[tokio::test]
 async fn removed_store_is_rebuilt_and_the_cluster_reopens_without_it() {
-    let mut cluster = start_cluster_with_rows().await;
+    let cluster = start_cluster_with_rows().await;
     let (old, client) = (cluster.get_node_id("store-1"), cluster.connect().await);
     client.get("a").await.unwrap();
     cluster.local.kill_node("store-1").await.unwrap();
@@ -87,8 +87,8 @@ async fn removed_store_is_rebuilt_and_the_cluster_reopens_without_it() {
     client.put("a", "a").await.unwrap();
 
     cluster.local.down().await.unwrap();
-    cluster.local = LocalCluster::up(&cluster.options).await.unwrap();
-    let old_store = cluster.local.get_node("store-1").unwrap();
+    let reopened = LocalCluster::up(&cluster.options).await.unwrap();
+    let old_store = reopened.get_node("store-1").unwrap();
     wait_until("the store refuses to start", async || {
         old_store.read_log_tail().contains("has been removed")
     })
