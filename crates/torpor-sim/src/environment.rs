@@ -55,7 +55,7 @@ pub(crate) struct Environment {
     /// Numbers calls across all processes, so that no ID is reused.
     pub call_count: u64,
     pub awaited_filter: Option<MessageFilter>,
-    pub awaited_message: Option<SentMessage>,
+    pub awaited_message: Option<(SentMessage, NodeMessage)>,
 }
 
 impl Environment {
@@ -151,7 +151,7 @@ impl Environment {
                 Topic::Regions(regions) => regions.first().copied(),
                 Topic::Fault | Topic::Round => None,
             };
-            self.awaited_message = Some(SentMessage { from, to, region });
+            self.awaited_message = Some((SentMessage { from, to, region }, message.clone()));
         }
     }
 }

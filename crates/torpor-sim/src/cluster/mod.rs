@@ -12,6 +12,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use rustc_hash::FxHasher;
+use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId, Timestamp};
 
@@ -103,6 +104,15 @@ impl Cluster {
         filter: MessageFilter,
         timeout: Duration,
     ) -> Option<SentMessage> {
+        self.capture_message(filter, timeout).map(|(sent, _)| sent)
+    }
+
+    /// Is [`Self::wait_for_message`], and also returns a copy for [`Self::deliver_message`].
+    pub fn capture_message(
+        &mut self,
+        filter: MessageFilter,
+        timeout: Duration,
+    ) -> Option<(SentMessage, NodeMessage)> {
         self.environment.awaited_filter = Some(filter);
         self.run_until(self.get_time() + timeout, |cluster| {
             cluster.environment.awaited_message.is_some()

@@ -68,11 +68,15 @@ impl Cluster {
     /// Sends `command` to one store, as if from the placement service. The child of a split needs an
     /// ID that the service never assigns.
     pub fn send_command(&mut self, store: NodeId, command: RegionCommand) {
-        let member = NodeId(1);
         let message = NodeMessage::FromPlacement(FromPlacement::Commands(vec![command]));
-        self.environment.observe_message(member, store, &message);
+        self.environment.observe_message(NodeId(1), store, &message);
+        self.deliver_message(NodeId(1), store, message);
+    }
+
+    /// Delivers `message` now, whatever the faults of the link, as a delayed duplicate arrives.
+    pub fn deliver_message(&mut self, from: NodeId, to: NodeId, message: NodeMessage) {
         let payload = Payload::Message { stamp: None, message };
-        let packet = Packet { from: member, to: store, sent_at: self.get_time(), payload };
+        let packet = Packet { from, to, sent_at: self.get_time(), payload };
         self.environment.queue.push(self.get_time(), Event::Arrival(packet));
     }
 

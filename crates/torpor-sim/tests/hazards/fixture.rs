@@ -38,6 +38,11 @@ pub const MESSAGES_OF_REGION: MessageFilter = MessageFilter {
     matches: |message| matches!(message, NodeMessage::Region(message) if message.region == REGION),
 };
 
+pub const MESSAGES_OF_NEXT_REGION: MessageFilter = MessageFilter {
+    name: "MESSAGES_OF_NEXT_REGION",
+    matches: |message| matches!(message, NodeMessage::Region(it) if it.region == NEXT_REGION),
+};
+
 pub type ReadResult = Result<Option<Value>, Error>;
 pub type WriteResult = Result<Outcome, Error>;
 
@@ -93,6 +98,14 @@ pub fn create_draft(keys: &[Key], value: impl Into<Value>) -> TxnDraft {
     let value = value.into();
     let put = |key: &Key| Mutation::Put { key: key.clone(), value: value.clone() };
     TxnDraft { mutations: keys.iter().map(put).collect(), ..TxnDraft::default() }
+}
+
+/// History and retry records are collected after 5 s.
+pub fn create_collection_config() -> ClusterConfig {
+    let mut config = ClusterConfig::default();
+    (config.settings.history_retention, config.settings.retry_window) = (5 * SECOND, 5 * SECOND);
+    config.member_tuning.collection_interval = SECOND / 2;
+    config
 }
 
 pub fn is_same_zone(left: NodeId, right: NodeId) -> bool {
@@ -154,6 +167,13 @@ impl Script {
 
     pub fn cut_power(&mut self, node: NodeId) -> FaultId {
         self.inject(Fault::Crash { node, is_power_loss: true })
+    }
+
+    /// Cuts the power of `node`, and waits until it serves again.
+    pub fn restart_node(&mut self, node: NodeId) {
+        let crash = self.cut_power(node);
+        self.repair(crash);
+        self.wait_until(MAX_LAG, |script| script.get_serving_nodes().contains(node));
     }
 
     /// Commits "new" under another leader, while `leader` is paused and so suspects no follower.
@@ -226,6 +246,12 @@ impl Script {
     /// Returns the sum of one counter over all stores.
     pub fn get_count(&self, counter: &'static str) -> u64 {
         self.get_coverage().get_count("store", counter)
+    }
+
+    /// Returns the store that leads `NEXT_REGION`, and the one that leads neither it nor `REGION`.
+    pub fn get_next_region_roles(&self) -> (NodeId, NodeId) {
+        let leader = self.find_leader(NEXT_REGION).unwrap();
+        (leader, (self.get_stores() - leader - self.leader).to_vec()[0])
     }
 
     pub fn find_client(&self, zone_peer: NodeId) -> NodeId {
@@ -302,6 +328,11 @@ impl Script {
             Some(Ok(Outcome::Committed(commit_ts))) => commit_ts,
             result => panic!("the commit gave {result:?}"),
         }
+    }
+
+    pub fn delete_key(&mut self, key: Key) {
+        let draft = TxnDraft { mutations: vec![Mutation::Delete { key }], ..TxnDraft::default() };
+        self.cluster.execute(self.consumer, async |session| session.commit(draft).await).unwrap();
     }
 
     pub fn fetch_timestamp(&mut self) -> Timestamp {

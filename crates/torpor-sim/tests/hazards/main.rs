@@ -1,6 +1,7 @@
 //! Scenarios in which similar systems have failed. Each script asserts that it has reached its
 //! situation and its outcome, and then every checker judges its history.
 
+mod counterexamples;
 mod feed;
 mod fixture;
 mod hibernation;

@@ -42,6 +42,7 @@ fn delayed_acknowledgement_of_a_round_does_not_confirm_a_later_round() {
         let stalled_ts = script.get_resolved_ts(leader);
         script.repair(acknowledgements);
         script.advance(300 * MILLISECOND);
+        assert_eq!(script.read_value(leader, At(commit_ts)), None);
         assert!((stalled_ts..commit_ts).contains(&script.get_resolved_ts(leader)));
     });
 }
@@ -71,9 +72,7 @@ fn restarted_follower_that_voted_confirms_no_read_of_the_old_leader() {
         script.cut_links(leader, isolated);
         script.advance(SECOND);
         assert_eq!(script.read_value(leader, Fresh).unwrap(), "old");
-        let crash = script.cut_power(restarted);
-        script.repair(crash);
-        script.wait_until(SECOND, |script| script.get_serving_nodes().contains(restarted));
+        script.restart_node(restarted);
         script.advance(300 * MILLISECOND);
         script.inject(Fault::HoldMessages(Links::between(leader, restarted), ALL_BUT_READS));
         script.depose_leader();

@@ -21,15 +21,19 @@ impl Script {
         self.inspect_replica(region, self.find_leader(region).unwrap()).unwrap().0
     }
 
-    fn send_action(&mut self, region: RegionId, action: RegionAction) {
+    pub fn send_action(&mut self, region: RegionId, action: RegionAction) {
         let (leader, epoch) =
             (self.find_leader(region).unwrap(), self.get_descriptor(region).epoch);
         self.send_command(leader, RegionCommand { region, epoch, action });
     }
 
     pub fn start_split(&mut self) {
-        let key = get_key(REGION, SPLIT_KEY_INDEX);
-        self.send_action(REGION, RegionAction::Split { key, child: CHILD });
+        self.start_split_of(REGION);
+    }
+
+    pub fn start_split_of(&mut self, region: RegionId) {
+        let key = get_key(region, SPLIT_KEY_INDEX);
+        self.send_action(region, RegionAction::Split { key, child: CHILD });
     }
 
     /// Starts merging `NEXT_REGION` into `REGION`.
@@ -213,11 +217,11 @@ fn slow_peer_does_not_take_an_abandoned_merge_for_the_next_one() {
         let source_leader = script.find_leader(NEXT_REGION).unwrap();
         let slow = (script.get_stores() - source_leader - script.leader).to_vec()[0];
         script.key = get_key(NEXT_REGION, 0);
-        // Its report of the first freeze stays in the network, and it learns nothing more.
+        // Its report of the first freeze stays in the network, and its source replica stays frozen.
         let reports = script.hold_messages(slow, script.leader, filters::MERGE_REPORTS);
         script.start_merge();
         while script.expect_message(filters::MERGE_REPORTS).from != slow {}
-        let inbound = script.hold_messages(script.get_stores(), slow, filters::REGION_MESSAGES);
+        let inbound = script.hold_messages(script.get_stores(), slow, MESSAGES_OF_NEXT_REGION);
         script.wait_for_count("merge_rollbacks", SECOND);
         script.put_value("between");
         script.advance(SECOND);
@@ -320,10 +324,8 @@ fn acknowledged_snapshot_survives_a_power_loss() {
         while script.expect_message(filters::APPEND_ACCEPTANCES).region != Some(REGION) {}
         let applied_index = script.get_status(REGION, follower).applied_index;
         script.cut_links(follower, [leader, other]);
-        let crash = script.cut_power(follower);
-        script.repair(crash);
+        script.restart_node(follower);
 
-        script.wait_until(MAX_LAG, |script| script.get_serving_nodes().contains(follower));
         assert_eq!(script.get_status(REGION, follower).applied_index, applied_index);
     });
 }

@@ -1,0 +1,197 @@
+//! Requests and replicas that are behind a split, a merge or a move.
+
+use torpor_proto::NodeId;
+use torpor_proto::region::{MovePhase, RegionAction, RegionCommand};
+use torpor_routing::Freshness::{At, Fresh};
+use torpor_sim::{Fault, FaultId, Links, NodeSet, filters, get_key};
+
+use super::transactions::{commit_without_resolving, create_decision_expiry_config};
+use crate::fixture::*;
+use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
+
+fn hold_both_ways(script: &mut Script, left: NodeId, right: impl Into<NodeSet>) -> FaultId {
+    script.inject(Fault::HoldMessages(Links::between(left, right), filters::ALL))
+}
+
+/// Makes the script read from a client that keeps the current route, since it follows no feed.
+fn keep_route(script: &mut Script) {
+    script.consumer = script.get_clients()[2];
+    assert_eq!(script.read_value(script.leader, Fresh).unwrap(), "old");
+}
+
+#[test]
+fn read_that_waited_through_a_split_does_not_miss_the_lock_that_moved() {
+    run_script(|script| {
+        let (_, follower) = script.get_next_region_roles();
+        commit_without_resolving(script);
+        let replies = script.hold_all_messages(filters::READ_CONFIRMATIONS);
+        let read = script.start_read(follower, Fresh);
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        script.start_split_of(NEXT_REGION);
+        script.wait_until(SECOND, |script| script.inspect_replica(CHILD, follower).is_some());
+
+        script.repair(replies);
+        assert_eq!(script.wait_for_read(read), None);
+    });
+}
+
+#[test]
+fn resolve_by_a_route_from_before_a_split_does_not_finalize_the_attempt() {
+    run_script_with_config(create_decision_expiry_config(), |script| {
+        let [resolves, _] = commit_without_resolving(script);
+        script.start_split_of(NEXT_REGION);
+        script.wait_for_count("splits", SECOND);
+        script.repair(resolves);
+        script.advance(600 * MILLISECOND);
+        assert_eq!(script.get_status(CHILD, script.leader).lock_count, 0);
+    });
+}
+
+#[test]
+fn lock_by_a_route_from_before_a_split_is_refused() {
+    run_script(|script| {
+        let commit = script.start_commit(&[get_key(REGION, 0), get_key(NEXT_REGION, 0)], "both");
+        let (sent, lock) = script.capture_message(filters::LOCK_REQUESTS, SECOND).unwrap();
+        script.wait_for_commit(commit);
+        script.start_split_of(NEXT_REGION);
+        script.advance(SECOND);
+
+        script.deliver_message(sent.from, sent.to, lock);
+        script.advance(SECOND);
+        assert_eq!((script.get_count("splits"), script.get_count("locks")), (3, 2));
+    });
+}
+
+#[test]
+fn duplicate_split_command_does_not_reuse_the_id_of_a_merged_child() {
+    run_script(|script| {
+        let (leader, epoch) = (script.leader, script.get_descriptor(REGION).epoch);
+        let action = RegionAction::Split { key: get_key(REGION, SPLIT_KEY_INDEX), child: CHILD };
+        let command = RegionCommand { region: REGION, epoch, action };
+        script.send_command(leader, command.clone());
+        script.advance(SECOND);
+        let source = Box::new(script.get_descriptor(CHILD));
+        script.send_action(REGION, RegionAction::Merge { source });
+        script.advance(SECOND);
+
+        script.send_command(leader, command);
+        script.advance(SECOND);
+        assert_eq!((script.get_count("splits"), script.get_count("merges")), (3, 3));
+    });
+}
+
+#[test]
+fn frozen_source_resolves_nothing_while_the_target_takes_its_keys() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.start_merge();
+        script.expect_message(filters::MERGE_REPORTS);
+        script.hold_messages(leader, followers, filters::COMMIT_NOTICES);
+        script.hold_messages(leader, followers, filters::CHECKS);
+        script.wait_for_count("merges", SECOND);
+        script.hold_messages(leader, followers, filters::APPENDS);
+        let commit_count = script.get_count("commits");
+        let put = script.start_commit(&[get_key(NEXT_REGION, 0)], "new");
+        script.wait_until(SECOND, |script| script.get_count("commits") > commit_count);
+        script.advance(300 * MILLISECOND);
+
+        let published_ts = script.get_max_resolved_ts(NEXT_REGION);
+        script.repair_all();
+        assert!(script.wait_for_commit(put) > published_ts);
+    });
+}
+
+#[test]
+fn learner_confirms_no_round_of_a_deposed_leader() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, followers) = script.get_roles();
+        let learner = script.find_spare_store(followers[0]);
+        script.hold_messages(learner, leader, filters::APPEND_ACCEPTANCES);
+        script.start_move(REGION, followers[0]);
+        script.advance(SECOND);
+        assert_eq!(script.get_move_phase(learner), Some(MovePhase::Learning));
+        script.cut_links([leader, learner], followers);
+        script.advance(FAILOVER_TIMEOUT);
+        let commit_ts = script.put_value("new");
+        script.advance(SECOND);
+
+        assert_eq!(script.get_status(REGION, leader).leader, Some(leader));
+        assert_eq!(script.read_value(leader, At(commit_ts)), None);
+    });
+}
+
+#[test]
+fn demoted_voter_confirms_no_read_of_a_deposed_leader() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, [demoted, voter]) = script.get_roles();
+        script.put_value("old");
+        keep_route(script);
+        let appends = script.hold_messages(leader, demoted, filters::APPENDS);
+        let promoted = script.start_move(REGION, demoted);
+        script.cut_links(demoted, [voter, promoted]);
+        script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Leaving));
+        script.hold_messages([voter, promoted], leader, filters::ALL);
+        script.advance(10 * MILLISECOND);
+        script.hold_messages(leader, [voter, promoted], filters::ALL);
+        script.depose_leader();
+        script.wait_until(SECOND, |it| it.get_status(REGION, demoted).leader == Some(leader));
+        script.advance(250 * MILLISECOND);
+
+        let read = script.start_read(demoted, Fresh);
+        assert_eq!(script.expect_message(filters::READ_CONFIRMATIONS).to, demoted);
+        script.advance(5 * MILLISECOND);
+        script.repair(appends);
+        assert_eq!(script.wait_for_read(read), None);
+    });
+}
+
+#[test]
+fn incoming_and_outgoing_voter_are_no_majority_of_a_joint_configuration() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, [outgoing, voter]) = script.get_roles();
+        keep_route(script);
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(SECOND, |it| it.get_move_phase(leader).is_some());
+        let acceptances =
+            script.hold_messages([outgoing, voter], leader, filters::APPEND_ACCEPTANCES);
+        script.advance(500 * MILLISECOND);
+        // The leader appends the next phase as soon as it applies the joint one.
+        script.hold_messages(leader, NodeSet::ALL, filters::APPENDS);
+        script.repair(acceptances);
+        script.wait_until(SECOND, |it| it.get_move_phase(incoming) == Some(MovePhase::Joint));
+        let isolation = hold_both_ways(script, leader, [outgoing, voter, incoming]);
+        let pre_votes =
+            script.hold_messages([outgoing, voter], NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), incoming);
+        let index = script.get_status(REGION, incoming).applied_index;
+        script.wait_until(SECOND, |it| it.get_status(REGION, incoming).applied_index > index);
+        script.cut_links([incoming, outgoing], [leader, voter]);
+        script.repair(isolation);
+        script.repair(pre_votes);
+        script.leader = incoming;
+        script.depose_leader();
+        script.advance(250 * MILLISECOND);
+
+        assert_eq!(script.get_status(REGION, incoming).leader, Some(incoming));
+        assert_eq!(script.get_move_phase(incoming), Some(MovePhase::Joint));
+        assert_eq!(script.read_value(outgoing, Fresh), None);
+    });
+}
+
+#[test]
+fn delayed_snapshot_offer_does_not_bring_back_a_removed_replica() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let follower = script.followers[0];
+        let spare = script.start_move(REGION, follower);
+        let (sent, offer) = script.capture_message(filters::SNAPSHOT_OFFERS, SECOND).unwrap();
+        script.wait_for_move(REGION, spare);
+        script.start_move(REGION, spare);
+        script.advance(20 * SECOND);
+        assert!(script.inspect_replica(REGION, spare).is_none());
+
+        let created_count = script.get_count("replicas_created");
+        script.deliver_message(sent.from, spare, offer);
+        script.advance(SECOND);
+        assert_eq!(script.get_count("replicas_created"), created_count);
+    });
+}

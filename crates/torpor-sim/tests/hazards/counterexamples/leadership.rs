@@ -1,0 +1,134 @@
+//! Deposed leaders that still hear a follower.
+
+use torpor_proto::RegionId;
+use torpor_proto::region::RegionAction;
+use torpor_routing::Freshness::{At, Fresh};
+use torpor_sim::{Fault, NodeSet, filters, get_key};
+
+use crate::fixture::*;
+
+#[test]
+fn follower_that_voted_stops_confirming_rounds_although_its_session_continues() {
+    run_script(|script| {
+        let (leader, [successor, voter]) = script.get_roles();
+        script.cut_links(leader, successor);
+        script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        script.hold_messages(voter, leader, filters::REGION_MESSAGES);
+        let cut = script.cut_links(leader, NodeSet::MEMBERS);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), successor);
+        let commit_ts = script.put_value("new");
+        script.repair(cut);
+        script.advance(SECOND);
+
+        assert_eq!(script.read_value(leader, At(commit_ts)), None);
+    });
+}
+
+#[test]
+fn new_session_confirms_no_claim_that_it_has_not_carried_yet() {
+    let mut config = create_config(3, 60);
+    config.worker_counts = vec![1; 3];
+    config.store_tuning.max_claims_per_round = 1;
+    run_script_with_config(config, |script| {
+        let (leader, followers) = script.get_roles();
+        let is_led = |region: &RegionId| script.find_leader(*region) == Some(leader);
+        let region = (1..=60).map(RegionId).rfind(is_led).unwrap();
+        script.key = get_key(region, 0);
+        script.put_value("old");
+        script.advance(2 * SECOND);
+        let cuts = followers.map(|follower| script.cut_links(leader, follower));
+        script.advance(2 * SECOND);
+        let commit_ts = script.put_value("new");
+
+        let voter_index = usize::from(script.find_leader(region) == Some(followers[0]));
+        script.repair(cuts[voter_index]);
+        script.wait_for_count("session_resets", SECOND);
+        script.advance(300 * MILLISECOND);
+        assert_eq!(script.get_status(region, leader).leader, Some(leader));
+        assert_eq!(script.read_value(leader, At(commit_ts)), None);
+    });
+}
+
+#[test]
+fn round_that_arrived_after_a_vote_is_not_acknowledged_without_the_revocation() {
+    run_script(|script| {
+        let (leader, [successor, voter]) = script.get_roles();
+        let transfer = script.hold_all_messages(filters::TRANSFERS);
+        script.send_action(REGION, RegionAction::PreferLeader(successor));
+        script.expect_message(filters::TRANSFERS);
+        script.hold_messages(successor, leader, filters::ALL);
+        // The voter's round waits for this worker, while the one that owns `REGION` votes.
+        let pause = script.inject(Fault::PauseWorker { store: voter, worker_index: 0 });
+        script.advance(120 * MILLISECOND);
+        script.hold_messages(voter, leader, filters::REGION_MESSAGES);
+        script.repair(transfer);
+        assert_eq!(script.wait_for_new_leader(SECOND), successor);
+        let commit_ts = script.put_value("new");
+        script.advance(120 * MILLISECOND);
+
+        assert_eq!(script.get_status(REGION, leader).leader, Some(leader));
+        script.repair(pause);
+        while script.expect_message(filters::CHECKS).from != voter {}
+        script.advance(2 * MILLISECOND);
+        script.hold_messages(voter, leader, filters::CHECKS);
+        script.advance(200 * MILLISECOND);
+        assert_eq!(script.read_value(leader, At(commit_ts)), None);
+    });
+}
+
+#[test]
+fn read_index_from_before_a_restart_confirms_no_later_read() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let replies = script.hold_messages(leader, follower, filters::READ_CONFIRMATIONS);
+        let first_read = script.start_read(follower, Fresh);
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        first_read.cancel();
+        script.restart_node(follower);
+        script.advance(300 * MILLISECOND);
+        script.hold_messages(leader, follower, filters::APPENDS);
+        script.put_value("new");
+
+        let read = script.start_read(follower, Fresh);
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        script.repair(replies);
+        assert_eq!(script.wait_for_read(read), None);
+    });
+}
+
+/// A new leader's log lacks an old leader's last entries, and the old leader is elected again. The
+/// entries are large, so that the other replica applies them in several steps.
+#[test]
+fn leader_that_commits_nothing_resolves_nothing() {
+    run_script(|script| {
+        let (leader, [interim, voter]) = script.get_roles();
+        let cut = script.cut_links(leader, [interim, voter]);
+        for key_index in 1..=6 {
+            let draft = create_draft(&[get_key(REGION, key_index)], vec![0; 600_000]);
+            let client = script.find_client(leader);
+            let commit = script.spawn(client, async |session| session.commit(draft).await);
+            script.advance(20 * MILLISECOND);
+            commit.cancel();
+        }
+        script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        script.hold_messages(interim, NodeSet::ALL, filters::APPENDS);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), interim);
+        script.advance(400 * MILLISECOND);
+
+        let stalled_ts = script.get_max_resolved_ts(REGION);
+        script.repair(cut);
+        let max_delay = 150 * MILLISECOND;
+        let links = torpor_sim::Links::one_way(leader, [interim, voter]);
+        script.hold_messages(interim, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        script.inject(Fault::DegradeLinks {
+            links,
+            loss_percent: 0,
+            max_delay,
+            is_reordering: false,
+        });
+        script.advance(8 * SECOND);
+        assert_eq!(script.find_leader(REGION), Some(leader));
+        let row = script.get(&get_key(REGION, 6), leader).unwrap();
+        assert!(row.is_some() && script.get_max_resolved_ts(REGION) > stalled_ts);
+    });
+}

@@ -1,0 +1,106 @@
+//! Duplicate locks, and transactions that outlive the records about them.
+
+use std::time::Duration;
+
+use torpor_proto::txn::{Outcome, ReadSet};
+use torpor_proto::{Error, KeyRange, RegionId};
+use torpor_routing::Freshness::{At, Fresh};
+use torpor_sim::{
+    ClusterConfig, ConsumerOptions, FaultId, FeedProgress, NodeSet, TxnDraft, filters, get_key,
+};
+
+use crate::fixture::*;
+
+/// Commits a transaction whose lock stays in `NEXT_REGION`, on the script's `key`. Returns the faults
+/// that hold the coordinator's request to resolve it, and the answers to the stores' own queries.
+pub fn commit_without_resolving(script: &mut Script) -> [FaultId; 2] {
+    script.key = get_key(NEXT_REGION, 5);
+    script.put_value("old");
+    let resolves = script.hold_all_messages(filters::RESOLVE_REQUESTS);
+    let commit = script.start_cross_region_commit();
+    script.wait_for_commit(commit);
+    let others = script.get_stores() - script.leader;
+    [resolves, script.hold_messages(NodeSet::MEMBERS, others, filters::DECISION_REPLIES)]
+}
+
+pub fn create_decision_expiry_config() -> ClusterConfig {
+    let mut config = ClusterConfig::default();
+    config.member_tuning.decision_retention = 100 * MILLISECOND;
+    config
+}
+
+#[test]
+fn duplicate_lock_of_a_resolved_attempt_commits_nothing() {
+    run_script(|script| {
+        let progress = FeedProgress::starting_after(script.fetch_timestamp());
+        while script.expect_message(filters::CHECKS).from != script.get_next_region_roles().0 {}
+        let commit = script.start_cross_region_commit();
+        let (sent, lock) = script.capture_message(filters::LOCK_REQUESTS, SECOND).unwrap();
+        script.wait_for_commit(commit);
+        script.wait_until(SECOND, |it| it.get_status(NEXT_REGION, sent.to).lock_count == 0);
+        script.deliver_message(sent.from, sent.to, lock);
+        script.advance(500 * MILLISECOND);
+
+        let client = script.consumer;
+        script.start_consumer(client, ConsumerOptions { progress, ..ConsumerOptions::default() });
+        script.advance(SECOND);
+        assert_eq!(script.get_count("late_locks_dropped"), 1);
+    });
+}
+
+#[test]
+fn decision_outlives_its_retention_while_a_lock_is_unresolved() {
+    run_script_with_config(create_decision_expiry_config(), |script| {
+        commit_without_resolving(script);
+        script.hold_all_messages(MESSAGES_OF_NEXT_REGION);
+        script.advance(4 * SECOND);
+        assert_eq!(script.get_status(NEXT_REGION, script.leader).lock_count, 1);
+    });
+}
+
+#[test]
+fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
+    run_script_with_config(create_decision_expiry_config(), |script| {
+        let (_, follower) = script.get_next_region_roles();
+        let [resolves, _] = commit_without_resolving(script);
+        let queries = script.hold_messages(follower, NodeSet::MEMBERS, filters::ALL);
+        let read = script.start_read(follower, Fresh);
+        script.wait_for_count("read_lock_queries", SECOND);
+        script.repair(resolves);
+        script.advance(220 * MILLISECOND);
+        // The coordinator's next batch finalizes the attempt, whose record is then dropped.
+        let commit = script.start_commit(&[get_key(REGION, 0), get_key(NEXT_REGION, 0)], "next");
+        script.wait_for_commit(commit);
+        script.repair(queries);
+        script.repair_all();
+        assert_eq!(script.wait_for_read(read).unwrap(), "both");
+        assert_eq!(script.get_count("reads_refused"), 1);
+    });
+}
+
+#[test]
+fn snapshot_below_the_collection_point_conflicts_with_a_collected_deletion() {
+    run_script_with_config(create_collection_config(), |script| {
+        let read_ts = script.fetch_timestamp();
+        assert_eq!(script.read_value(script.leader, At(read_ts)).unwrap(), "old");
+        script.delete_key(script.key.clone());
+        script.advance(15 * SECOND);
+
+        let read_set = ReadSet { read_ts, spans: vec![KeyRange::from_key(&script.key)] };
+        let draft = TxnDraft { read_set, ..create_draft(&[get_key(REGION, 1)], "stale") };
+        let client = script.consumer;
+        let outcome = script.execute(client, async |session| session.commit(draft).await);
+        assert_eq!(outcome, Ok(Outcome::Conflict));
+    });
+}
+
+#[test]
+fn retry_after_its_record_is_collected_executes_nothing() {
+    run_script_with_config(create_collection_config(), |script| {
+        let (client, draft) = (script.consumer, create_draft(&[get_key(RegionId(1), 1)], "once"));
+        let results = script.execute(client, async |session| {
+            session.commit_repeatedly(draft, &[Duration::ZERO, 20 * SECOND]).await
+        });
+        assert!(matches!(results[..], [Ok(_), Err(Error::OutcomeUnknown(_))]), "{results:?}");
+    });
+}
