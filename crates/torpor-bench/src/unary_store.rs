@@ -1,5 +1,5 @@
-//! Drives Torpor as a program with generated stubs alone would: one unary gRPC call per get or commit,
-//! at one store of its zone, which forwards it. Everything else goes through the Rust client.
+//! Drives Torpor as a program with generated stubs alone would: unary gRPC calls to one store of its
+//! zone, which forwards them. The feed and the checks' timestamps go through the Rust client.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,13 +10,14 @@ use tonic::{Code, Status};
 use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::v1::{self, mutation};
 use torpor_client::ClientConfig;
+use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::placement::NodeRole;
 use torpor_proto::read::Row;
 use torpor_proto::txn::{Mutation, ReadSet};
 use torpor_proto::{Error, Key, NodeId, Timestamp};
 
 use crate::TorporStore;
-use crate::store::{FeedItem, ReadResult, Scan, Store};
+use crate::store::{FeedItem, Locality, ReadResult, Scan, Store};
 
 pub struct UnaryStore {
     stub: TorporClient<Channel>,
@@ -45,6 +46,10 @@ pub(crate) fn convert_status(status: Status) -> Error {
     }
 }
 
+fn convert_row(row: v1::Row) -> Option<Row> {
+    Some(Row { key: row.key, value: row.value?, commit_ts: Timestamp(row.commit_ts) })
+}
+
 fn convert_mutation(mutation: Mutation) -> v1::Mutation {
     let kind = match mutation {
         Mutation::Put { key, value } => mutation::Kind::Put(mutation::Put { key, value }),
@@ -62,16 +67,16 @@ impl Store for UnaryStore {
         let stores =
             topology.nodes.iter().filter(|it| it.role == NodeRole::Store && it.zone == zone);
         let addresses: Vec<_> = stores.map(|store| store.addresses.client.as_str()).collect();
-        let stub = TorporClient::new(connect_channel(&addresses, config.timeout).await?);
+        let stub = TorporClient::new(connect_channel(&addresses, config.timeout).await?)
+            .max_decoding_message_size(torpor_api::MAX_MESSAGE_BYTES);
         Ok(Self { stub, direct })
     }
 
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {
         let response = self.stub.clone().get(v1::GetRequest { key, options: None }).await;
         let row = response.map_err(convert_status)?.into_inner().row.unwrap_or_default();
-        let (key, commit_ts) = (row.key, Timestamp(row.commit_ts));
-        let data = row.value.map(|value| Row { key, value, commit_ts });
-        Ok(ReadResult { data, locality: self.direct.get_locality(NodeId(row.store_id)) })
+        let locality = self.direct.get_locality(NodeId(row.store_id));
+        Ok(ReadResult { data: convert_row(row), locality })
     }
 
     async fn commit(
@@ -95,11 +100,36 @@ impl Store for UnaryStore {
     }
 
     async fn get_snapshot(&self, keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error> {
-        self.direct.get_snapshot(keys).await
+        let request = v1::MultiGetRequest { keys: keys.to_vec(), options: None };
+        let response =
+            self.stub.clone().multi_get(request).await.map_err(convert_status)?.into_inner();
+        Ok((response.rows.into_iter().map(convert_row).collect(), Timestamp(response.read_ts)))
     }
 
     async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error> {
-        self.direct.scan(scan).await
+        let consistency =
+            scan.read_ts.map(|read_ts| v1::read_options::Consistency::AtTs(read_ts.0));
+        let mut request = v1::ScanRequest {
+            start: scan.range.start,
+            end: scan.range.end,
+            reverse: scan.is_reverse,
+            options: Some(v1::ReadOptions { consistency, store_id: 0 }),
+            ..v1::ScanRequest::default()
+        };
+        let mut result = ReadResult { data: Vec::new(), locality: Locality::Unknown };
+        loop {
+            request.limit = (scan.row_limit as usize - result.data.len()).min(MAX_READ_KEYS) as u32;
+            let page =
+                self.stub.clone().scan(request.clone()).await.map_err(convert_status)?.into_inner();
+            if let Some(row) = page.rows.first() {
+                result.locality = self.direct.get_locality(NodeId(row.store_id));
+            }
+            result.data.extend(page.rows.into_iter().filter_map(convert_row));
+            request.page_token = page.next_page_token;
+            if request.page_token.is_empty() || result.data.len() >= scan.row_limit as usize {
+                return Ok(result);
+            }
+        }
     }
 
     async fn get_timestamp(&self) -> Result<Timestamp, Error> {

@@ -63,9 +63,18 @@ pub async fn run_idle(
     on_progress: ProgressCallback,
 ) -> Result<IdleReport> {
     let cluster = TemporaryCluster::start(shape, &on_progress).await?;
+    measure_idle(&cluster, shape, duration, &on_progress).await
+}
+
+pub(super) async fn measure_idle(
+    cluster: &TemporaryCluster,
+    shape: &ClusterShape,
+    duration: Duration,
+    on_progress: &ProgressCallback,
+) -> Result<IdleReport> {
     on_progress(Progress::Stage("Attaching the feed"));
     let feed_start_time = Instant::now();
-    let (_consumer, checker) = attach_feed(&cluster).await?;
+    let (_consumer, checker) = attach_feed(cluster).await?;
     let feed_start_s = feed_start_time.elapsed().as_secs_f64();
     on_progress(Progress::Stage("Waiting for the regions to hibernate"));
     let active_regions = cluster.wait_for_hibernation().await?;
@@ -73,9 +82,9 @@ pub async fn run_idle(
     // The scrapes enclose the samples, so that their own CPU time and traffic are not counted.
     on_progress(Progress::Stage("Measuring"));
     let metrics_before = cluster.scrape_metrics().await;
-    let before = sample_usage(&cluster)?;
+    let before = sample_usage(cluster)?;
     let max_lag = measure_max_lag(&checker, duration).await;
-    let after = sample_usage(&cluster)?;
+    let after = sample_usage(cluster)?;
     let events = EventCounts::new(&metrics_before, &cluster.scrape_metrics().await);
 
     let duration_s = (after.time - before.time).as_secs_f64();

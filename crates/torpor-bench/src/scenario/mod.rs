@@ -1,6 +1,7 @@
 //! Repeatable experiments, each on a temporary cluster of separate processes.
 
 pub mod bulk;
+pub mod corners;
 pub mod demo;
 pub mod failover;
 pub mod grow;
@@ -10,6 +11,7 @@ pub mod overwrite;
 mod phases;
 mod process_usage;
 pub mod restart;
+pub mod sweep;
 mod temporary_cluster;
 
 use serde::Serialize;

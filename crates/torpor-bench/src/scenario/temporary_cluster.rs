@@ -1,6 +1,8 @@
 //! A local cluster whose processes and files end with it.
 
+use std::io::Write;
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -43,6 +45,14 @@ pub struct TemporaryCluster {
 
 impl TemporaryCluster {
     pub async fn start(shape: &ClusterShape, on_progress: &ProgressCallback) -> Result<Self> {
+        Self::start_with_split_keys(shape, None, on_progress).await
+    }
+
+    pub async fn start_with_split_keys(
+        shape: &ClusterShape,
+        split_keys_file: Option<PathBuf>,
+        on_progress: &ProgressCallback,
+    ) -> Result<Self> {
         let ClusterShape { parent_directory, store_count, region_count, .. } = shape;
         on_progress(Progress::Stage(&format!(
             "Starting 3 placement members and {store_count} stores with {region_count} regions"
@@ -57,6 +67,7 @@ impl TemporaryCluster {
             memory: shape.memory.clone(),
             worker_count: shape.worker_count,
             config_file: shape.config_file.clone(),
+            split_keys_file,
             base_port: None,
             is_detached: false,
             ..ClusterOptions::new(&shape.binary, directory.path())
@@ -98,6 +109,23 @@ impl TemporaryCluster {
         let addresses: Vec<String> =
             self.nodes.get_nodes().iter().map(|node| node.http_address.clone()).collect();
         ClusterMetrics::scrape(&addresses).await
+    }
+
+    /// Runs a client command of the binary, and returns its run time.
+    pub fn run_command(
+        &self,
+        shape: &ClusterShape,
+        arguments: &[&str],
+        input: &[u8],
+    ) -> Result<Duration> {
+        let start_time = Instant::now();
+        let mut command = Command::new(&shape.binary);
+        command.args(arguments).env("TORPOR_ENDPOINTS", self.nodes.get_endpoints().join(","));
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        child.stdin.take().context("the standard input is piped")?.write_all(input)?;
+        let output = child.wait_with_output()?;
+        ensure!(output.status.success(), "torpor {} failed", arguments.join(" "));
+        Ok(start_time.elapsed())
     }
 
     pub async fn connect(&self) -> Result<Client> {

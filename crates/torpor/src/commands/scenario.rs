@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use torpor_bench::scenario::ClusterShape;
 use torpor_bench::scenario::bulk::{BulkPlan, run_bulk};
+use torpor_bench::scenario::corners::run_corners;
 use torpor_bench::scenario::failover::{Fault, FaultPlan, run_failover};
 use torpor_bench::scenario::idle::run_idle;
+use torpor_bench::scenario::sweep::run_sweep;
 
 use super::bench::WorkloadArgs;
 use super::operation_scenario::{self, OperationScenario};
@@ -21,6 +23,11 @@ pub enum Scenario {
     Failover(Box<FailoverArgs>),
     /// Measure the CPU time, memory and traffic of an idle cluster with a feed attached
     Idle(IdleArgs),
+    /// Read and write every region, restart the nodes, and measure the idle cost after each step
+    Sweep(IdleArgs),
+    /// Time hot keys, contention, wide transactions, large values and long scans through each interface
+    #[command(mut_arg("duration", |duration| duration.default_value("2s")))]
+    Corners(IdleArgs),
     #[command(flatten)]
     Operation(Box<OperationScenario>),
     /// Measure the speed and the memory of import, export, backup, restore and delete --prefix
@@ -190,6 +197,16 @@ pub async fn run(scenario: Scenario) -> Result<()> {
                 })
                 .await?,
             )
+        }
+        Scenario::Sweep(IdleArgs { duration, shape, .. }) => {
+            let shape = shape.build_shape()?;
+            let run_scenario = async |on_progress| run_sweep(&shape, duration, on_progress).await;
+            print_json(&run_with_progress(false, run_scenario).await?)
+        }
+        Scenario::Corners(IdleArgs { duration, shape, .. }) => {
+            let shape = shape.build_shape()?;
+            let run_scenario = async |on_progress| run_corners(&shape, duration, on_progress).await;
+            run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
         }
         Scenario::Idle(args) => {
             let shape = args.shape.build_shape()?;

@@ -1,0 +1,198 @@
+//! Reads and writes every region, restarts the cluster, and measures the idle cost after each step.
+
+use std::io::{BufWriter, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+use torpor_client::Client;
+use torpor_proto::{Error, Key, NodeId, Timestamp};
+use torpor_routing::{Delivery, FeedEvent, FeedOptions, ReadOptions};
+
+use super::idle::{IdleReport, measure_idle};
+use super::process_usage::read_process_usage;
+use super::temporary_cluster::TemporaryCluster;
+use super::{ClusterShape, EventCounts};
+use crate::consumer::compute_lag;
+use crate::session::{Progress, ProgressCallback};
+
+const CONCURRENCY: usize = 1024;
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const RESTARTED_STORE: &str = "store-1";
+
+#[derive(Debug, Serialize)]
+pub struct SweepReport {
+    pub read_every_region: Step,
+    pub write_every_region: Step,
+    pub idle_after_writes: IdleReport,
+    /// From the start of a killed store until it answers a read.
+    pub restart_one_store: Step,
+    /// From the start of all killed nodes until every region's resolved timestamp has passed it.
+    pub restart_every_node_s: f64,
+    pub idle_after_restart: IdleReport,
+    pub per_region_consumer: ConsumerCost,
+    /// The run time of `torpor status`.
+    pub status_s: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Step {
+    pub duration_s: f64,
+    #[serde(flatten)]
+    pub events: EventCounts,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ConsumerCost {
+    pub cpu_cores: f64,
+    /// Of the slowest region, just before each advance of the minimum.
+    pub resolved_lag_max_ms: f64,
+}
+
+/// Returns one key of each region. All but the first are random 40-byte split keys.
+fn generate_keys(region_count: u64) -> Vec<Key> {
+    let mut random = SmallRng::seed_from_u64(region_count);
+    let generate_key =
+        |_| Key::from(format!("{:032x}{:08x}", random.random::<u128>(), random.random::<u32>()));
+    let mut keys: Vec<Key> = (1..region_count).map(generate_key).chain(["!".into()]).collect();
+    keys.sort_unstable();
+    keys
+}
+
+pub async fn run_sweep(
+    shape: &ClusterShape,
+    duration: Duration,
+    on_progress: ProgressCallback,
+) -> Result<SweepReport> {
+    let keys = generate_keys(shape.region_count);
+    let split_keys_file = NamedTempFile::new_in(&shape.parent_directory)?;
+    let mut writer = BufWriter::new(split_keys_file.as_file());
+    keys[1..].iter().try_for_each(|key| writeln!(writer, "{}", key.escape_ascii()))?;
+    writer.flush()?;
+    let split_keys_path = Some(split_keys_file.path().to_owned());
+    let mut cluster =
+        TemporaryCluster::start_with_split_keys(shape, split_keys_path, &on_progress).await?;
+    let client = cluster.connect().await?.with_timeout(RECOVERY_TIMEOUT);
+    cluster.wait_for_hibernation().await?;
+
+    on_progress(Progress::Stage("Reading every region"));
+    let reads = visit_keys(&keys, async |key| client.get(key).await.map(drop));
+    let read_every_region = measure_step(&cluster, reads).await?;
+    on_progress(Progress::Stage("Writing every region"));
+    let writes = visit_keys(&keys, async |key| client.put(key, "written").await.map(drop));
+    let write_every_region = measure_step(&cluster, writes).await?;
+    let idle_after_writes = measure_idle(&cluster, shape, duration, &on_progress).await?;
+
+    on_progress(Progress::Stage("Restarting one store"));
+    let restart_one_store = restart_store(&mut cluster, &client, &keys).await?;
+    on_progress(Progress::Stage("Restarting every node"));
+    let restart_every_node_s = restart_cluster(&mut cluster, &client).await?.as_secs_f64();
+    let idle_after_restart = measure_idle(&cluster, shape, duration, &on_progress).await?;
+    let per_region_consumer = measure_per_region_consumer(&client, duration).await?;
+    let status_time = cluster.run_command(shape, &["status"], &[])?;
+    Ok(SweepReport {
+        read_every_region,
+        write_every_region,
+        idle_after_writes,
+        restart_one_store,
+        restart_every_node_s,
+        idle_after_restart,
+        per_region_consumer,
+        status_s: status_time.as_secs_f64(),
+    })
+}
+
+async fn visit_keys(keys: &[Key], visit: impl AsyncFn(Key) -> Result<(), Error>) -> Result<()> {
+    let visits = stream::iter(keys).map(|key| visit(key.clone()));
+    Ok(visits.buffer_unordered(CONCURRENCY).try_collect().await?)
+}
+
+async fn measure_step(
+    cluster: &TemporaryCluster,
+    step: impl Future<Output = Result<()>>,
+) -> Result<Step> {
+    let (before, start_time) = (cluster.scrape_metrics().await, Instant::now());
+    step.await?;
+    let duration_s = start_time.elapsed().as_secs_f64();
+    Ok(Step { duration_s, events: EventCounts::new(&before, &cluster.scrape_metrics().await) })
+}
+
+/// The events are those from the kill until the regions have hibernated again.
+async fn restart_store(
+    cluster: &mut TemporaryCluster,
+    client: &Client,
+    keys: &[Key],
+) -> Result<Step> {
+    let store = NodeId(cluster.nodes.get_node(RESTARTED_STORE)?.id);
+    let mut local_key = None;
+    for key in keys {
+        if client.get_region(key.clone()).await?.descriptor.find_peer(store).is_some() {
+            local_key = Some(key.clone());
+            break;
+        }
+    }
+    let before = cluster.scrape_metrics().await;
+    cluster.nodes.kill_node(RESTARTED_STORE).await?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let start_time = Instant::now();
+    cluster.nodes.start_node(RESTARTED_STORE)?;
+    let options = ReadOptions { store: Some(store), ..ReadOptions::default() };
+    let row = client.get_with(local_key.unwrap_or_default(), options).await?.row;
+    ensure!(row.is_some(), "{RESTARTED_STORE} lost a written row");
+    let duration_s = start_time.elapsed().as_secs_f64();
+    cluster.wait_for_hibernation().await?;
+    Ok(Step { duration_s, events: EventCounts::new(&before, &cluster.scrape_metrics().await) })
+}
+
+async fn restart_cluster(cluster: &mut TemporaryCluster, client: &Client) -> Result<Duration> {
+    let mut feed = client.subscribe(FeedOptions::default()).await?;
+    let mut wait_for_resolved = async |expected_ts: Timestamp| -> Result<()> {
+        while !matches!(feed.try_next().await?, Some(FeedEvent::Resolved(ts)) if ts >= expected_ts)
+        {
+        }
+        Ok(())
+    };
+    wait_for_resolved(client.get_timestamp().await?).await?;
+    let names: Vec<_> = cluster.nodes.get_nodes().iter().map(|node| node.name.clone()).collect();
+    for name in &names {
+        cluster.nodes.kill_node(name).await?;
+    }
+    let start_time = Instant::now();
+    names.iter().try_for_each(|name| cluster.nodes.start_node(name))?;
+    let recovery = async { wait_for_resolved(client.get_timestamp().await?).await };
+    tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await??;
+    Ok(start_time.elapsed())
+}
+
+async fn measure_per_region_consumer(client: &Client, duration: Duration) -> Result<ConsumerCost> {
+    let options = FeedOptions { delivery: Delivery::PerRegion, ..FeedOptions::default() };
+    let mut feed = client.subscribe(options).await?;
+    let mut read_resolved_ts = async || loop {
+        match feed.try_next().await? {
+            Some(FeedEvent::Resolved(resolved_ts)) => return Ok(resolved_ts),
+            Some(_) => {}
+            None => anyhow::bail!("the feed ended"),
+        }
+    };
+    let caught_up_ts = loop {
+        let resolved_ts = read_resolved_ts().await?;
+        if compute_lag(resolved_ts) < Duration::from_millis(500) {
+            break resolved_ts;
+        }
+    };
+    let (start_time, before) = (Instant::now(), read_process_usage([std::process::id()])?);
+    let (mut previous_ts, mut max_lag) = (caught_up_ts, Duration::ZERO);
+    while start_time.elapsed() < duration {
+        let resolved_ts = read_resolved_ts().await?;
+        max_lag = max_lag.max(compute_lag(std::mem::replace(&mut previous_ts, resolved_ts)));
+    }
+    let cpu_time = read_process_usage([std::process::id()])?.cpu - before.cpu;
+    Ok(ConsumerCost {
+        cpu_cores: cpu_time.div_duration_f64(start_time.elapsed()),
+        resolved_lag_max_ms: max_lag.as_millis() as f64,
+    })
+}
