@@ -16,7 +16,7 @@ const MAX_FIELD_COUNT: usize = 16_384;
 pub(super) struct RecordReader<R> {
     input: R,
     parser: csv_core::Reader,
-    /// The input of the current record, including preceding empty lines and its terminator.
+    /// The input of the current record, including its terminator.
     source: Vec<u8>,
     /// The unescaped fields, and where each ends.
     contents: Vec<u8>,

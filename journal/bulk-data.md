@@ -1,0 +1,69 @@
+# Bulk data: import, export, backup and restore
+
+The goal is 100 MB/s in 256-byte rows (390,000 rows/s), in memory that does not depend on the size. Every figure here
+is one run of `torpor bench scenario bulk` at 1 GB, on 32 cores with a load average of 38 to 126 from other work.
+Differences below a factor of two may be noise.
+
+## Everything runs in the client, on ordinary requests
+
+Imported and deleted rows must appear in the feed, so they have to be transactions. A restore could ingest files into
+the engine instead, but would then need its own replication, recovery and interaction with splits. It uses the
+import's writer. Ingestion was not built, so its gain is unmeasured; the stores spend about 60 CPU-seconds on a
+restored GB, and the client 6.
+
+## Parallel writes that keep each key's order
+
+Rows are collected in windows of 32 MiB, sorted, and cut at region boundaries. A batch waits for the batches in flight
+whose key interval it overlaps. So a repeated key ends with its last value, with no set of keys in memory.
+
+| Version | Import in key order | Stores' CPU |
+| --- | --- | --- |
+| One writer, before regions split by size | 68 MB/s | 53 s |
+| One writer, with splits by size | 22 MB/s | 104 s |
+| Six lanes, and a split before each window | 55 and 69 MB/s; 77 at 2 GB | 90 and 94 s |
+
+The wrong guess was that automatic splits would spread a sorted import. They split behind it: every write still goes
+to the last region, which one thread applies, and which is also measured, split and handed to another leader again
+and again. In a 410 MB import there were 14 splits, 24 measurements and 9 leader transfers.
+
+Now windows with disjoint key ranges run in separate lanes, and each starts its own region. The two changes were
+measured only together. A repeated `Split` makes a boundary permanent, so the loader polls with `Locate` instead, and
+the regions can merge after their data is deleted.
+
+**Import still misses the goal on this machine.** In a profile of the one-writer version, over half of the stores'
+samples were the kernel clearing fresh pages (`init_pages_in_batches`). In a six-lane run, one follower was suspected
+and needed 220 MB of snapshots, and 220 commits were resent copies. An idle machine must show how much of this is the
+overload.
+
+## `--if-absent` and repeated keys
+
+A plain condition of absence would keep a key's *first* value if its rows are in different windows. Each transaction
+has its own commit timestamp, so the import remembers its own, and overwrites exactly those versions. A read set over
+the batch's range would be cheaper to validate, but any concurrent write between its keys would make it conflict.
+
+## Reading a snapshot
+
+Six tasks each read a *segment* of up to 48 MiB, and the results are consumed in key order. So an export is sorted, and
+a backup's progress is one key. The number of regions in a segment follows the sizes just seen.
+
+One region is read serially: with all data in a single region, export ran at 73 MB/s and backup at 47. With regions of
+the split size they reached 138 to 222 and 161 to 312 MB/s. Over 30,000 nearly empty regions, `scan` took 1.1 and
+1.3 s and `export` 0.54 and 0.58 s, so the router's scan was left unchanged.
+
+`delete --prefix` scans serially and reads values that it does not need: 24 to 46 MB/s, or about 100,000 to 180,000
+keys/s. It has no speed goal.
+
+## Holding history
+
+A named feed holds back collection, but one left by a killed export would do so for ever. With `max_hold` it is a
+lease: the running command replaces its feed every minute, with a `max_hold` of the snapshot's age plus one hour.
+Holding history between backups is opt-in, because a single backup would otherwise grow the stores' disks unasked.
+
+## Input
+
+`csv_core` accepts any input. In `a,"1⏎b,"2"` a missing quote silently joins two rows, and an unclosed quote takes the
+rest of the file into memory. So the reader compares each record with its source text, and bounds its length.
+
+Rewriting sample files as spreadsheets and editors save them found no silent misread in CSV, JSON Lines, `txn` input
+or workload files. It found two in `--split-keys` files: CR line ends gave one long key, and trailing spaces became
+part of a key. Both are fixed.
