@@ -3,6 +3,10 @@
 //! Messages are allocated on one thread and freed on another, and a store's memory must shrink
 //! after a burst. jemalloc's thread caches and background purging do both.
 
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -15,15 +19,20 @@ pub fn start_background_purging() {
     }
 }
 
-/// Makes jemalloc ask for transparent huge pages. [`allow_huge_pages`] decides whether it gets them.
-// SAFETY: jemalloc defines this symbol weakly, as a pointer to a string that ends with a zero byte.
-#[allow(unsafe_code)]
-#[unsafe(export_name = "malloc_conf")]
-static CONFIGURATION: &u8 = &b"thp:always,metadata_thp:auto\0"[0];
-
-/// Huge pages avoid most TLB misses in a large cache, but cost each thread several megabytes.
-pub fn allow_huge_pages(is_allowed: bool) {
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
-        tracing::debug!(%error, "cannot control transparent huge pages");
+/// Replaces this process with one whose allocator uses transparent huge pages, unless it is that one.
+///
+/// Huge pages avoid most TLB misses in a large cache. But they cost each thread several megabytes,
+/// and tens of milliseconds at the start, so only long-running, busy processes should use them.
+/// jemalloc reads its configuration before `main`, from the environment.
+pub fn restart_with_huge_pages() {
+    const VARIABLE: &str = "MALLOC_CONF";
+    let mut arguments = env::args_os();
+    if let (None, Ok(binary), Some(name)) =
+        (env::var_os(VARIABLE), env::current_exe(), arguments.next())
+    {
+        let mut command = Command::new(binary);
+        let error =
+            command.arg0(name).args(arguments).env(VARIABLE, "thp:always,metadata_thp:auto").exec();
+        tracing::debug!(%error, "continuing without huge pages");
     }
 }

@@ -14,6 +14,7 @@ mod signals;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tokio::runtime::{Builder, Runtime};
 
 /// A transactional key-value store with a change feed, built from hibernating Raft groups.
 #[derive(Parser)]
@@ -78,24 +79,26 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(args) => block_on(commands::demo::run(args)),
-        Command::Put(args) => block_on(commands::put::run(args)),
-        Command::Get(args) => block_on(commands::get::run(args)),
-        Command::Delete(args) => block_on(commands::delete::run(args)),
+        Command::Put(args) => block_on_current_thread(commands::put::run(args)),
+        Command::Get(args) => block_on_current_thread(commands::get::run(args)),
+        Command::Delete(args) => block_on_current_thread(commands::delete::run(args)),
         Command::Scan(args) => block_on(commands::scan::run(args)),
-        Command::Txn(args) => block_on(commands::txn::run(args)),
+        Command::Txn(args) => block_on_current_thread(commands::txn::run(args)),
         Command::Feed(args) => block_on(commands::feed::run(args)),
         Command::Import(args) => block_on(commands::import::run(args)),
         Command::Export(args) => block_on(commands::export::run(args)),
         Command::Backup(args) => block_on(commands::backup::run(args)),
         Command::Restore(args) => block_on(commands::restore::run(args)),
-        Command::Status(args) => block_on(commands::status::run(args)),
-        Command::Region(args) => block_on(commands::region::run(args)),
-        Command::Node(args) => block_on(commands::node::run(args)),
-        Command::Split(args) => block_on(commands::change::run_split(args)),
-        Command::Merge(args) => block_on(commands::change::run_merge(args)),
-        Command::Move(args) => block_on(commands::change::run_move(args)),
-        Command::TransferLeader(args) => block_on(commands::change::run_transfer(args)),
-        Command::Settings(args) => block_on(commands::settings::run(args)),
+        Command::Status(args) => block_on_current_thread(commands::status::run(args)),
+        Command::Region(args) => block_on_current_thread(commands::region::run(args)),
+        Command::Node(args) => block_on_current_thread(commands::node::run(args)),
+        Command::Split(args) => block_on_current_thread(commands::change::run_split(args)),
+        Command::Merge(args) => block_on_current_thread(commands::change::run_merge(args)),
+        Command::Move(args) => block_on_current_thread(commands::change::run_move(args)),
+        Command::TransferLeader(args) => {
+            block_on_current_thread(commands::change::run_transfer(args))
+        }
+        Command::Settings(args) => block_on_current_thread(commands::settings::run(args)),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Cluster(args) => block_on(commands::cluster::run(args)),
         Command::Placement(args) => commands::placement::run(args),
@@ -106,7 +109,20 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 
 /// Runs an asynchronous command on a multi-threaded runtime.
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_on(Runtime::new()?, command)
+}
+
+/// Runs a command that sends a few requests. Starting a thread per core would take longer than they do.
+fn block_on_current_thread(
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    run_on(Builder::new_current_thread().enable_all().build()?, command)
+}
+
+fn run_on(
+    runtime: Runtime,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for a blocked name lookup.
     runtime.shutdown_background();
@@ -114,7 +130,6 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
 }
 
 fn main() -> ExitCode {
-    allocator::allow_huge_pages(false);
     torpor_local::raise_open_file_limit();
     match run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -126,7 +126,6 @@ impl WorkloadArgs {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    crate::allocator::allow_huge_pages(true);
     if let Some(Subcommand::Scenario(scenario)) = args.subcommand {
         return scenario::run(scenario).await;
     }
@@ -148,6 +147,12 @@ pub async fn run(args: Args) -> Result<()> {
         options.thread_count = choose_thread_count((!args.find_capacity).then_some(own_load));
     }
     options.validate()?;
+    // A workload on a pipe cannot be read a second time.
+    if options.thread_count > 1
+        && (args.workload.workload.is_file() || !args.workload.workload.exists())
+    {
+        crate::allocator::restart_with_huge_pages();
+    }
     let plan = Plan { load, rate, duration: args.duration, is_capacity_search: args.find_capacity };
     let is_json = args.client.json;
     match args.driver {

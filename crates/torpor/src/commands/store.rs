@@ -25,7 +25,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut options = file.build_store_options(node_options)?;
     options.worker_count = args.worker_count.or(options.worker_count);
     node_args::start_logging();
+    if options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES {
+        allocator::restart_with_huge_pages();
+    }
     allocator::start_background_purging();
-    allocator::allow_huge_pages(options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES);
     match torpor_server::run_store(&options)? {}
 }
