@@ -8,7 +8,7 @@ PROTO_DIRECTORY := crates/torpor-api/proto
 PYTHON_SOURCES := examples/billing/billing.py
 PYTHON_TEST_DIRECTORIES := examples/billing
 
-.PHONY: build demo test fault-test mutation-test lint prerequisites clean
+.PHONY: build demo test fault-test mutation-test upgrade-fixture lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test
 
 # Leaves the optimized binary at target/release/torpor.
@@ -29,6 +29,10 @@ fault-test: prerequisites
 # Removes each rule from a copy of the source, and fails unless a checker or a test detects that.
 mutation-test: prerequisites
 	cargo run --release --locked -p torpor-mutation
+
+# Replaces the committed cluster that the tests open with one in this build's formats.
+upgrade-fixture: prerequisites
+	TORPOR_WRITE_FIXTURE=1 $(CARGO) test --release --locked -p torpor --test end_to_end committed_cluster
 
 lint: prerequisites
 	cargo fmt --all --check

@@ -17,6 +17,7 @@ pub fn to_status(error: Error) -> Status {
         ErrorCode::Unavailable => Code::Unavailable,
         ErrorCode::Overloaded | ErrorCode::DiskFull => Code::ResourceExhausted,
         ErrorCode::Fenced => Code::FailedPrecondition,
+        ErrorCode::PermissionDenied => Code::PermissionDenied,
         ErrorCode::TooOld => Code::OutOfRange,
         ErrorCode::TooLarge | ErrorCode::InvalidArgument => Code::InvalidArgument,
     };

@@ -117,6 +117,7 @@ pub fn describe_etcd_cluster(config: ClientConfig) -> Cluster<ClientConfig> {
         client_config: config,
         zones: vec!["etcd".into()],
         region_count: 1,
+        metrics_credentials: None,
         metrics_addresses,
     }
 }
@@ -183,7 +184,7 @@ impl Store for EtcdStore {
 
     async fn connect(config: &ClientConfig, _zone: &str) -> Result<Self, Error> {
         let addresses: Vec<_> = config.endpoints.iter().map(String::as_str).collect();
-        Ok(Self { channel: connect_channel(&addresses, config.timeout).await? })
+        Ok(Self { channel: connect_channel(&addresses, config.timeout, None).await? })
     }
 
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {

@@ -3,7 +3,11 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use http_body_util::BodyExt;
+use hyper_util::rt::TokioIo;
+use tokio::time::timeout;
+use torpor_tls::{Connection, Credentials, Service};
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 const CPU_METRIC: &str = "process_cpu_seconds_total";
@@ -16,17 +20,12 @@ type NodeMetrics = HashMap<String, f64>;
 pub struct ClusterMetrics(Vec<Option<NodeMetrics>>);
 
 impl ClusterMetrics {
-    pub async fn scrape(addresses: &[String]) -> Self {
-        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-        let agent = config.timeout_global(Some(SCRAPE_TIMEOUT)).build().new_agent();
-        let scrapes = addresses.iter().map(|address| {
-            let request = agent.get(format!("http://{address}/metrics"));
-            tokio::task::spawn_blocking(move || {
-                request.call().ok()?.body_mut().read_to_string().ok()
-            })
+    pub async fn scrape(addresses: &[String], credentials: Option<&Credentials>) -> Self {
+        let scrapes = addresses.iter().map(async |address| {
+            let text = timeout(SCRAPE_TIMEOUT, fetch_metrics(address, credentials)).await;
+            Some(parse_metrics(&text.ok()?.ok()?))
         });
-        let texts = join_all(scrapes).await.into_iter();
-        Self(texts.map(|text| Some(parse_metrics(&text.ok()??))).collect())
+        Self(join_all(scrapes).await)
     }
 
     /// Returns the number of nodes that answered with the metric `name`.
@@ -63,6 +62,19 @@ impl ClusterMetrics {
         let seconds = increases.sum::<Option<f64>>().filter(|_| !self.0.is_empty())?;
         Duration::try_from_secs_f64(seconds).ok()
     }
+}
+
+async fn fetch_metrics(address: &str, credentials: Option<&Credentials>) -> anyhow::Result<String> {
+    let stream = TokioIo::new(Connection::dial(address, Service::Http, credentials).await?);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+    let request = hyper::Request::get("/metrics").header("host", address).body(String::new())?;
+    // Dropping `sender` ends the connection.
+    let exchange = async move {
+        let response = sender.send_request(request).await?;
+        anyhow::ensure!(response.status().is_success(), "HTTP status {}", response.status());
+        Ok(String::from_utf8(response.into_body().collect().await?.to_bytes().into())?)
+    };
+    join(exchange, connection).await.0
 }
 
 fn is_same_process(now: &NodeMetrics, before: &NodeMetrics) -> bool {

@@ -223,7 +223,8 @@ impl<S: Store> Session<S> {
         let load = load.divide(process_index, process_count);
         // Only the first process reports the servers' CPU time.
         let addresses = if process_index == 0 { &self.cluster.metrics_addresses[..] } else { &[] };
-        let metrics_before = ClusterMetrics::scrape(addresses).await;
+        let credentials = self.cluster.metrics_credentials.clone();
+        let metrics_before = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
         self.take_interval();
         let (start_time, cpu_before) = (Instant::now(), get_process_cpu());
         let schedule = Schedule { load, burst: self.options.workload.burst, start_time, duration };
@@ -248,7 +249,9 @@ impl<S: Store> Session<S> {
                 .fold(INTERVAL * timeline.len() as u32 - INTERVAL, Duration::max),
             timeline,
             client_cpu: get_process_cpu() - cpu_before,
-            server_cpu: ClusterMetrics::scrape(addresses).await.get_cpu_since(&metrics_before),
+            server_cpu: ClusterMetrics::scrape(addresses, credentials.as_ref())
+                .await
+                .get_cpu_since(&metrics_before),
         })
     }
 

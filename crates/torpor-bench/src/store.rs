@@ -16,6 +16,7 @@ pub struct Cluster<C> {
     pub region_count: u64,
     /// The `host:port` of each server process's `/metrics`.
     pub metrics_addresses: Vec<String>,
+    pub metrics_credentials: Option<torpor_tls::Credentials>,
 }
 
 pub struct ReadResult<T> {

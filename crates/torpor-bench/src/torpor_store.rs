@@ -53,6 +53,7 @@ pub async fn describe_cluster(
         stores.map(|store| config.zone.as_ref().unwrap_or(&store.zone).clone()).collect();
     ensure!(!zones.is_empty(), "the cluster has no store");
     Ok(Cluster {
+        metrics_credentials: config.credentials.clone(),
         client_config: config,
         zones: zones.into_iter().collect(),
         region_count: topology.region_count,

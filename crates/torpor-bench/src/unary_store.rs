@@ -15,6 +15,7 @@ use torpor_proto::placement::NodeRole;
 use torpor_proto::read::Row;
 use torpor_proto::txn::{Mutation, ReadSet};
 use torpor_proto::{Error, Key, NodeId, Timestamp};
+use torpor_tls::{Credentials, create_grpc_connector};
 
 use crate::TorporStore;
 use crate::store::{FeedItem, Locality, ReadResult, Scan, Store};
@@ -28,6 +29,7 @@ pub struct UnaryStore {
 pub(crate) async fn connect_channel(
     addresses: &[&str],
     timeout: Duration,
+    credentials: Option<Credentials>,
 ) -> Result<Channel, Error> {
     static CONNECTION_COUNT: AtomicUsize = AtomicUsize::new(0);
     let index = CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed).checked_rem(addresses.len());
@@ -35,7 +37,8 @@ pub(crate) async fn connect_channel(
         addresses[index.ok_or(Error::InvalidArgument("no endpoint to connect to".into()))?];
     let convert_error = |error| Error::Unavailable(format!("cannot connect to {address}: {error}"));
     let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(convert_error)?;
-    endpoint.timeout(timeout).connect().await.map_err(convert_error)
+    let connector = create_grpc_connector(credentials);
+    endpoint.timeout(timeout).connect_with_connector(connector).await.map_err(convert_error)
 }
 
 /// Any other failure leaves a commit's outcome open.
@@ -67,8 +70,10 @@ impl Store for UnaryStore {
         let stores =
             topology.nodes.iter().filter(|it| it.role == NodeRole::Store && it.zone == zone);
         let addresses: Vec<_> = stores.map(|store| store.addresses.client.as_str()).collect();
-        let stub = TorporClient::new(connect_channel(&addresses, config.timeout).await?)
-            .max_decoding_message_size(torpor_api::MAX_MESSAGE_BYTES);
+        let stub = TorporClient::new(
+            connect_channel(&addresses, config.timeout, config.credentials.clone()).await?,
+        )
+        .max_decoding_message_size(torpor_api::MAX_MESSAGE_BYTES);
         Ok(Self { stub, direct })
     }
 

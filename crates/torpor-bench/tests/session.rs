@@ -35,6 +35,7 @@ async fn run_session(
         zones,
         region_count: 1,
         metrics_addresses: Vec::new(),
+        metrics_credentials: None,
     };
     let mut session = Session::<MemoryStore>::start(cluster, options, Rc::new(|_| {})).await?;
     state.lock().fault = fault;

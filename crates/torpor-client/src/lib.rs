@@ -45,3 +45,4 @@ pub use torpor_routing::{
     FeedStart, FeedStatus, Freshness, GetResult, MultiGetResult, NamedShard, ReadOptions,
     RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
 };
+pub use torpor_tls::Credentials;

@@ -22,8 +22,9 @@ impl LocalCluster {
             "--zone is {zone:?}; it must be one of {}",
             ZONES.join(", ")
         );
+        let endpoints = self.manifest.list_addresses(Role::Placement);
         let client =
-            Client::connect(ClientConfig::new(self.manifest.list_addresses(Role::Placement))).await;
+            Client::connect(ClientConfig { endpoints, ..self.build_client_config()? }).await;
         let client =
             client.context("the cluster does not run; start it with `torpor cluster up`")?;
         let (node, process) = self.spawn_store(zone)?;

@@ -6,11 +6,12 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use torpor_client::{Client, ClientConfig, ClusterStatus};
+use torpor_client::{Client, ClusterStatus};
 
 use crate::manifest::{DirectoryLock, MANIFEST_FILE, Manifest};
 use crate::ports::check_address_is_free;
 use crate::process::{Process, raise_open_file_limit};
+use crate::tls::{TLS_DIRECTORY, create_certificates};
 use crate::{ClusterOptions, LocalCluster, Node, PortReservation, Role, ZONES};
 
 /// Enough for hundreds of stores or millions of regions. A node's exit ends the wait at once.
@@ -35,9 +36,11 @@ impl Drop for CreationRollback {
 }
 
 impl CreationRollback {
-    fn add_cluster_files(&mut self, directory: &Path, nodes: &[Node]) -> Result<()> {
-        let paths = nodes.iter().flat_map(|node| [node.data_dir.clone(), node.get_log_path()]);
-        let paths: Vec<_> = paths.chain([directory.join(MANIFEST_FILE)]).collect();
+    fn add_cluster_files(&mut self, directory: &Path, manifest: &Manifest) -> Result<()> {
+        let tls_path = manifest.has_tls.then(|| directory.join(TLS_DIRECTORY));
+        let paths =
+            manifest.nodes.iter().flat_map(|node| [node.data_dir.clone(), node.get_log_path()]);
+        let paths: Vec<_> = paths.chain(tls_path).chain([directory.join(MANIFEST_FILE)]).collect();
         if let Some(path) = paths.iter().find(|path| path.symlink_metadata().is_ok()) {
             bail!("{} exists without {MANIFEST_FILE}; choose another --data-dir", path.display());
         }
@@ -71,11 +74,19 @@ impl LocalCluster {
             Some(manifest) => check_can_reopen(&directory, &manifest).map(|()| (manifest, None))?,
             None => plan_cluster(&directory, options)?,
         };
+        ensure!(
+            manifest.has_tls || !options.has_tls,
+            "the cluster in {} has no TLS; omit --tls, or choose another --data-dir",
+            directory.display()
+        );
         manifest.apply_options(options)?;
         manifest.is_stopped = false;
         manifest.nodes.iter().flat_map(Node::get_addresses).try_for_each(check_address_is_free)?;
         if is_new {
-            rollback.add_cluster_files(&directory, &manifest.nodes)?;
+            rollback.add_cluster_files(&directory, &manifest)?;
+        }
+        if is_new && manifest.has_tls {
+            create_certificates(&directory)?;
         }
 
         let port_reservations = Vec::from_iter(port_reservation);
@@ -121,6 +132,8 @@ impl LocalCluster {
         // Standard input is inherited for `--split-keys /dev/stdin`.
         command.arg("init").stdin(Stdio::inherit()).kill_on_drop(true);
         command.args(["--endpoints", &self.manifest.list_addresses(Role::Placement).join(",")]);
+        command.env_remove("TORPOR_TLS_DIR");
+        command.envs(self.get_admin_directory().map(|directory| ("TORPOR_TLS_DIR", directory)));
         command.args(["--stores", &options.store_count.to_string()]);
         command.args(["--timeout", &format!("{}s", STARTUP_TIMEOUT.as_secs())]);
         match &options.split_keys_file {
@@ -138,7 +151,7 @@ impl LocalCluster {
     async fn check_serving(&self, client: &mut Option<Client>) -> Result<ClusterStatus> {
         let client = match client {
             Some(client) => client,
-            None => client.insert(Client::connect(ClientConfig::new(self.get_endpoints())).await?),
+            None => client.insert(Client::connect(self.build_client_config()?).await?),
         };
         let status = client.get_status().await?;
         for node in self.manifest.nodes.iter().filter(|node| !node.is_removed()) {
@@ -182,7 +195,10 @@ fn plan_cluster(
             (reservation.get_base_port(), Some(reservation))
         }
     };
-    Ok((Manifest::new(directory, store_count, base_port)?, reservation))
+    let mut manifest = Manifest::new(directory, store_count, base_port)?;
+    manifest.has_tls = options.has_tls;
+    manifest.set_directory(directory)?;
+    Ok((manifest, reservation))
 }
 
 fn check_can_reopen(directory: &Path, manifest: &Manifest) -> Result<()> {

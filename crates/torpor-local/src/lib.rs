@@ -10,6 +10,7 @@ mod manifest;
 mod options;
 mod ports;
 mod process;
+mod tls;
 
 pub use cluster::LocalCluster;
 pub use manifest::{Node, Role};

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::options::{get_default_memory, get_default_worker_count};
+use crate::tls::get_credentials_directory;
 use crate::{ClusterOptions, PORTS_PER_NODE, ZONES};
 
 pub(crate) const MANIFEST_FILE: &str = "cluster.json";
@@ -22,6 +23,8 @@ pub(crate) struct Manifest {
     /// Set by `down`, and cleared when a node starts.
     #[serde(default)]
     pub is_stopped: bool,
+    #[serde(default)]
+    pub has_tls: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,7 +137,7 @@ impl Manifest {
             })
             .collect::<Result<_>>()?;
 
-        let mut manifest = Self { endpoints: Vec::new(), nodes, is_stopped: false };
+        let mut manifest = Self { endpoints: Vec::new(), nodes, is_stopped: false, has_tls: false };
         manifest.endpoints = manifest.list_addresses(Role::Store);
         let member_addresses = manifest.list_addresses(Role::Placement).join(",");
         let memory = get_default_memory(store_count);
@@ -170,10 +173,15 @@ impl Manifest {
 
     /// Points the nodes at their data in `directory`, so that a copy of a cluster never acts on the
     /// files or the processes of the original.
-    fn set_directory(&mut self, directory: &Path) -> Result<()> {
+    pub fn set_directory(&mut self, directory: &Path) -> Result<()> {
         for node in &mut self.nodes {
             node.data_dir = directory.join(&node.name);
             node.set_flag("--data-dir", format_path(&node.data_dir)?);
+            if self.has_tls {
+                let credentials_directory =
+                    get_credentials_directory(directory, torpor_tls::Role::Node);
+                node.set_flag("--tls-dir", format_path(&credentials_directory)?);
+            }
         }
         Ok(())
     }

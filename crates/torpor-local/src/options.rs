@@ -28,6 +28,8 @@ pub struct ClusterOptions {
     pub config_file: Option<PathBuf>,
     /// The host of a proxy that forwards each node's ports. Nodes and clients then dial it.
     pub advertise_host: Option<String>,
+    /// Gives a new cluster a certificate authority, and TLS on every listener.
+    pub has_tls: bool,
     /// Whether the nodes outlive the `LocalCluster` and this process.
     pub is_detached: bool,
 }
@@ -46,6 +48,7 @@ impl ClusterOptions {
             worker_count: None,
             config_file: None,
             advertise_host: None,
+            has_tls: false,
             is_detached: false,
         }
     }

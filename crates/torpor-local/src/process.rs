@@ -32,6 +32,12 @@ impl Process {
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // A node's command alone configures it. The caller's variables are meant for clients.
+        for (name, _) in std::env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"TORPOR_") {
+                command.env_remove(name);
+            }
+        }
         // SAFETY: the closure makes only system calls, which is allowed between fork and exec.
         #[allow(unsafe_code)]
         unsafe {

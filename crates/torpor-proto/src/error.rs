@@ -37,6 +37,9 @@ pub enum Error {
     /// A later consumer, or a seek, has taken over the shard of a named feed.
     #[error("{0}")]
     Fenced(String),
+    /// The request was refused before it had any effect.
+    #[error("{0}")]
+    PermissionDenied(String),
 }
 
 /// The stable code of an [`Error`], as users see it.
@@ -52,6 +55,7 @@ pub enum ErrorCode {
     InvalidArgument,
     DiskFull,
     Fenced,
+    PermissionDenied,
 }
 
 impl Error {
@@ -65,6 +69,7 @@ impl Error {
             Self::Overloaded(_) => ErrorCode::Overloaded,
             Self::DiskFull(_) => ErrorCode::DiskFull,
             Self::Fenced(_) => ErrorCode::Fenced,
+            Self::PermissionDenied(_) => ErrorCode::PermissionDenied,
             Self::TooOld(_) => ErrorCode::TooOld,
             Self::TooLarge(_) => ErrorCode::TooLarge,
             Self::InvalidArgument(_) => ErrorCode::InvalidArgument,

@@ -86,6 +86,20 @@ pub fn get_successor(key: &[u8]) -> Key {
     [key, &[0]].concat().into()
 }
 
+/// Returns sorted, disjoint and non-empty ranges that hold the same keys as `ranges`.
+pub fn merge_ranges(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by(|left, right| left.start.cmp(&right.start));
+    ranges.dedup_by(|next, merged| {
+        let is_connected = merged.ends_after(&next.start) || merged.end == next.start;
+        if is_connected && !merged.end.is_empty() && next.ends_after(&merged.end) {
+            merged.end = next.end.clone();
+        }
+        is_connected
+    });
+    ranges
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

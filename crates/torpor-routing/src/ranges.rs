@@ -2,21 +2,8 @@
 
 use std::collections::BTreeMap;
 
+pub(crate) use torpor_proto::keys::merge_ranges;
 use torpor_proto::{Key, KeyRange};
-
-/// Returns sorted, disjoint and non-empty ranges that hold the same keys as `ranges`.
-pub(crate) fn merge_ranges(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by(|left, right| left.start.cmp(&right.start));
-    ranges.dedup_by(|next, merged| {
-        let is_connected = merged.ends_after(&next.start) || merged.end == next.start;
-        if is_connected && !merged.end.is_empty() && next.ends_after(&merged.end) {
-            merged.end = next.end.clone();
-        }
-        is_connected
-    });
-    ranges
-}
 
 /// Yields the parts of `range` below and above `removed`, which overlaps it.
 pub(crate) fn subtract_range(

@@ -9,24 +9,30 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use tokio::net::TcpListener;
+use torpor_tls::Service;
 
+use crate::acceptor::Acceptor;
+use crate::access::Caller;
+use crate::access::paths::authorize_http;
 use crate::metrics;
 use crate::process::Process;
 
 pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io::Result<()> {
+    let acceptor = Acceptor::new(listener, Service::Http, &process);
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness))
+        .layer(axum::middleware::from_fn(authorize_http))
         .with_state(process);
-    axum::serve(listener, router).await
+    axum::serve(acceptor, router.into_make_service_with_connect_info::<Caller>()).await
 }
 
 async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     let mut samples = process.metrics.collect_samples();
     let core = process.get_core().ok();
     samples.extend(core.iter().flat_map(|core| core.collect_samples()));
-    match metrics::encode_samples(samples, core.is_some()) {
+    match metrics::encode_samples(samples, core.is_some(), process.credentials.as_ref()) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }

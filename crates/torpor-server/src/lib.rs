@@ -13,6 +13,8 @@
 //! | `long-task` | Snapshots, feed catch-up, size measurements and deletions |
 //! | `checkpoint`, `disk` | Engine flushes, and the check for a full disk |
 
+mod acceptor;
+mod access;
 mod api;
 mod bootstrap;
 mod clock;

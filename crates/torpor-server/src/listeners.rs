@@ -45,9 +45,10 @@ async fn bind_listener(
         .and_then(|mut addresses| addresses.next().ok_or(std::io::ErrorKind::NotFound.into()))
         .with_context(|| format!("{flag} {listen} is not a valid HOST:PORT"))?;
     ensure!(
-        address.ip().is_loopback() || options.is_insecure,
-        "{flag} {listen} is not a loopback address, and connections are neither encrypted nor \
-         authenticated; pass --insecure to listen there anyway"
+        address.ip().is_loopback() || options.credentials.is_some() || options.is_insecure,
+        "{flag} {listen} is not a loopback address, so it needs TLS. Create certificates with \
+         `torpor cert ca` and `torpor cert node`, and pass --tls-dir; or pass --insecure to serve \
+         without encryption or authentication"
     );
     let is_advertised = advertised_address.is_some() || options.advertise.host.is_some();
     ensure!(
@@ -63,6 +64,11 @@ async fn bind_listener(
         (None, Some(host)) => format!("{host}:{}", local_address.port()),
         (None, None) => local_address.to_string(),
     };
+    if let Some(credentials) = &options.credentials {
+        credentials.check_address(&advertised_address).with_context(|| {
+            format!("the certificate is not valid for {advertised_address}, the advertised address of {flag}; pass that host to `torpor cert node --host`, or correct --advertise")
+        })?;
+    }
     Ok((listener.into_std()?, advertised_address))
 }
 

@@ -7,6 +7,7 @@ use prometheus::proto::MetricFamily;
 use prometheus::{Counter, IntCounter, IntGauge, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{EnumCount, EnumMessage, IntoEnumIterator};
+use torpor_tls::Credentials;
 
 const CPU_METRIC: &str = "process_cpu_seconds_total";
 
@@ -33,6 +34,8 @@ pub enum Metric {
     PeerDials,
     /// Peer connections opened, by either end.
     PeerConnectionsOpened,
+    /// Incoming connections refused for a certificate, or for not speaking TLS.
+    TlsRefusals,
     /// Syncs of the write-ahead log.
     LogSyncs,
     /// Microseconds spent in syncs of the write-ahead log.
@@ -95,7 +98,11 @@ impl Metrics {
 }
 
 /// Returns the Prometheus text format of `samples`. Those with the same name are summed.
-pub fn encode_samples(samples: Vec<Sample>, is_serving: bool) -> prometheus::Result<String> {
+pub fn encode_samples(
+    samples: Vec<Sample>,
+    is_serving: bool,
+    credentials: Option<&Credentials>,
+) -> prometheus::Result<String> {
     let mut totals = BTreeMap::new();
     for sample in samples {
         totals.entry(sample.name).or_insert((sample.help, 0)).1 += sample.value;
@@ -109,6 +116,12 @@ pub fn encode_samples(samples: Vec<Sample>, is_serving: bool) -> prometheus::Res
     let serving = IntGauge::new("torpor_serving", "1 if the node serves requests, else 0.")?;
     serving.set(is_serving.into());
     registry.register(Box::new(serving))?;
+    if let Some(credentials) = credentials {
+        let help = "The Unix time at which the node's certificate expires.";
+        let expiry = IntGauge::new("torpor_certificate_expiry_time_seconds", help)?;
+        expiry.set(credentials.get_expiry_seconds() as i64);
+        registry.register(Box::new(expiry))?;
+    }
     let cpu_seconds = Counter::new(CPU_METRIC, "User and system CPU time in seconds.")?;
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);

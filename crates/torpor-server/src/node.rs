@@ -134,6 +134,7 @@ impl Node {
             incarnation: witness.get_incarnation().counter,
             transport: Transport::new(
                 membership,
+                process.credentials.clone(),
                 stamp,
                 topology.clone(),
                 metrics.clone(),

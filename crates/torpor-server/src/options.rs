@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use torpor_proto::NodeId;
 use torpor_store::Tuning;
+use torpor_tls::Credentials;
 
 const MIB: usize = 1 << 20;
 
@@ -16,7 +17,9 @@ pub struct NodeOptions {
     pub peer_listen: String,
     pub http_listen: String,
     pub advertise: Advertise,
-    /// Allows listeners that are not on loopback.
+    /// With them, every listener and every outgoing connection uses TLS.
+    pub credentials: Option<Credentials>,
+    /// Allows listeners that are not on loopback without `credentials`.
     pub is_insecure: bool,
     pub memory_bytes: usize,
     /// The client addresses of any nodes. Only a node that has not joined yet needs them.

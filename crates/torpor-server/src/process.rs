@@ -14,6 +14,7 @@ use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
+use torpor_tls::Credentials;
 
 use crate::data_directory::{DataDirectory, Identity};
 use crate::listeners::Listeners;
@@ -50,6 +51,7 @@ pub struct Process {
     pub client_runtime: Handle,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
+    pub credentials: Option<Credentials>,
     pub health: HealthReporter,
     /// The public gRPC services of a store that serves.
     pub public_routes: OnceLock<Routes>,
@@ -125,6 +127,7 @@ impl Process {
             client_runtime: Handle::current(),
             data_directory,
             addresses: listeners.addresses,
+            credentials: options.credentials.clone(),
             health: HealthReporter::new(),
             public_routes: OnceLock::new(),
             identity_changed: Notify::new(),

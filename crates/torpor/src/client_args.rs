@@ -11,7 +11,9 @@ use torpor_local::{
     DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster, PORTS_PER_NODE, ZONES,
 };
 
+use crate::output::print_notice;
 use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
+use crate::tls_args::TlsArgs;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -25,28 +27,35 @@ pub struct ClientArgs {
     /// The limit of a request, all retries included [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     pub timeout: Option<Duration>,
+    #[command(flatten)]
+    pub tls: TlsArgs,
     /// Print only JSON, one object per line
     #[arg(long)]
     pub json: bool,
 }
 
 impl ClientArgs {
-    /// Returns `--endpoints`, or else the endpoints of the cluster in the default data directory,
-    /// or else those of a cluster on the default ports.
-    pub fn resolve_endpoints(&self) -> Vec<String> {
+    /// Returns the settings for `--endpoints`, or else those of an administrator of the cluster in
+    /// the default data directory, or else those for a cluster on the default ports.
+    fn find_cluster(&self) -> ClientConfig {
         if self.endpoints.iter().any(|endpoint| !endpoint.is_empty()) {
-            return self.endpoints.clone();
+            return ClientConfig::new(&self.endpoints);
         }
         match LocalCluster::open(Path::new(DEFAULT_DATA_DIRECTORY)) {
-            Ok(cluster) => cluster.get_endpoints().to_vec(),
-            Err(_) => ((DEFAULT_BASE_PORT..).step_by(PORTS_PER_NODE).take(ZONES.len()))
-                .map(|port| format!("127.0.0.1:{port}"))
-                .collect(),
+            Ok(cluster) => cluster.build_client_config().unwrap_or_else(|error| {
+                print_notice(format_args!("warning: {error:#}"));
+                ClientConfig::new(cluster.get_endpoints())
+            }),
+            Err(_) => ClientConfig::new(
+                ((DEFAULT_BASE_PORT..).step_by(PORTS_PER_NODE).take(ZONES.len()))
+                    .map(|port| format!("127.0.0.1:{port}")),
+            ),
         }
     }
 
     pub fn build_config(&self) -> ClientConfig {
-        let mut config = ClientConfig::new(self.resolve_endpoints());
+        let mut config = self.find_cluster();
+        config.credentials = self.tls.credentials.clone().or(config.credentials);
         config.zone = self.zone.clone();
         // An explicit timeout also waits for a cluster that is not listening yet.
         if let Some(timeout) = self.timeout {

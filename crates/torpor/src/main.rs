@@ -10,10 +10,11 @@ mod output;
 mod parse;
 mod progress;
 mod signals;
+mod tls_args;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::{Builder, Runtime};
 
 /// A transactional key-value store with a change feed, built from hibernating Raft groups.
@@ -74,6 +75,10 @@ enum Command {
     Store(commands::store::Args),
     /// Create a cluster from three new placement members and their stores
     Init(commands::init::Args),
+    /// Create a certificate authority, and the TLS credentials of nodes and clients
+    Cert(commands::cert::Args),
+    /// Print the completion script of a shell
+    Completions(commands::completions::Args),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
@@ -103,6 +108,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(args) => block_on(commands::cluster::run(args)),
         Command::Placement(args) => commands::placement::run(args),
         Command::Store(args) => commands::store::run(args),
+        Command::Cert(args) => commands::cert::run(args),
+        Command::Completions(args) => commands::completions::run(args, CommandLine::command()),
         Command::Init(args) => block_on(commands::init::run(args)),
     }
 }

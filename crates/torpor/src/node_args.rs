@@ -1,15 +1,18 @@
-//! The settings of `torpor placement` and `torpor store`, from flags and a configuration file.
+//! The settings of `torpor placement` and `torpor store`, each from its flag, or else its
+//! environment variable, or else the configuration file. One field defines all three.
 
 use std::io::IsTerminal;
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
 use serde::Deserialize;
 use torpor_client::NodeId;
 use torpor_server::{DiskLimit, NodeOptions, StoreOptions, Tuning};
+use torpor_tls::{Credentials, Role};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -22,120 +25,198 @@ const DEFAULT_HOST: &str = "127.0.0.1";
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
+    /// A TOML file with any of the settings below, as data_dir, peer_listen and so on
+    #[arg(long, env = "TORPOR_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: NodeSettings,
+}
+
+// A placement member ignores the settings that only a store has, so both can share one file.
+#[derive(Default, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
     /// The directory of this node's data. It is created at the first start
-    #[arg(long = "data-dir", value_name = "DIRECTORY")]
-    data_directory: Option<PathBuf>,
+    #[arg(long, env = "TORPOR_DATA_DIR", value_name = "DIRECTORY")]
+    data_dir: Option<PathBuf>,
     /// The failure zone of this node. It cannot change later
-    #[arg(long)]
+    #[arg(long, env = "TORPOR_ZONE", value_name = "ZONE")]
     zone: Option<String>,
     /// The gRPC address for clients [default: 127.0.0.1, port 7400 (store) or 7500 (placement)]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, env = "TORPOR_LISTEN", value_name = "HOST:PORT")]
     listen: Option<String>,
     /// The address for other nodes [default: 127.0.0.1, port 7401 or 7501]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, env = "TORPOR_PEER_LISTEN", value_name = "HOST:PORT")]
     peer_listen: Option<String>,
     /// The address of /metrics, /healthz and /readyz [default: 127.0.0.1, port 7402 or 7502]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, env = "TORPOR_HTTP_LISTEN", value_name = "HOST:PORT")]
     http_listen: Option<String>,
     /// The addresses that others dial, if not the listeners': a HOST for all three, or any of
     /// client=HOST:PORT,peer=HOST:PORT,http=HOST:PORT
-    #[arg(long, value_name = "ADDRESSES")]
+    #[arg(long, env = "TORPOR_ADVERTISE", value_name = "ADDRESSES")]
     advertise: Option<String>,
-    /// The memory budget, which sizes the caches and the thread counts [default: 2GiB]
-    #[arg(long, value_name = "SIZE")]
-    memory: Option<ByteSize>,
-    /// Allow listeners off loopback, although connections are neither encrypted nor authenticated
-    #[arg(long = "insecure")]
-    is_insecure: bool,
+    /// Use TLS everywhere, with ca.crt, tls.crt and tls.key from `torpor cert node`
+    #[arg(long, env = "TORPOR_TLS_DIR", value_name = "DIRECTORY")]
+    tls_dir: Option<PathBuf>,
+    /// Allow listeners off loopback without TLS: no encryption and no authentication
+    #[arg(long, env = "TORPOR_INSECURE", value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    insecure: Option<bool>,
+    /// The --listen addresses of other nodes, through which a node with an empty data directory
+    /// joins. A placement member then succeeds another, unless `torpor init` reaches it first
+    #[arg(long, env = "TORPOR_ENDPOINTS", value_name = "HOST:PORT,...")]
+    #[arg(value_delimiter = ',')]
+    endpoints: Option<Vec<String>>,
     /// At the first start, remove this node from the cluster and take over from it [default: the
     /// node with the same zone and peer address, if any]
-    #[arg(long, value_name = "ID")]
+    #[arg(long, env = "TORPOR_REPLACES", value_name = "ID")]
     replaces: Option<u32>,
-    /// A TOML file with these settings (as data_dir, peer_listen, ...) and a [tuning] table. Flags
-    /// override it
-    #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
-}
-
-/// A placement member ignores the settings that only a store has, so both can share one file.
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ConfigFile {
-    data_dir: Option<PathBuf>,
-    zone: Option<String>,
-    listen: Option<String>,
-    peer_listen: Option<String>,
-    http_listen: Option<String>,
-    advertise: Option<String>,
+    /// The memory budget, which sizes the caches and the thread counts [default: 2GiB]
+    #[arg(long, env = "TORPOR_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
-    insecure: bool,
-    endpoints: Vec<String>,
+    /// A store's worker thread count [default: half of the cores, at most 8, and at most one for
+    /// each 256MiB of --memory]
+    #[arg(long, env = "TORPOR_WORKERS", value_name = "COUNT")]
     workers: Option<usize>,
+    /// The disk use at which a store refuses new data [default: 95]
+    #[arg(long, env = "TORPOR_DISK_FULL_PERCENT", value_name = "PERCENT")]
     disk_full_percent: Option<f64>,
+    /// The space that a store's data directory may take, on a file system that it shares
+    #[arg(long, env = "TORPOR_DISK_CAPACITY", value_name = "SIZE")]
     disk_capacity: Option<ByteSize>,
+    #[command(flatten)]
     tuning: TuningTable,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Default, clap::Args, Deserialize)]
+#[command(next_help_heading = "Tuning (the file's [tuning] table)")]
 #[serde(default, deny_unknown_fields)]
 struct TuningTable {
+    /// The period of the checks between stores
+    #[arg(long, env = "TORPOR_ROUND_INTERVAL", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     round_interval: Option<Duration>,
+    /// The silence after which a leader's store is suspected
+    #[arg(long, env = "TORPOR_LEADER_TIMEOUT", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     leader_timeout: Option<Duration>,
+    /// The time that a voter allows each better-ranked candidate
+    #[arg(long, env = "TORPOR_ELECTION_DURATION", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     election_duration: Option<Duration>,
+    /// The idle time after which a region hibernates
+    #[arg(long, env = "TORPOR_HIBERNATION_DELAY", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     hibernation_delay: Option<Duration>,
+    /// How long a store must be healthy before leadership returns to it
+    #[arg(long, env = "TORPOR_LEADER_RETURN_DELAY", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     leader_return_delay: Option<Duration>,
+    /// The most leaderships that one worker moves back per second
+    #[arg(long, env = "TORPOR_LEADER_RETURNS_PER_SECOND", value_name = "COUNT")]
     leader_returns_per_second: Option<NonZeroU32>,
+    /// The log size that starts a checkpoint
+    #[arg(long, env = "TORPOR_CHECKPOINT_BYTES", value_name = "SIZE")]
     checkpoint_bytes: Option<ByteSize>,
+    /// The rate at which a store receives moved and rebuilt replicas
+    #[arg(long, env = "TORPOR_SNAPSHOT_BYTES_PER_SECOND", value_name = "SIZE")]
     snapshot_bytes_per_second: Option<ByteSize>,
+    /// The size at which a region splits. Give the placement members the same
+    #[arg(long, env = "TORPOR_SPLIT_BYTES", value_name = "SIZE")]
     split_bytes: Option<ByteSize>,
+    /// The log entries per second at which a region splits
+    #[arg(long, env = "TORPOR_SPLIT_WRITE_RATE", value_name = "COUNT")]
     split_write_rate: Option<NonZeroU32>,
 }
 
 impl NodeArgs {
-    pub fn read_config_file(&self) -> Result<ConfigFile> {
-        let Some(path) = &self.config else { return Ok(ConfigFile::default()) };
-        std::fs::read_to_string(path)
+    pub fn resolve_settings(self) -> Result<NodeSettings> {
+        let Some(path) = &self.config else { return Ok(self.settings) };
+        let file = std::fs::read_to_string(path)
             .map_err(anyhow::Error::from)
             .and_then(|text| Ok(toml::from_str(&text)?))
-            .with_context(|| format!("cannot read --config {}", path.display()))
-    }
-
-    /// The listeners default to `base_port` and the two ports above it.
-    pub fn build_options(
-        self,
-        file: &ConfigFile,
-        endpoints: Vec<String>,
-        base_port: u16,
-    ) -> Result<NodeOptions> {
-        let choose_address = |flag: Option<String>, setting: &Option<String>, offset: u16| {
-            flag.or(setting.clone()).unwrap_or(format!("{DEFAULT_HOST}:{}", base_port + offset))
-        };
-        let memory = self.memory.or(file.memory).unwrap_or(DEFAULT_MEMORY);
-        ensure!(memory >= MIN_MEMORY, "--memory is {memory}; give at least 8MB, with its unit");
-        let advertise = self.advertise.or(file.advertise.clone()).map(|text| text.parse());
-        let advertise = advertise.transpose().map_err(|error| anyhow!("--advertise: {error}"))?;
-        let data_directory = self.data_directory.or(file.data_dir.clone());
-        Ok(NodeOptions {
-            data_directory: data_directory.context("--data-dir is required")?,
-            zone: self.zone.or(file.zone.clone()).context("--zone is required")?,
-            client_listen: choose_address(self.listen, &file.listen, 0),
-            peer_listen: choose_address(self.peer_listen, &file.peer_listen, 1),
-            http_listen: choose_address(self.http_listen, &file.http_listen, 2),
-            advertise: advertise.unwrap_or_default(),
-            is_insecure: self.is_insecure || file.insecure,
-            memory_bytes: usize::try_from(memory.as_u64())?,
-            endpoints: if endpoints.is_empty() { file.endpoints.clone() } else { endpoints },
-            replaces: self.replaces.map(NodeId),
-        })
+            .with_context(|| format!("cannot read --config {}", path.display()))?;
+        Ok(self.settings.fill_from(file))
     }
 }
 
-impl ConfigFile {
+impl TuningTable {
+    fn fill_from(self, file: Self) -> Self {
+        Self {
+            round_interval: self.round_interval.or(file.round_interval),
+            leader_timeout: self.leader_timeout.or(file.leader_timeout),
+            election_duration: self.election_duration.or(file.election_duration),
+            hibernation_delay: self.hibernation_delay.or(file.hibernation_delay),
+            leader_return_delay: self.leader_return_delay.or(file.leader_return_delay),
+            leader_returns_per_second: self
+                .leader_returns_per_second
+                .or(file.leader_returns_per_second),
+            checkpoint_bytes: self.checkpoint_bytes.or(file.checkpoint_bytes),
+            snapshot_bytes_per_second: self
+                .snapshot_bytes_per_second
+                .or(file.snapshot_bytes_per_second),
+            split_bytes: self.split_bytes.or(file.split_bytes),
+            split_write_rate: self.split_write_rate.or(file.split_write_rate),
+        }
+    }
+}
+
+impl NodeSettings {
+    fn fill_from(self, file: Self) -> Self {
+        Self {
+            data_dir: self.data_dir.or(file.data_dir),
+            zone: self.zone.or(file.zone),
+            listen: self.listen.or(file.listen),
+            peer_listen: self.peer_listen.or(file.peer_listen),
+            http_listen: self.http_listen.or(file.http_listen),
+            advertise: self.advertise.or(file.advertise),
+            tls_dir: self.tls_dir.or(file.tls_dir),
+            insecure: self.insecure.or(file.insecure),
+            endpoints: self.endpoints.or(file.endpoints),
+            replaces: self.replaces.or(file.replaces),
+            memory: self.memory.or(file.memory),
+            workers: self.workers.or(file.workers),
+            disk_full_percent: self.disk_full_percent.or(file.disk_full_percent),
+            disk_capacity: self.disk_capacity.or(file.disk_capacity),
+            tuning: self.tuning.fill_from(file.tuning),
+        }
+    }
+
+    /// The listeners default to `base_port` and the two ports above it.
+    pub fn build_node_options(&self, base_port: u16) -> Result<NodeOptions> {
+        let choose_address = |setting: &Option<String>, offset: u16| {
+            setting.clone().unwrap_or(format!("{DEFAULT_HOST}:{}", base_port + offset))
+        };
+        let memory = self.memory.unwrap_or(DEFAULT_MEMORY);
+        ensure!(memory >= MIN_MEMORY, "--memory is {memory}; give at least 8MB, with its unit");
+        let advertise = self.advertise.as_deref().map(str::parse).transpose();
+        let advertise = advertise.map_err(|error| anyhow!("--advertise: {error}"))?;
+        let is_insecure = self.insecure.unwrap_or(false);
+        ensure!(
+            !is_insecure || self.tls_dir.is_none(),
+            "--tls-dir and --insecure are both set; remove one"
+        );
+        Ok(NodeOptions {
+            data_directory: self.data_dir.clone().context("--data-dir is required")?,
+            zone: self.zone.clone().context("--zone is required")?,
+            client_listen: choose_address(&self.listen, 0),
+            peer_listen: choose_address(&self.peer_listen, 1),
+            http_listen: choose_address(&self.http_listen, 2),
+            advertise: advertise.unwrap_or_default(),
+            credentials: self.tls_dir.as_deref().map(load_node_credentials).transpose()?,
+            is_insecure,
+            memory_bytes: usize::try_from(memory.as_u64())?,
+            endpoints: self.endpoints.clone().unwrap_or_default(),
+            replaces: self.replaces.map(NodeId),
+        })
+    }
+
     pub fn get_split_bytes(&self) -> u64 {
         self.tuning.split_bytes.map_or(Tuning::default().split_bytes, |size| size.as_u64())
     }
@@ -195,6 +276,17 @@ impl ConfigFile {
             tuning: self.build_tuning()?,
         })
     }
+}
+
+fn load_node_credentials(directory: &Path) -> Result<Credentials> {
+    let credentials = Credentials::load(directory)?;
+    let role = credentials.get_role();
+    ensure!(
+        role == Role::Node,
+        "the certificate in --tls-dir {} has the {role} role; a node needs one from `torpor cert node`",
+        directory.display()
+    );
+    Ok(credentials)
 }
 
 /// Logs to standard error, at the levels in `RUST_LOG` or else from `info` up.

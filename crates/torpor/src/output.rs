@@ -65,6 +65,9 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         }
         ErrorCode::DiskFull => "nothing was written; `torpor node list` shows the full stores",
         ErrorCode::Overloaded => "nothing was written; lower the request rate and try again",
+        ErrorCode::PermissionDenied => {
+            "pass --tls-dir with credentials from this cluster's authority that allow the request; `torpor cert client` creates them"
+        }
         ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
         ErrorCode::Fenced => {
             "stop this consumer, and acknowledge only the checkpoints of the latest one"

@@ -62,7 +62,7 @@ async fn restart_node(
     let (stop_ms, spawn_time) = (signal_time.elapsed().as_millis(), Instant::now());
     experiment.cluster.nodes.start_node(&node.name)?;
     let address = [node.http_address];
-    while ClusterMetrics::scrape(&address).await.sum_nodes(READY_METRIC) < 1.0 {
+    while ClusterMetrics::scrape(&address, None).await.sum_nodes(READY_METRIC) < 1.0 {
         experiment.cluster.check_nodes()?;
         sleep(POLL_INTERVAL).await;
     }

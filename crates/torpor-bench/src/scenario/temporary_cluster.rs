@@ -108,7 +108,7 @@ impl TemporaryCluster {
     pub async fn scrape_metrics(&self) -> ClusterMetrics {
         let addresses: Vec<String> =
             self.nodes.get_nodes().iter().map(|node| node.http_address.clone()).collect();
-        ClusterMetrics::scrape(&addresses).await
+        ClusterMetrics::scrape(&addresses, None).await
     }
 
     /// Runs a client command of the binary, and returns its run time.

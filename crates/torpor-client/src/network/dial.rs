@@ -1,7 +1,6 @@
 //! Opens one `Direct` stream on its own TCP connection.
 
-use std::error::Error as StdError;
-use std::io;
+use std::error::Error as _;
 
 use futures::Stream;
 use futures::future::BoxFuture;
@@ -11,6 +10,7 @@ use tonic::{Status, Streaming};
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, Handshake};
+use torpor_tls::{ConnectFailure, Credentials, FailureKind, create_grpc_connector};
 
 /// Large enough that flow control never stalls a stream within one cross-zone round trip.
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -20,34 +20,21 @@ pub struct Target {
     /// `host:port`.
     pub address: String,
     pub expected: Handshake,
+    pub credentials: Option<Credentials>,
 }
 
-pub struct DialError {
-    pub cause: String,
-    /// No process listens at the address.
-    pub is_refused: bool,
+pub type DialError = ConnectFailure;
+
+pub fn create_dial_error(cause: impl ToString) -> DialError {
+    DialError { cause: cause.to_string(), kind: FailureKind::Other }
 }
 
-impl DialError {
-    pub fn new(cause: impl ToString) -> Self {
-        Self { cause: cause.to_string(), is_refused: false }
-    }
-
-    fn from_root_cause(error: &(dyn StdError + 'static)) -> Self {
-        let causes = std::iter::successors(Some(error), |&error| error.source());
-        let root_cause = causes.last().unwrap_or(error);
-        let kind = root_cause.downcast_ref::<io::Error>().map(io::Error::kind);
-        let is_refused = kind == Some(io::ErrorKind::ConnectionRefused);
-        Self { cause: root_cause.to_string(), is_refused }
-    }
-}
-
-impl From<Status> for DialError {
-    fn from(status: Status) -> Self {
+impl Target {
+    fn convert_status(&self, status: Status) -> DialError {
         match status.source() {
-            Some(source) => Self::from_root_cause(source),
-            None if status.message().is_empty() => Self::new(status.code()),
-            None => Self::new(status.message()),
+            Some(source) => DialError::classify(source, self.credentials.as_ref()),
+            None if status.message().is_empty() => create_dial_error(status.code()),
+            None => create_dial_error(status.message()),
         }
     }
 }
@@ -84,21 +71,21 @@ pub async fn open_stream(
     let cancellation = CancellationToken::new();
     let transport_guard = cancellation.clone().drop_guard();
     let channel = parse_address(&target.address)
-        .ok_or_else(|| DialError::new("the address is not host:port"))?
-        .tcp_nodelay(true)
+        .ok_or_else(|| create_dial_error("the address is not host:port"))?
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .executor(CancellableExecutor(cancellation))
-        .connect()
+        .connect_with_connector(create_grpc_connector(target.credentials.clone()))
         .await
-        .map_err(|error| DialError::from_root_cause(&error))?;
+        .map_err(|error| DialError::classify(&error, target.credentials.as_ref()))?;
 
     let mut request = tonic::Request::new(requests);
     target.expected.write(request.metadata_mut());
     let mut client = DirectClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let response = client.exchange(request).await?;
+    let convert_status = |status| target.convert_status(status);
+    let response = client.exchange(request).await.map_err(convert_status)?;
     Ok(OpenStream {
-        identity: Handshake::read(response.metadata())?,
+        identity: Handshake::read(response.metadata()).map_err(convert_status)?,
         replies: response.into_inner(),
         _transport_guard: transport_guard,
     })

@@ -8,10 +8,11 @@ use torpor_api::direct::Handshake;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, NodeId};
+use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
 use super::connection::Connection;
-use super::dial::{DialError, Target, parse_address};
+use super::dial::{DialError, Target, create_dial_error, parse_address};
 use crate::ClientConfig;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,14 +36,16 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
     let mut failures: Vec<Option<DialError>> = addresses.iter().map(|_| None).collect();
     let mut attempts = FuturesUnordered::new();
     for (index, &address) in addresses.iter().enumerate().cycle() {
-        let is_refused =
-            failures.iter().all(|failure| failure.as_ref().is_some_and(|f| f.is_refused));
+        let is_refused = failures
+            .iter()
+            .all(|failure| failure.as_ref().is_some_and(|f| f.kind != FailureKind::Other));
         let timeout =
             if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
         let Some(remaining_time) = timeout.checked_sub(start_time.elapsed()) else { break };
         attempts.push(async move {
-            let result = tokio::time::timeout(ATTEMPT_TIMEOUT, fetch_topology(address)).await;
-            (index, result.unwrap_or_else(|_| Err(DialError::new("no answer"))))
+            let result =
+                tokio::time::timeout(ATTEMPT_TIMEOUT, fetch_topology(address, config)).await;
+            (index, result.unwrap_or_else(|_| Err(create_dial_error("no answer"))))
         });
 
         let next_attempt = tokio::time::sleep(SILENCE_TIMEOUT.min(remaining_time));
@@ -85,15 +88,17 @@ fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
     Ok(addresses)
 }
 
-async fn fetch_topology(address: &str) -> Result<Discovery, DialError> {
-    let target = Target { address: address.to_owned(), expected: Handshake::default() };
+async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discovery, DialError> {
+    let (expected, credentials) = (Handshake::default(), config.credentials.clone());
+    let target = Target { address: address.to_owned(), expected, credentials };
     let (connection, identity) = Connection::open(&target).await?;
     let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
     let reply = match connection.submit(&request, Instant::now() + ATTEMPT_TIMEOUT) {
         Ok(receiver) => receiver.await.ok(),
         Err(_) => None,
     };
-    let response = reply.ok_or_else(|| DialError::new("no answer"))?.map_err(DialError::new)?;
+    let response =
+        reply.ok_or_else(|| create_dial_error("no answer"))?.map_err(create_dial_error)?;
     if let Response::Placement(response) = response
         && let PlacementResponse::Topology(topology) = *response
     {
@@ -105,7 +110,7 @@ async fn fetch_topology(address: &str) -> Result<Discovery, DialError> {
             skipped_addresses: Vec::new(),
         });
     }
-    Err(DialError::new("the answer is not a topology"))
+    Err(create_dial_error("the answer is not a topology"))
 }
 
 fn describe_failures(
@@ -122,5 +127,9 @@ fn describe_failures(
         causes.push(format!("and {} more", addresses.len() - causes.len()));
     }
     let causes = causes.join("; ");
+    let has_kind = |kind| failures.iter().flatten().any(|failure| failure.kind == kind);
+    if has_kind(FailureKind::Tls) && !has_kind(FailureKind::Other) {
+        return Error::PermissionDenied(format!("the TLS handshake failed ({causes})"));
+    }
     Error::Unavailable(format!("the cluster is unreachable after {elapsed:.1?} ({causes})"))
 }

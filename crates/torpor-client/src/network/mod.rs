@@ -26,7 +26,7 @@ use torpor_routing::{CallError, Network};
 
 use self::dial::Target;
 use self::link::{Link, LinkState};
-use crate::ClientConfig;
+use crate::{ClientConfig, Credentials};
 
 /// A node that has sent nothing for this long is skipped, and dialed again at this interval.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -34,6 +34,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The connections of one [`Client`](crate::Client).
 pub struct DirectNetwork {
     cluster: ClusterId,
+    credentials: Option<Credentials>,
     clock_origin: Instant,
     runtime: Handle,
     nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
@@ -53,6 +54,7 @@ impl DirectNetwork {
         let topology = discovery.topology;
         let network = Self {
             cluster: topology.cluster,
+            credentials: config.credentials.clone(),
             clock_origin: Instant::now(),
             runtime: Handle::current(),
             nodes: RwLock::default(),
@@ -76,7 +78,8 @@ impl DirectNetwork {
 
     fn create_links(&self, node: &NodeInfo, address: &str, state: LinkState) -> Arc<NodeLinks> {
         let expected = Handshake { cluster: Some(self.cluster), node: Some(node.id) };
-        let target = Target { address: address.to_owned(), expected };
+        let target =
+            Target { address: address.to_owned(), expected, credentials: self.credentials.clone() };
         Arc::new(NodeLinks {
             advertised_address: node.addresses.client.clone(),
             requests: Link::new(&self.runtime, target.clone(), state),

@@ -190,6 +190,7 @@ impl<N: Network> Feed<N> {
             Completion::Report(_) => {
                 self.report_time = Some(self.router.compute_deadline(REPORT_INTERVAL));
             }
+            Completion::Routes(_, Err(error @ Error::PermissionDenied(_))) => return Err(error),
             Completion::Routes(start, result) => {
                 self.route_loads.remove(&start);
                 self.is_loading_paused |= !result.is_ok_and(|page| self.frontier.insert_page(page));

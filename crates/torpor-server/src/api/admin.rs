@@ -19,7 +19,7 @@ impl<N: Network> PublicService<N> {
         &self,
         request: Request<impl Into<ClusterChange>>,
     ) -> GrpcResult<ProgressStream> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let progress = router.follow_change(request.into(), timeout);
         Ok(Response::new(progress.map_ok(Into::into).map_err(to_status).boxed()))
     }
@@ -31,7 +31,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::ListNodesRequest>,
     ) -> GrpcResult<v1::ListNodesResponse> {
-        let (Operations { router, timeout }, _) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, _) = self.begin_call(request);
         build_response(router.list_nodes(timeout).await.map(Into::into))
     }
 
@@ -39,7 +39,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::CheckStopRequest>,
     ) -> GrpcResult<v1::CheckStopResponse> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let nodes = request.node_ids.into_iter().map(NodeId).collect();
         let reasons = router.check_stop(nodes, timeout).await;
         build_response(
@@ -102,7 +102,7 @@ impl<N: Network> Admin for PublicService<N> {
     }
 
     async fn update_settings(&self, request: Request<v1::Settings>) -> GrpcResult<v1::Settings> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         build_response(router.update_settings(request.into(), timeout).await.map(Into::into))
     }
 }

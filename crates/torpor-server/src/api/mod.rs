@@ -18,6 +18,7 @@ use torpor_proto::Error;
 use torpor_routing::{Network, Router};
 
 use self::operations::Operations;
+use crate::access::Caller;
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,7 +41,8 @@ impl<N: Network> PublicService<N> {
         // Ending before the caller's deadline gives it the cause and a stable code.
         let timeout = (header.and_then(parse_grpc_timeout))
             .map_or(DEFAULT_TIMEOUT, |timeout| (timeout - timeout / 10).min(MAX_TIMEOUT));
-        (Operations { router: self.router.clone(), timeout }, request.into_inner())
+        let caller = Caller::from_extensions(request.extensions());
+        (Operations { router: self.router.clone(), timeout, caller }, request.into_inner())
     }
 }
 
@@ -116,8 +118,9 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<Streaming<v1::BatchRequest>>,
     ) -> GrpcResult<Self::BatchStream> {
-        let operations = Operations { router: self.router.clone(), timeout: DEFAULT_TIMEOUT };
-        Ok(Response::new(streams::serve_batches(operations, request.into_inner())))
+        let (operations, requests) = self.begin_call(request);
+        let operations = Operations { timeout: DEFAULT_TIMEOUT, ..operations };
+        Ok(Response::new(streams::serve_batches(operations, requests)))
     }
 
     type FeedStream = BoxStream<'static, Result<v1::FeedResponse, Status>>;
@@ -131,7 +134,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::CreateFeedRequest>,
     ) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let name = request.name.clone();
         build_response(router.create_feed(&name, request.into(), timeout).await.map(Into::into))
     }
@@ -140,7 +143,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::ListFeedsRequest>,
     ) -> GrpcResult<v1::ListFeedsResponse> {
-        let (Operations { router, timeout }, _) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, _) = self.begin_call(request);
         let feeds = router.list_feeds(timeout).await.map_err(to_status)?;
         Ok(Response::new(v1::ListFeedsResponse {
             feeds: feeds.into_iter().map(Into::into).collect(),
@@ -151,7 +154,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::GetFeedStatusRequest>,
     ) -> GrpcResult<v1::GetFeedStatusResponse> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         build_response(router.get_feed_status(&request.name, timeout).await.map(Into::into))
     }
 
@@ -159,14 +162,14 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::AcknowledgeFeedRequest>,
     ) -> GrpcResult<v1::AcknowledgeFeedResponse> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let result = router.acknowledge_feed(&request.name, &checkpoint, timeout).await;
         build_response(result.map(|()| v1::AcknowledgeFeedResponse {}))
     }
 
     async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let target = parse_seek_target(request.to).map_err(to_status)?;
         let result = router.seek_feed(&request.name, request.shard, target, timeout).await;
         build_response(result.map(Into::into))
@@ -176,7 +179,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DropFeedRequest>,
     ) -> GrpcResult<v1::DropFeedResponse> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         build_response(
             router.drop_feed(&request.name, timeout).await.map(|()| v1::DropFeedResponse {}),
         )
@@ -186,7 +189,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::GetStatusRequest>,
     ) -> GrpcResult<v1::GetStatusResponse> {
-        let (Operations { router, timeout }, _) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, _) = self.begin_call(request);
         build_response(router.get_status(timeout).await.map(Into::into))
     }
 
@@ -194,8 +197,8 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::GetRegionRequest>,
     ) -> GrpcResult<v1::GetRegionResponse> {
-        let (Operations { router, timeout }, request) = self.begin_call(request);
-        build_response(router.get_region_info(request.key, timeout).await.map(Into::into))
+        let (operations, request) = self.begin_call(request);
+        build_response(operations.get_region(request).await)
     }
 }
 

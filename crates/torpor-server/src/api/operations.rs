@@ -7,15 +7,19 @@ use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
 use torpor_proto::Error;
-use torpor_routing::{Network, Router};
+use torpor_routing::{CommitRequest, Network, Router};
+
+use crate::access::{Caller, Role};
 
 pub struct Operations<N: Network> {
     pub router: Router<N>,
     pub timeout: Duration,
+    pub caller: Caller,
 }
 
 impl<N: Network> Operations<N> {
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse, Error> {
+        self.caller.check_key(Role::ReadOnly, &request.key)?;
         let options = request.options.unwrap_or_default().into();
         let result = self.router.get(request.key.clone(), options, self.timeout).await?;
         let read_ts = result.read_ts.unwrap_or_default().0;
@@ -26,6 +30,7 @@ impl<N: Network> Operations<N> {
         &self,
         request: v1::MultiGetRequest,
     ) -> Result<v1::MultiGetResponse, Error> {
+        request.keys.iter().try_for_each(|key| self.caller.check_key(Role::ReadOnly, key))?;
         let options = request.options.unwrap_or_default().into();
         let snapshot = self.router.get_many(&request.keys, options, self.timeout).await?;
         let rows = (request.keys.into_iter().zip(snapshot.results))
@@ -35,12 +40,25 @@ impl<N: Network> Operations<N> {
 
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse, Error> {
         let (scan, options) = parse_scan_request(request)?;
+        self.caller.check_range(Role::ReadOnly, &scan.range)?;
         let is_reverse = scan.is_reverse;
         Ok(build_scan_response(self.router.scan(scan, options, self.timeout).await?, is_reverse))
     }
 
     pub async fn commit(&self, request: v1::CommitRequest) -> Result<v1::CommitResponse, Error> {
-        self.router.commit(request.try_into()?, self.timeout).await?.try_into()
+        let request = CommitRequest::try_from(request)?;
+        self.caller.check_commit(&request.mutations, &request.conditions, &request.read_set)?;
+        self.router.commit(request, self.timeout).await?.try_into()
+    }
+
+    pub async fn get_region(
+        &self,
+        request: v1::GetRegionRequest,
+    ) -> Result<v1::GetRegionResponse, Error> {
+        self.caller.check_key(Role::ReadOnly, &request.key)?;
+        let mut info = self.router.get_region_info(request.key, self.timeout).await?;
+        self.caller.mask_region_range(&mut info.descriptor.range);
+        Ok(info.into())
     }
 
     /// Commits a request without conditions.

@@ -9,10 +9,11 @@ use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::v1;
-use torpor_proto::Error;
+use torpor_proto::{Error, KeyRange};
 use torpor_routing::Network;
 
 use super::operations::Operations;
+use crate::access::Role;
 
 const MAX_CONCURRENT_OPERATIONS: usize = 512;
 /// Well below the 4 MiB that gRPC clients accept by default.
@@ -43,16 +44,23 @@ pub async fn serve_feed<N: Network>(
     operations: Operations<N>,
     request: v1::FeedRequest,
 ) -> Result<BoxStream<'static, Result<v1::FeedResponse, Status>>, Error> {
-    let (Operations { router, timeout }, is_auto_ack) = (operations, request.auto_ack);
+    let (Operations { router, timeout, caller }, is_auto_ack) = (operations, request.auto_ack);
     let (options, format) = parse_feed_request(request)?;
     let name = options.named.as_ref().map(|named| named.name.clone());
+    match name {
+        Some(_) => caller.check_named_feed_consumer()?,
+        None => caller.check_feed(&options.ranges)?,
+    }
     let feed = router.subscribe(options, timeout).await?;
     let recorder = name.map(|name| DeliveryRecorder { router, name, is_auto_ack, timeout });
     let start = feed.get_checkpoint(feed.get_start_ts());
     let source = stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
     Ok(record_delivery(convert_feed(source, start, format)?, recorder)
         .map_err(to_status)
-        .map_ok(|events| events.into_iter().map(|event| v1::FeedEvent { event: Some(event) }))
+        .map_ok(move |mut events| {
+            events.iter_mut().for_each(|event| caller.mask_feed_event(event));
+            events.into_iter().map(|event| v1::FeedEvent { event: Some(event) })
+        })
         .map_ok(|events| stream::iter(split_by_size(events)))
         .map_ok(|chunks| chunks.map(|events| Ok(v1::FeedResponse { events })))
         .try_flatten()
@@ -63,6 +71,7 @@ pub fn serve_delete_prefix<N: Network>(
     operations: &Operations<N>,
     request: &v1::DeletePrefixRequest,
 ) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
+    operations.caller.check_range(Role::ReadWrite, &KeyRange::from_prefix(&request.prefix))?;
     let key_counts = operations.router.delete_prefix(
         &request.prefix,
         request.origin.clone(),

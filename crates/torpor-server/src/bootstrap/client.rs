@@ -13,6 +13,7 @@ use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, Handshake};
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::{ClusterId, Error, codec};
+use torpor_tls::{ConnectFailure, Credentials, create_grpc_connector};
 
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
 
@@ -31,22 +32,25 @@ pub fn create_unexpected_error() -> Error {
 pub struct Endpoint {
     pub address: String,
     target: tonic::transport::Endpoint,
+    credentials: Option<Credentials>,
     channel: OnceCell<Channel>,
 }
 
 impl Endpoint {
-    fn parse(address: &str) -> anyhow::Result<Self> {
+    fn parse(address: &str, credentials: Option<Credentials>) -> anyhow::Result<Self> {
         let address = address.trim().trim_start_matches("http://");
         let describe_error = || format!("--endpoints entry {address:?} is not a HOST:PORT");
         let target =
             Channel::from_shared(format!("http://{address}")).with_context(describe_error)?;
         ensure!(target.uri().port().is_some(), describe_error());
         let target = target.connect_timeout(DESCRIBE_TIMEOUT);
-        Ok(Self { address: address.to_owned(), target, channel: OnceCell::new() })
+        Ok(Self { address: address.to_owned(), target, credentials, channel: OnceCell::new() })
     }
 
     async fn call(&self, request: &BootstrapRequest, timeout: Duration) -> BootstrapReply {
-        let channel = self.channel.get_or_init(|| self.target.connect_lazy());
+        let channel = self.channel.get_or_init(|| {
+            self.target.connect_with_connector_lazy(create_grpc_connector(self.credentials.clone()))
+        });
         let mut client =
             DirectClient::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = tonic::Request::new(Envelope { payload: codec::encode(request).into() });
@@ -58,8 +62,11 @@ impl Endpoint {
             Ok(Err(status)) if status.code() == Code::FailedPrecondition => {
                 Err(Error::InvalidArgument(format!("{address}: {}", status.message())))
             }
+            Ok(Err(status)) if status.code() == Code::PermissionDenied => {
+                Err(Error::PermissionDenied(format!("{address}: {}", status.message())))
+            }
             Ok(Err(status)) => {
-                let cause = anyhow::Error::from(status).root_cause().to_string();
+                let cause = ConnectFailure::classify(&status, self.credentials.as_ref()).cause;
                 Err(Error::Unavailable(format!("cannot reach a Torpor node at {address}: {cause}")))
             }
             Err(_) => Err(Error::Unavailable(format!("{address} did not answer in {timeout:?}"))),
@@ -89,13 +96,14 @@ pub struct Endpoints {
     current_index: Cell<Option<usize>>,
     /// If set, an endpoint of another cluster counts as unavailable.
     pub expected_cluster: Option<ClusterId>,
+    credentials: Option<Credentials>,
 }
 
 impl Endpoints {
-    pub fn parse(addresses: &[String]) -> anyhow::Result<Self> {
-        let list = addresses.iter().map(|address| Endpoint::parse(address));
+    pub fn parse(addresses: &[String], credentials: Option<Credentials>) -> anyhow::Result<Self> {
+        let list = addresses.iter().map(|address| Endpoint::parse(address, credentials.clone()));
         let list = list.collect::<Result<_, _>>()?;
-        Ok(Self { list, current_index: Cell::new(None), expected_cluster: None })
+        Ok(Self { list, current_index: Cell::new(None), expected_cluster: None, credentials })
     }
 
     /// Adds the placement members and a few stores of a topology that this node saved earlier.
@@ -103,7 +111,7 @@ impl Endpoints {
         let stores = topology.list_nodes(NodeRole::Store).take(MAX_KNOWN_STORE_COUNT);
         for info in topology.list_nodes(NodeRole::Placement).chain(stores) {
             if self.list.iter().all(|endpoint| endpoint.address != info.addresses.client) {
-                self.list.extend(Endpoint::parse(&info.addresses.client));
+                self.list.extend(Endpoint::parse(&info.addresses.client, self.credentials.clone()));
             }
         }
         self.expected_cluster = Some(topology.cluster);

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use torpor_placement::MEMBER_IDS;
 use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, Topology};
 use torpor_proto::{ClusterId, Error, Key};
+use torpor_tls::Credentials;
 
 use super::client::{Endpoints, retry_attempt};
 use super::{FoundingMember, FoundingPlan, NodeDescription};
@@ -20,6 +21,8 @@ const KEY_PAGE_LENGTH: usize = 2000;
 pub struct InitOptions {
     /// The client addresses of the three placement members.
     pub endpoints: Vec<String>,
+    /// An administrator's, if the cluster has TLS.
+    pub credentials: Option<Credentials>,
     /// The number of stores to wait for.
     pub store_count: usize,
     /// Strictly ascending.
@@ -40,7 +43,7 @@ pub async fn init_cluster(
     options: &InitOptions,
     report: impl Fn(InitProgress),
 ) -> Result<Topology> {
-    let endpoints = Endpoints::parse(&options.endpoints)?;
+    let endpoints = Endpoints::parse(&options.endpoints, options.credentials.clone())?;
     let timeout = Some(options.timeout);
     report(InitProgress::ContactingMembers);
     let descriptions = retry_attempt(timeout, async || describe_members(&endpoints).await).await?;

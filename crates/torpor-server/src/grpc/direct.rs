@@ -11,6 +11,7 @@ use torpor_api::direct::{self, Envelope, Handshake};
 use torpor_proto::codec::{self, DecodeError};
 
 use super::ReplyQueue;
+use crate::access::Caller;
 use crate::bootstrap;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
@@ -50,16 +51,21 @@ impl Direct for DirectService {
             direct::accept_handshake(request.metadata(), membership.cluster, membership.node)?;
         let stream = ExchangeStream {
             process: self.process.clone(),
+            replies: Arc::new(ReplyQueue::new(Caller::from_extensions(request.extensions()))),
             requests: request.into_inner(),
-            replies: Arc::default(),
         };
         Ok(Response::from_parts(headers, stream, Extensions::default()))
     }
 
     async fn bootstrap(&self, request: Request<Envelope>) -> Result<Response<Envelope>, Status> {
         Handshake::read(request.metadata())?;
-        let request = codec::decode(&request.get_ref().payload).map_err(convert_decode_error)?;
-        let reply = bootstrap::service::handle_request(&self.process, request).await;
+        let caller = Caller::from_extensions(request.extensions());
+        let mut request =
+            codec::decode(&request.get_ref().payload).map_err(convert_decode_error)?;
+        let reply = match caller.authorize_bootstrap(&mut request) {
+            Ok(()) => bootstrap::service::handle_request(&self.process, request).await,
+            Err(error) => Err(error),
+        };
         Ok(Response::new(Envelope { payload: codec::encode(&reply).into() }))
     }
 }
@@ -84,9 +90,15 @@ impl ExchangeStream {
         self.process.metrics.add(Metric::DirectBatches, 1);
         self.process.metrics.add(Metric::DirectRequests, entries.len() as u64);
         let encoded_bytes = payload.len() / entries.len();
-        let requests = entries.into_iter().map(|(id, request)| {
+        let requests = entries.into_iter().filter_map(|(id, mut request)| {
+            if let Err(error) = self.replies.get_caller().authorize_request(&mut request) {
+                let mut payload = Vec::new();
+                self.replies.encode_reply(&mut payload, id, &Err(error));
+                self.replies.push_replies(payload);
+                return None;
+            }
             let target = ReplyTarget::Client { queue: self.replies.clone(), id };
-            ReceivedRequest { target, request, encoded_bytes }
+            Some(ReceivedRequest { target, request, encoded_bytes })
         });
         self.process.get_core()?.handle_batch(Vec::new(), requests.collect());
         Ok(())

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
-use axum::serve::Listener;
 use tokio::net::TcpListener;
 use tonic::Status;
 use tonic::service::Routes;
@@ -18,10 +17,13 @@ use tonic_health::server::HealthService;
 use torpor_api::direct::direct_server::DirectServer;
 use torpor_api::{FILE_DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
 use torpor_proto::placement::NodeRole;
+use torpor_tls::Service;
 use tower::ServiceExt;
 
 use self::direct::DirectService;
 pub use self::reply_queue::ReplyQueue;
+use crate::acceptor::Acceptor;
+use crate::access::paths::authorize_grpc;
 use crate::process::Process;
 
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -39,17 +41,17 @@ pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow:
     };
     let direct = DirectServer::new(DirectService::new(process.clone()))
         .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let acceptor = Acceptor::new(listener, Service::Grpc, &process);
     let router = Routes::new(direct)
         .add_service(HealthServer::new(HealthService::from_health_reporter(process.health.clone())))
         .add_service(configure_reflection().build_v1()?)
         .add_service(configure_reflection().build_v1alpha()?)
         .into_axum_router()
-        .fallback(move |request| call_public_service(process.clone(), request));
+        .fallback(move |request| call_public_service(process.clone(), request))
+        .layer(axum::middleware::from_fn(authorize_grpc));
 
-    // `Listener::accept` backs off after an error such as a lack of file descriptors.
-    let connections = futures::stream::unfold(listener, async |mut listener| {
-        let (socket, _) = Listener::accept(&mut listener).await;
-        Some((socket.set_nodelay(true).map(|()| socket), listener))
+    let connections = futures::stream::unfold(acceptor, async |mut acceptor| {
+        Some((std::io::Result::Ok(acceptor.accept_connection().await), acceptor))
     });
     Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

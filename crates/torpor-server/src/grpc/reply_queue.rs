@@ -10,17 +10,28 @@ use torpor_api::direct::{self, TARGET_BATCH_BYTES};
 use torpor_proto::Error;
 use torpor_proto::request::{Reply, Response};
 
+use crate::access::Caller;
+
 /// With this much unsent, a stream's further read results are discarded.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub struct ReplyQueue {
+    caller: Caller,
     payloads: Mutex<VecDeque<Vec<u8>>>,
     unsent_bytes: AtomicUsize,
     waker: AtomicWaker,
 }
 
 impl ReplyQueue {
+    pub fn new(caller: Caller) -> Self {
+        Self { caller, ..Self::default() }
+    }
+
+    pub fn get_caller(&self) -> &Caller {
+        &self.caller
+    }
+
     /// Appends `reply` to the caller's `payload`, which it later passes to [`Self::push_replies`].
     pub fn encode_reply(&self, payload: &mut Vec<u8>, id: u64, reply: &Reply) {
         if payload.len() >= TARGET_BATCH_BYTES {
@@ -34,7 +45,11 @@ impl ReplyQueue {
             let message = format!("the stream has more than {MAX_UNSENT_BYTES} unread reply bytes");
             direct::append_entry(payload, id, &Reply::Err(Error::Overloaded(message)));
         } else {
-            direct::append_entry(payload, id, reply);
+            direct::append_entry(
+                payload,
+                id,
+                self.caller.mask_reply(reply).as_ref().unwrap_or(reply),
+            );
         }
     }
 

@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{MissedTickBehavior, interval, timeout};
+use torpor_tls::is_tls_error;
 
+use super::frame::FrameError;
 use super::handshake::{self, AcceptedDial, HANDSHAKE_TIMEOUT, HandshakeError, Hello};
 use super::link::{ConnectionRank, Link};
 use crate::metrics::Metric;
@@ -53,9 +55,13 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
         transport.metrics.add(Metric::PeerDials, 1);
         let generation = link.get_generation();
         let hello = Hello::new(transport.cluster, transport.node, peer, link.lane, generation);
-        match timeout(HANDSHAKE_TIMEOUT, handshake::dial(&address, hello)).await {
+        let dial = handshake::dial(&address, transport.credentials.as_ref(), hello);
+        match timeout(HANDSHAKE_TIMEOUT, dial).await {
             Ok(Ok(accepted_dial)) => return Some(accepted_dial),
             Ok(Err(HandshakeError::Refused(reason))) => transport.report_refusal(&address, &reason),
+            Ok(Err(HandshakeError::Frame(FrameError::Io(error)))) if is_tls_error(&error) => {
+                transport.report_refusal(&address, &format!("TLS: {error}"));
+            }
             Ok(Err(error)) => tracing::debug!(%peer, address, %error, "dial failed"),
             Err(_) => tracing::debug!(%peer, address, "dial timed out"),
         }

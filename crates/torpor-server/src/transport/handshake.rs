@@ -11,6 +11,7 @@ use tokio::io::AsyncWriteExt;
 use torpor_proto::codec::DecodeError;
 use torpor_proto::message::Lane;
 use torpor_proto::{ClusterId, NodeId};
+use torpor_tls::Credentials;
 
 use super::frame::{self, FrameError};
 use super::stream::ByteStream;
@@ -64,7 +65,7 @@ impl Hello {
         if version < self.min_version.max(MIN_PROTOCOL_VERSION) {
             return Err(format!(
                 "the dialer supports protocol versions {} to {}, and the acceptor \
-                 {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}",
+                 {MIN_PROTOCOL_VERSION} to {MAX_PROTOCOL_VERSION}; upgrade one release at a time",
                 self.min_version, self.max_version
             ));
         }
@@ -95,8 +96,12 @@ impl AcceptedDial {
     }
 }
 
-pub async fn dial(address: &str, hello: Hello) -> Result<AcceptedDial, HandshakeError> {
-    let mut stream = ByteStream::connect(address).await.map_err(FrameError::Io)?;
+pub async fn dial(
+    address: &str,
+    credentials: Option<&Credentials>,
+    hello: Hello,
+) -> Result<AcceptedDial, HandshakeError> {
+    let mut stream = ByteStream::connect(address, credentials).await.map_err(FrameError::Io)?;
     write_message(&mut stream, &hello).await?;
     match read_message(&mut stream).await? {
         Answer::Accepted { version, generation } => {

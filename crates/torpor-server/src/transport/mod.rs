@@ -25,6 +25,7 @@ use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{ClusterId, MonotonicTime, NodeId, codec};
 use torpor_routing::CallError;
+use torpor_tls::{Credentials, is_tls_error};
 use torpor_witness::Stamp;
 
 use self::calls::PendingCalls;
@@ -54,6 +55,7 @@ pub trait FrameHandler: Send + Sync {
 pub struct Transport {
     cluster: ClusterId,
     node: NodeId,
+    credentials: Option<Credentials>,
     runtime: Handle,
     metrics: Arc<Metrics>,
     topology: Arc<TopologyCache>,
@@ -67,6 +69,7 @@ pub struct Transport {
 impl Transport {
     pub fn new(
         membership: Membership,
+        credentials: Option<Credentials>,
         stamp: Stamp,
         topology: Arc<TopologyCache>,
         metrics: Arc<Metrics>,
@@ -75,6 +78,7 @@ impl Transport {
         Arc::new(Self {
             cluster: membership.cluster,
             node: membership.node,
+            credentials,
             runtime,
             metrics,
             topology,
@@ -170,17 +174,25 @@ impl Transport {
     }
 
     async fn admit_connection(self: Arc<Self>, socket: TcpStream, address: String) {
-        let Ok(mut stream) = ByteStream::from_socket(socket) else { return };
-        let handshake = handshake::accept(&mut stream, self.cluster, self.node, |hello| {
-            self.get_link(hello.from, hello.lane).allocate_generation(hello.generation)
-        });
+        let handshake = async {
+            let stream = ByteStream::accept(socket, self.credentials.as_ref()).await;
+            let mut stream = stream.map_err(FrameError::Io)?;
+            let accepted = handshake::accept(&mut stream, self.cluster, self.node, |hello| {
+                self.get_link(hello.from, hello.lane).allocate_generation(hello.generation)
+            });
+            accepted.await.map(|accepted| (stream, accepted))
+        };
         match timeout(HANDSHAKE_TIMEOUT, handshake).await {
-            Ok(Ok((hello, generation))) => {
+            Ok(Ok((stream, (hello, generation)))) => {
                 if self.topology.find_peer_address(hello.from).is_none() {
                     self.topology.request_refresh();
                 }
                 let rank = ConnectionRank { generation, dialer: hello.from };
                 self.get_link(hello.from, hello.lane).install_connection(stream, rank);
+            }
+            Ok(Err(HandshakeError::Frame(FrameError::Io(error)))) if is_tls_error(&error) => {
+                self.metrics.add(Metric::TlsRefusals, 1);
+                self.report_refusal(&address, &format!("TLS: {error}"));
             }
             Err(_) | Ok(Err(HandshakeError::Frame(FrameError::Io(_)))) => {}
             Ok(Err(HandshakeError::Refused(reason))) => self.report_refusal(&address, &reason),

@@ -1,10 +1,11 @@
-//! The byte stream under a connection. Only this module knows that it is plain TCP.
+//! The byte stream under a connection. Only this module knows whether it has TLS.
 
 use std::io;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
+use torpor_tls::{Connection, Credentials, Service};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// A buffer that has grown past this size is released when it empties.
@@ -38,18 +39,38 @@ pub struct ByteStream {
 }
 
 impl ByteStream {
-    pub async fn connect(address: &str) -> io::Result<Self> {
+    pub async fn connect(address: &str, credentials: Option<&Credentials>) -> io::Result<Self> {
         let socket = TcpStream::connect(address).await?;
         // A frozen process completes TCP handshakes but never closes them. Closing with a reset
         // frees the local port of each abandoned attempt at once.
         socket.set_zero_linger()?;
-        Self::from_socket(socket)
+        Connection::start_client(socket, address, Service::Peer, credentials)
+            .await
+            .map(Self::split_connection)
     }
 
-    pub fn from_socket(socket: TcpStream) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        let (source, writer) = socket.into_split();
+    pub async fn accept(socket: TcpStream, credentials: Option<&Credentials>) -> io::Result<Self> {
+        Connection::start_server(socket, Service::Peer, credentials)
+            .await
+            .map(Self::split_connection)
+    }
+
+    fn split_connection(connection: Connection) -> Self {
+        match connection {
+            Connection::Plaintext(socket) => Self::from_halves(socket.into_split()),
+            // The halves share the TLS state behind a mutex, which is held only within one poll. A
+            // write never waits for a read, so any thread can still write without a runtime.
+            connection => Self::from_halves(tokio::io::split(connection)),
+        }
+    }
+
+    fn from_halves(
+        (source, writer): (
+            impl AsyncRead + Send + Unpin + 'static,
+            impl AsyncWrite + Send + Unpin + 'static,
+        ),
+    ) -> Self {
         let reader = ReadHalf { source: Box::new(source), buffer: BytesMut::new() };
-        Ok(Self { reader, writer: Box::new(writer) })
+        Self { reader, writer: Box::new(writer) }
     }
 }

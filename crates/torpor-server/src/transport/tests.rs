@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use torpor_log::SyncPosition;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
+use torpor_tls::{Authority, CertificateRequest, Role};
 use torpor_witness::Incarnation;
 
 use super::handshake::Hello;
@@ -40,11 +41,20 @@ struct TestNode {
 
 impl TestNode {
     async fn start(node: u32, silence_timeout: Duration) -> Self {
+        Self::start_with_credentials(node, silence_timeout, None).await
+    }
+
+    async fn start_with_credentials(
+        node: u32,
+        silence_timeout: Duration,
+        credentials: Option<Credentials>,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let topology = Topology { cluster: CLUSTER, nodes: Vec::new(), region_count: 0 };
         let transport = Transport::new(
             Membership { cluster: CLUSTER, node: NodeId(node) },
+            credentials,
             create_stamp(),
             Arc::new(TopologyCache::new(topology)),
             Arc::default(),
@@ -256,7 +266,7 @@ async fn handshake_refuses_another_cluster_or_node() {
     let node = TestNode::start(2, TEST_TIMEOUT).await;
     for (cluster, to, expected) in [(ClusterId(8), 2, "cluster 8"), (CLUSTER, 3, "dialed node 3")] {
         let hello = Hello::new(cluster, NodeId(1), NodeId(to), Lane::Interactive, 0);
-        let error = handshake::dial(&node.address, hello).await.err().unwrap();
+        let error = handshake::dial(&node.address, None, hello).await.err().unwrap();
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
@@ -270,7 +280,7 @@ async fn malformed_frame_closes_only_its_connection() {
     frame::append_frame(&mut undecodable, &create_stamp(), &[0x7f; 3]);
     for bytes in [corrupt, undecodable, vec![0xff; 8]] {
         let hello = Hello::new(CLUSTER, NodeId(3), NodeId(2), Lane::Interactive, 0);
-        let dial = handshake::dial(&second.address, hello).await.unwrap();
+        let dial = handshake::dial(&second.address, None, hello).await.unwrap();
         let mut stream = dial.confirm().await.unwrap();
         stream.writer.write_all(&bytes).await.unwrap();
         while timeout(TEST_TIMEOUT, stream.reader.fill_buffer()).await.unwrap().is_ok() {}
@@ -280,4 +290,35 @@ async fn malformed_frame_closes_only_its_connection() {
     first.send_payload(2, "unaffected");
     assert_eq!(second.receive_payload().await, "unaffected");
     assert_eq!(first.get_metric(Metric::PeerDials), dial_count);
+}
+
+#[tokio::test]
+async fn thread_writes_through_tls_by_itself_and_a_task_continues_at_a_full_socket() {
+    let directory = tempfile::tempdir().unwrap();
+    let (hosts, lifetime) = (vec!["127.0.0.1".into()], Duration::from_secs(3600));
+    let request =
+        CertificateRequest { name: "node".into(), principal: Role::Node.into(), hosts, lifetime };
+    let authority = Authority::create(&directory.path().join("ca"), lifetime).unwrap();
+    authority.issue_credentials(&request, directory.path()).unwrap();
+    let credentials = Some(Credentials::load(&directory).unwrap());
+    let first = TestNode::start_with_credentials(1, TEST_TIMEOUT, credentials.clone()).await;
+    let mut second = TestNode::start_with_credentials(2, TEST_TIMEOUT, credentials).await;
+    first.add_peer(2, &second.address);
+    first.send_payload(2, "connect");
+    assert_eq!(second.receive_payload().await, "connect");
+
+    // The runtime's only thread is blocked meanwhile, so no task writes and nothing reads.
+    let large_payload = Bytes::from(vec![7; 32 << 20]);
+    let write_count = first.get_metric(Metric::PeerSocketWrites);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            assert!(first.send_payload(2, "small") && first.send_payload(2, large_payload.clone()));
+            assert!(first.send_payload(2, "queued"));
+        });
+    });
+    // The second write could start only because the first had completed.
+    assert_eq!(first.get_metric(Metric::PeerSocketWrites), write_count + 2);
+    for expected in ["small".into(), large_payload, "queued".into()] {
+        assert!(second.receive_payload().await == expected);
+    }
 }

@@ -78,6 +78,9 @@ struct UpArgs {
     /// Each node's configuration file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Create a new cluster with TLS; its certificates go to the tls directory in --data-dir
+    #[arg(long)]
+    tls: bool,
     /// Return when every region serves, and leave the nodes running
     #[arg(long)]
     detach: bool,
@@ -122,6 +125,7 @@ async fn run_up(args: UpArgs, data_directory: PathBuf, is_json: bool) -> Result<
         memory: args.memory,
         worker_count: args.workers,
         config_file: args.config,
+        has_tls: args.tls,
         is_detached: args.detach,
         ..defaults
     };
@@ -187,5 +191,9 @@ fn print_cluster(cluster: &LocalCluster, is_json: bool) -> Result<()> {
         format_table(["NODE", "ID", "ZONE", "ADDRESS", "HTTP", "PID"], rows),
         cluster.get_directory().display(),
         endpoints[..endpoints.len().min(3)].join(",")
-    ))
+    ))?;
+    cluster.get_admin_directory().map_or(Ok(()), |directory| {
+        let quoted_path = directory.display().to_string().replace('\'', r"'\''");
+        print_line(format_args!("export TORPOR_TLS_DIR='{quoted_path}'"))
+    })
 }

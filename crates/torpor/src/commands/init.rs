@@ -10,6 +10,7 @@ use torpor_proto::placement::NodeRole;
 use torpor_server::{InitOptions, InitProgress};
 
 use crate::output::{print_json, print_line};
+use crate::tls_args::TlsArgs;
 
 const MAX_REGION_COUNT: u32 = 20_000_000;
 
@@ -49,6 +50,8 @@ pub struct Args {
     /// The longest time to wait at each step: for the members, the stores and each request
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    #[command(flatten)]
+    tls: TlsArgs,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -63,8 +66,13 @@ pub async fn run(args: Args) -> Result<()> {
         None => generate_split_keys(&args.split_prefix, args.region_count)?,
     };
     let (store_count, key_count) = (args.store_count as usize, split_keys.len());
-    let options =
-        InitOptions { endpoints: args.endpoints, store_count, split_keys, timeout: args.timeout };
+    let options = InitOptions {
+        endpoints: args.endpoints,
+        credentials: args.tls.credentials,
+        store_count,
+        split_keys,
+        timeout: args.timeout,
+    };
 
     let spinner =
         indicatif::ProgressBar::new_spinner().with_finish(indicatif::ProgressFinish::AndClear);

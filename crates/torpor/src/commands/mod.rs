@@ -2,8 +2,10 @@
 
 pub mod backup;
 pub mod bench;
+pub mod cert;
 pub mod change;
 pub mod cluster;
+pub mod completions;
 pub mod delete;
 pub mod demo;
 pub mod export;

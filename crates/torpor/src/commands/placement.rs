@@ -9,16 +9,12 @@ const DEFAULT_BASE_PORT: u16 = 7500;
 pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
-    /// The --listen addresses of other nodes. A process with an empty data directory joins their
-    /// cluster as the successor of a member, instead of waiting for `torpor init`
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
-    endpoints: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let file = args.node.read_config_file()?;
-    let options = args.node.build_options(&file, args.endpoints, DEFAULT_BASE_PORT)?;
+    let settings = args.node.resolve_settings()?;
+    let options = settings.build_node_options(DEFAULT_BASE_PORT)?;
     node_args::start_logging();
     allocator::start_background_purging();
-    match torpor_server::run_placement(&options, file.get_split_bytes())? {}
+    match torpor_server::run_placement(&options, settings.get_split_bytes())? {}
 }

@@ -37,7 +37,11 @@ fn build_commit(mutations: impl Into<Vec<v1::Mutation>>) -> v1::CommitRequest {
 }
 
 #[track_caller]
-fn assert_error<T: std::fmt::Debug>(result: Result<T, Status>, grpc_code: Code, stable_code: &str) {
+pub fn assert_error<T: std::fmt::Debug>(
+    result: Result<T, Status>,
+    grpc_code: Code,
+    stable_code: &str,
+) {
     let status = result.unwrap_err();
     assert_eq!(status.code(), grpc_code, "{status:?}");
     assert_eq!(status.metadata().get("torpor-error-code").unwrap(), stable_code);

@@ -41,13 +41,24 @@ impl TestCluster {
 
     /// Starts a second cluster for a test that holds a slot, where waiting could deadlock.
     pub async fn start_additional() -> Self {
+        Self::create("b\nc\nd\n", false).await
+    }
+
+    /// Commands and clients get an administrator's certificate.
+    pub async fn start_with_tls(split_keys: &str) -> Self {
+        let slot = acquire_cluster_slot().await;
+        Self { _slot: Some(slot), ..Self::create(split_keys, true).await }
+    }
+
+    async fn create(split_keys: &str, has_tls: bool) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let split_keys_file = directory.path().join("split-keys");
-        std::fs::write(&split_keys_file, "b\nc\nd\n").unwrap();
+        std::fs::write(&split_keys_file, split_keys).unwrap();
         let options = ClusterOptions {
             split_keys_file: Some(split_keys_file),
             memory: Some("64MB".into()),
             worker_count: Some(2),
+            has_tls,
             ..ClusterOptions::new(BINARY, directory.path().join("cluster"))
         };
         let local = LocalCluster::up(&options).await.unwrap();
@@ -55,7 +66,7 @@ impl TestCluster {
     }
 
     pub async fn connect(&self) -> Client {
-        let config = ClientConfig::new(self.local.get_endpoints());
+        let config = self.local.build_client_config().unwrap();
         Client::connect(ClientConfig { timeout: TEST_TIMEOUT, ..config }).await.unwrap()
     }
 
@@ -63,6 +74,7 @@ impl TestCluster {
     pub fn build_command(&self, line: &str) -> Command {
         let mut command = build_command(line.split_whitespace());
         command.env("TORPOR_ENDPOINTS", self.local.get_endpoints().join(","));
+        command.envs(self.local.get_admin_directory().map(|path| ("TORPOR_TLS_DIR", path)));
         if !line.contains("--timeout") {
             command.arg(format!("--timeout={}s", TEST_TIMEOUT.as_secs()));
         }
@@ -107,6 +119,7 @@ impl TestCluster {
 pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("TORPOR_ENDPOINTS").env_remove("TORPOR_ZONE");
+    command.env_remove("TORPOR_TLS_DIR");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
     command
 }

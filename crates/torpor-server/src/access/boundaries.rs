@@ -1,0 +1,45 @@
+//! Region boundaries are often keys of rows, so a caller sees only those within its prefixes.
+
+use torpor_api::v1::feed_event::Event;
+use torpor_proto::KeyRange;
+use torpor_proto::placement::PlacementResponse;
+use torpor_proto::request::{Reply, Response};
+
+use super::Caller;
+
+impl Caller {
+    /// Shrinks a region's `range` to the smallest one that holds all of the caller's keys in it. The
+    /// caller routes each of its keys as it would with the true range.
+    pub fn mask_region_range(&self, range: &mut KeyRange) {
+        let Some(allowed_ranges) = self.get_ranges() else { return };
+        let mut parts = allowed_ranges.iter().filter_map(|allowed| allowed.intersect(range));
+        *range = match (parts.next(), parts.next_back()) {
+            (Some(first), Some(last)) => KeyRange::new(first.start, last.end),
+            (Some(only), None) => only,
+            (None, _) => KeyRange::new(&b"\0"[..], &b"\0"[..]),
+        };
+    }
+
+    pub fn mask_feed_event(&self, event: &mut Event) {
+        let field = match event {
+            Event::RegionResolved(resolved) => &mut resolved.range,
+            Event::Region(membership) => &mut membership.range,
+            Event::Txn(_) | Event::Resolved(_) | Event::GroupResolved(_) => return,
+            Event::Row(_) | Event::ScanProgress(_) => return,
+        };
+        *field = field.take().map(KeyRange::from).map(|mut range| {
+            self.mask_region_range(&mut range);
+            range.into()
+        });
+    }
+
+    /// Returns the reply to send instead of `reply`, if that holds boundaries to hide.
+    pub fn mask_reply(&self, reply: &Reply) -> Option<Reply> {
+        self.get_ranges()?;
+        let Ok(Response::Placement(response)) = reply else { return None };
+        let PlacementResponse::Regions(regions) = &**response else { return None };
+        let mut regions = regions.clone();
+        regions.iter_mut().for_each(|region| self.mask_region_range(&mut region.range));
+        Some(Ok(Response::Placement(Box::new(PlacementResponse::Regions(regions)))))
+    }
+}

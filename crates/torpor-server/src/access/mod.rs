@@ -1,0 +1,119 @@
+//! Authorization. Every rule is in this module, and whatever has no rule is refused.
+//!
+//! - [`paths`] gives each gRPC method and HTTP path the least role that may call it.
+//! - [`requests`] checks the requests inside the `Direct` service. Its patterns are exhaustive, so a
+//!   new kind of request does not compile without a rule.
+//! - [`boundaries`] hides the region boundaries outside a caller's prefixes.
+//!
+//! Requests are checked where they enter the cluster. Only nodes can open peer connections, so a
+//! request that arrives on one needs no second check.
+
+mod boundaries;
+pub mod paths;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use torpor_proto::txn::{Condition, Mutation, ReadSet};
+use torpor_proto::{Error, KeyRange};
+use torpor_tls::Peer;
+pub use torpor_tls::Role;
+
+/// The sender of a request. The default may do nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Caller(pub Peer);
+
+impl Caller {
+    pub fn from_extensions(extensions: &tonic::Extensions) -> Self {
+        Self(extensions.get::<Peer>().cloned().unwrap_or_default())
+    }
+
+    /// Requires `role` or a higher one, for a request that involves no key.
+    pub fn check_role(&self, role: Role) -> Result<(), Error> {
+        match &self.0 {
+            Peer::Plaintext => Ok(()),
+            Peer::Certified(principal) if principal.get_role() >= role => Ok(()),
+            Peer::Certified(principal) => Err(Error::PermissionDenied(format!(
+                "the request needs the {role} role, and the certificate has the {} role",
+                principal.get_role()
+            ))),
+            Peer::Anonymous => {
+                Err(Error::PermissionDenied("the request needs a client certificate".into()))
+            }
+        }
+    }
+
+    pub fn check_key(&self, role: Role, key: &[u8]) -> Result<(), Error> {
+        self.check_role(role)?;
+        self.find_range(|allowed| allowed.contains(key)).map(drop)
+    }
+
+    /// A range that is only partly allowed is refused: a narrowed answer would look complete.
+    pub fn check_range(&self, role: Role, range: &KeyRange) -> Result<(), Error> {
+        self.check_role(role)?;
+        let is_ordered = range.end.is_empty() || range.start <= range.end;
+        self.find_range(|allowed| is_ordered && allowed.contains_range(range)).map(drop)
+    }
+
+    /// Checks the ranges of a feed. No range at all means every key.
+    pub fn check_feed(&self, ranges: &[KeyRange]) -> Result<(), Error> {
+        if ranges.is_empty() {
+            return self.check_every_key(Role::ReadOnly);
+        }
+        ranges.iter().try_for_each(|range| self.check_range(Role::ReadOnly, range))
+    }
+
+    /// A consumer fences the previous one, and its acknowledgements release history, so it counts as
+    /// a writer. The feed's ranges are not known where the request enters, so it needs every key.
+    pub fn check_named_feed_consumer(&self) -> Result<(), Error> {
+        self.check_every_key(Role::ReadWrite)
+    }
+
+    fn check_every_key(&self, role: Role) -> Result<(), Error> {
+        self.check_range(role, &KeyRange::default())
+    }
+
+    /// Conditions and read sets count too, because a commit's outcome reveals their keys' state.
+    /// Even a commit without mutations writes a retry record.
+    pub fn check_commit(
+        &self,
+        mutations: &[Mutation],
+        conditions: &[Condition],
+        read_set: &ReadSet,
+    ) -> Result<(), Error> {
+        let role = Role::ReadWrite;
+        self.check_role(role)?;
+        if self.get_ranges().is_none() {
+            return Ok(());
+        }
+        mutations.iter().try_for_each(|mutation| match mutation {
+            Mutation::Put { key, value: _ } | Mutation::Delete { key } => self.check_key(role, key),
+        })?;
+        conditions
+            .iter()
+            .try_for_each(|Condition { key, expected: _ }| self.check_key(role, key))?;
+        let ReadSet { read_ts: _, spans } = read_set;
+        spans.iter().try_for_each(|span| self.check_range(role, span))
+    }
+
+    /// Returns the ranges that the caller is limited to, if it is.
+    fn get_ranges(&self) -> Option<&[KeyRange]> {
+        match &self.0 {
+            Peer::Plaintext => None,
+            Peer::Certified(principal) => principal.get_ranges(),
+            Peer::Anonymous => Some(&[]),
+        }
+    }
+
+    /// Returns the caller's range for which `predicate` holds, or `None` if it has every key.
+    fn find_range(
+        &self,
+        predicate: impl Fn(&KeyRange) -> bool,
+    ) -> Result<Option<&KeyRange>, Error> {
+        let Some(ranges) = self.get_ranges() else { return Ok(None) };
+        ranges.iter().find(|range| predicate(range)).map(Some).ok_or_else(|| {
+            let message = "the request covers keys outside the prefixes of the certificate";
+            Error::PermissionDenied(message.into())
+        })
+    }
+}

@@ -1,0 +1,81 @@
+//! The least role for each gRPC method and each HTTP path.
+
+use axum::extract::{ConnectInfo, Request};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use torpor_api::error::to_status;
+use torpor_proto::Error;
+use torpor_tls::Peer;
+
+use super::{Caller, Role};
+
+pub(super) enum Rule {
+    /// The handler of a method that takes keys must also check those, through [`Caller`].
+    Role(Role),
+    /// The role, without a limit to prefixes.
+    EveryKey(Role),
+    NamedFeedConsumer,
+}
+
+pub(super) fn find_grpc_rule(path: &str) -> Option<Rule> {
+    let rule = match path.strip_prefix('/')?.split_once('/')? {
+        ("torpor.v1.Torpor", method) => match method {
+            "Get" | "MultiGet" | "Scan" | "Batch" | "Feed" => Rule::Role(Role::ReadOnly),
+            "GetStatus" | "GetRegion" => Rule::Role(Role::ReadOnly),
+            "Put" | "Delete" | "DeletePrefix" | "Commit" => Rule::Role(Role::ReadWrite),
+            "ListFeeds" | "GetFeedStatus" => Rule::EveryKey(Role::ReadOnly),
+            "AcknowledgeFeed" => Rule::NamedFeedConsumer,
+            "CreateFeed" | "SeekFeed" | "DropFeed" => Rule::Role(Role::Admin),
+            _ => return None,
+        },
+        ("torpor.v1.Admin", _) | ("torpor.v1.Direct", "Bootstrap") => Rule::Role(Role::Admin),
+        ("torpor.v1.Direct", "Exchange")
+        | ("grpc.health.v1.Health", _)
+        | ("grpc.reflection.v1.ServerReflection", _)
+        | ("grpc.reflection.v1alpha.ServerReflection", _) => Rule::Role(Role::ReadOnly),
+        _ => return None,
+    };
+    Some(rule)
+}
+
+impl Caller {
+    pub(super) fn check_grpc_path(&self, path: &str) -> Result<(), Error> {
+        match find_grpc_rule(path) {
+            Some(Rule::Role(role)) => self.check_role(role),
+            Some(Rule::EveryKey(role)) => self.check_every_key(role),
+            Some(Rule::NamedFeedConsumer) => self.check_named_feed_consumer(),
+            None if matches!(self.0, Peer::Plaintext) => Ok(()),
+            None => Err(Error::PermissionDenied("no role may call this method".into())),
+        }
+    }
+
+    pub(super) fn check_http_path(&self, path: &str) -> Result<(), Error> {
+        match path {
+            // An orchestrator's probes have no certificate.
+            "/healthz" | "/readyz" => Ok(()),
+            "/metrics" => self.check_role(Role::ReadOnly),
+            _ => self.check_role(Role::Admin),
+        }
+    }
+}
+
+pub async fn authorize_grpc(request: Request, next: Next) -> Response {
+    match Caller::from_extensions(request.extensions()).check_grpc_path(request.uri().path()) {
+        Ok(()) => next.run(request).await,
+        Err(error) => to_status(error).into_http(),
+    }
+}
+
+pub async fn authorize_http(
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match caller.check_http_path(request.uri().path()) {
+        Ok(()) => next.run(request).await,
+        Err(error) => {
+            (StatusCode::FORBIDDEN, format!("{}: {error}\n", error.get_code())).into_response()
+        }
+    }
+}

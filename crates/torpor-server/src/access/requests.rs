@@ -1,0 +1,137 @@
+//! The rules for the requests of the `Direct` service.
+//!
+//! No pattern here has a wildcard for a variant, or for a field that could hold a key.
+#![deny(clippy::wildcard_enum_match_arm)]
+
+use torpor_proto::feed::FeedPoll;
+use torpor_proto::named_feed::{FeedRequest, FeedUpdate};
+use torpor_proto::placement::PlacementRequest;
+use torpor_proto::read::{ReadRequest, ReadTarget};
+use torpor_proto::request::{RegionOperation, RegionRequest, Request};
+use torpor_proto::txn::Txn;
+use torpor_proto::{Error, KeyRange};
+
+use super::{Caller, Role};
+use crate::bootstrap::BootstrapRequest;
+
+impl Caller {
+    /// Checks `request`, and narrows a request for routes to the caller's keys.
+    pub fn authorize_request(&self, request: &mut Request) -> Result<(), Error> {
+        match request {
+            Request::Region(RegionRequest { region: _, operation }) => {
+                self.check_operation(operation)
+            }
+            Request::Coordinate(txn) => self.check_txn(txn),
+            Request::PollFeed(poll) => self.check_poll(poll),
+            Request::GetTimestamp => self.check_role(Role::ReadOnly),
+            Request::Placement(request) => self.authorize_placement(request),
+            Request::Forward { store: _, request } => self.authorize_request(request),
+        }
+    }
+
+    pub fn authorize_bootstrap(&self, request: &mut BootstrapRequest) -> Result<(), Error> {
+        match request {
+            BootstrapRequest::Describe | BootstrapRequest::Found(_) => self.check_role(Role::Admin),
+            BootstrapRequest::Placement { cluster: _, request } => {
+                self.authorize_placement(request)
+            }
+        }
+    }
+
+    fn check_operation(&self, operation: &RegionOperation) -> Result<(), Error> {
+        match operation {
+            RegionOperation::Read(ReadRequest { target, consistency: _ }) => match target {
+                ReadTarget::Keys(keys) => {
+                    keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
+                }
+                ReadTarget::Scan { range, is_reverse: _, row_limit: _, shard: _ } => {
+                    self.check_range(Role::ReadOnly, range)
+                }
+            },
+            RegionOperation::Commit(txn) => self.check_txn(txn),
+            RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),
+            RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
+            RegionOperation::Lock(_)
+            | RegionOperation::Resolve { .. }
+            | RegionOperation::RecordOutcome { .. } => self.check_role(Role::Node),
+        }
+    }
+
+    fn check_txn(&self, txn: &Txn) -> Result<(), Error> {
+        let Txn { header: _, first_try_ms: _, conditions, read_set, mutations } = txn;
+        self.check_commit(mutations, conditions, read_set)
+    }
+
+    /// The first poll fixes the ranges, and a store sends no change outside them, whichever regions
+    /// are added. A later poll needs the subscription's random ID, which only its creator has.
+    fn check_poll(&self, poll: &FeedPoll) -> Result<(), Error> {
+        let FeedPoll {
+            subscription: _,
+            sequence,
+            ranges,
+            filter: _,
+            removed: _,
+            added: _,
+            ceiling: _,
+            is_immediate: _,
+        } = poll;
+        if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
+    }
+
+    fn authorize_placement(&self, request: &mut PlacementRequest) -> Result<(), Error> {
+        match request {
+            PlacementRequest::GetTopology | PlacementRequest::GetStatus => {
+                self.check_role(Role::ReadOnly)
+            }
+            PlacementRequest::GetRoutes { range, limit: _ } => {
+                self.narrow_range(range, |allowed, range| allowed.contains(&range.start))
+            }
+            PlacementRequest::GetLastRoutes { range, limit: _ } => {
+                self.narrow_range(range, |allowed, range| {
+                    allowed.contains_range(&KeyRange::new(allowed.start.clone(), range.end.clone()))
+                        && range.ends_after(&allowed.start)
+                })
+            }
+            PlacementRequest::Feed(request) => self.check_named_feed_request(request),
+            PlacementRequest::StageSplitKeys { .. }
+            | PlacementRequest::CreateRegions { .. }
+            | PlacementRequest::Operate(_) => self.check_role(Role::Admin),
+            PlacementRequest::Join { .. }
+            | PlacementRequest::JoinMember { .. }
+            | PlacementRequest::GetInitialRegions { .. } => self.check_role(Role::Node),
+        }
+    }
+
+    fn check_named_feed_request(&self, request: &FeedRequest) -> Result<(), Error> {
+        match request {
+            FeedRequest::List | FeedRequest::GetStatus { .. } => {
+                self.check_every_key(Role::ReadOnly)
+            }
+            FeedRequest::Report { .. } => self.check_named_feed_consumer(),
+            FeedRequest::Update { name: _, update } => match update {
+                FeedUpdate::Attach { .. } | FeedUpdate::Acknowledge { .. } => {
+                    self.check_named_feed_consumer()
+                }
+                // These decide how much history the whole cluster keeps.
+                FeedUpdate::Create { .. } | FeedUpdate::Seek { .. } | FeedUpdate::Drop { .. } => {
+                    self.check_role(Role::Admin)
+                }
+            },
+        }
+    }
+
+    /// A router asks for the region at one end of `range`, and for those beyond it only to fill its
+    /// cache. So that end must be allowed, and the rest is cut off at the end of the prefix.
+    fn narrow_range(
+        &self,
+        range: &mut KeyRange,
+        holds_position: impl Fn(&KeyRange, &KeyRange) -> bool,
+    ) -> Result<(), Error> {
+        self.check_role(Role::ReadOnly)?;
+        if let Some(allowed) = self.find_range(|allowed| holds_position(allowed, range))? {
+            let narrowed = allowed.intersect(range);
+            *range = narrowed.ok_or_else(|| Error::InvalidArgument("the range is empty".into()))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! Tests of the rules at their edges. The binary's tests check each refusal on a cluster.
+
+use std::sync::Arc;
+
+use prost::Message;
+use torpor_proto::placement::PlacementRequest;
+use torpor_proto::request::Request;
+use torpor_tls::Principal;
+
+use super::*;
+
+fn create_caller(uri: &str) -> Caller {
+    Caller(Peer::Certified(Arc::new(uri.parse().unwrap())))
+}
+
+#[test]
+fn every_grpc_method_has_a_rule_and_an_unknown_one_is_refused() {
+    let descriptors = prost_types::FileDescriptorSet::decode(torpor_api::FILE_DESCRIPTOR_SET);
+    for file in descriptors.unwrap().file {
+        for service in &file.service {
+            for method in &service.method {
+                let path = format!("/{}.{}/{}", file.package(), service.name(), method.name());
+                assert!(paths::find_grpc_rule(&path).is_some(), "add {path} to access/paths.rs");
+            }
+        }
+    }
+    let node = Caller(Peer::Certified(Arc::new(Principal::from(Role::Node))));
+    assert!(node.check_grpc_path("/torpor.v1.Torpor/Unknown").is_err());
+    assert!(Caller::default().check_grpc_path("/torpor.v1.Torpor/Get").is_err());
+    assert!(create_caller("torpor:read-write").check_http_path("/unknown").is_err());
+}
+
+#[test]
+fn range_must_lie_within_adjacent_prefixes() {
+    let caller = create_caller("torpor:read-only?prefix=b&prefix=c&prefix=e");
+    let is_allowed = |start: &'static str, end: &'static str| {
+        caller.check_range(Role::ReadOnly, &KeyRange::new(start, end)).is_ok()
+    };
+    assert!(is_allowed("b", "d") && is_allowed("e1", "f"));
+    for (start, end) in [("", "c"), ("b", ""), ("b", "d\0"), ("c", "f"), ("z", "c")] {
+        assert!(!is_allowed(start, end), "[{start}, {end})");
+    }
+    assert!(caller.check_feed(&[]).is_err());
+}
+
+#[test]
+fn request_for_routes_is_narrowed_to_the_prefix_at_its_position() {
+    let caller = create_caller("torpor:read-only?prefix=b&prefix=e");
+    let narrow = |is_last, start: &'static str, end: &'static str| {
+        let (range, limit) = (KeyRange::new(start, end), 1);
+        let mut request = Request::Placement(Box::new(match is_last {
+            true => PlacementRequest::GetLastRoutes { range, limit },
+            false => PlacementRequest::GetRoutes { range, limit },
+        }));
+        caller.authorize_request(&mut request).ok()?;
+        let Request::Placement(request) = request else { unreachable!() };
+        let (PlacementRequest::GetRoutes { range, .. }
+        | PlacementRequest::GetLastRoutes { range, .. }) = *request
+        else {
+            unreachable!()
+        };
+        Some(range)
+    };
+    assert_eq!(narrow(false, "b1", ""), Some(KeyRange::new("b1", "c")));
+    assert_eq!(narrow(true, "", "f"), Some(KeyRange::new("e", "f")));
+    assert_eq!([narrow(false, "", ""), narrow(false, "c", "")], [None, None]);
+    assert_eq!([narrow(true, "", ""), narrow(true, "", "e")], [None, None]);
+}
+
+#[test]
+fn masked_range_keeps_only_allowed_boundaries() {
+    let caller = create_caller("torpor:read-only?prefix=b&prefix=e");
+    for (actual, expected) in [
+        (KeyRange::new("a-secret", "b5"), KeyRange::new("b", "b5")),
+        (KeyRange::new("b5", "d-secret"), KeyRange::new("b5", "c")),
+        (KeyRange::new("a-secret", "z-secret"), KeyRange::new("b", "f")),
+    ] {
+        let mut range = actual;
+        caller.mask_region_range(&mut range);
+        assert_eq!(range, expected);
+    }
+}

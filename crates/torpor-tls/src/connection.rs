@@ -1,0 +1,248 @@
+//! A TCP connection with or without TLS, and who is at its other end.
+
+use std::error::Error as StdError;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::{ServerName, UnixTime};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tonic::transport::Uri;
+use tonic::transport::server::Connected;
+use tower::util::BoxService;
+
+use crate::credentials::{CertificateSummary, Configuration, summarize_certificate};
+use crate::{Credentials, Principal, Role};
+
+/// rustls asks for 4 KiB at a time, which would be one system call each.
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
+
+/// The three listeners of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// Both ends must have the node role.
+    Peer,
+    /// The client must have a certificate.
+    Grpc,
+    /// The client may have no certificate, as a health probe.
+    Http,
+}
+
+impl Service {
+    pub(crate) fn get_alpn_protocol(self) -> &'static str {
+        match self {
+            Self::Peer => "torpor-peer",
+            Self::Grpc => "h2",
+            Self::Http => "http/1.1",
+        }
+    }
+}
+
+/// The other end of a connection.
+#[derive(Clone, Debug, Default)]
+pub enum Peer {
+    /// The connection has TLS, and the peer has no certificate.
+    #[default]
+    Anonymous,
+    Certified(Arc<Principal>),
+    /// This process runs without TLS, so it trusts everyone who can connect.
+    Plaintext,
+}
+
+pub enum Connection {
+    Plaintext(TcpStream),
+    Tls(Box<TlsConnection>),
+}
+
+/// It fails once the peer's certificate has expired, or its authority is no longer trusted.
+pub struct TlsConnection {
+    stream: TlsStream<BufReader<TcpStream>>,
+    certificate: Option<CertificateSummary>,
+    credentials: Credentials,
+    verified_with: Arc<Configuration>,
+    checked_tick_count: u64,
+}
+
+impl Connection {
+    /// Connects to the `host:port` of a node.
+    pub async fn dial(
+        address: &str,
+        service: Service,
+        credentials: Option<&Credentials>,
+    ) -> io::Result<Self> {
+        let socket = TcpStream::connect(address).await?;
+        Self::start_client(socket, address, service, credentials).await
+    }
+
+    /// With `credentials`, the other end must have a node certificate for the host of `address`.
+    pub async fn start_client(
+        socket: TcpStream,
+        address: &str,
+        service: Service,
+        credentials: Option<&Credentials>,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        let Some(credentials) = credentials else { return Ok(Self::Plaintext(socket)) };
+        let configuration = credentials.get_configuration();
+        let mut stream = TlsConnector::from(configuration.build_client_config(service))
+            .connect(parse_server_name(address)?, buffer_socket(socket))
+            .await?;
+        if service == Service::Grpc {
+            // A server refuses a certificate after the client's side of the handshake has ended.
+            // HTTP/2 would report only a closed connection, so wait for its settings or the alert.
+            stream.fill_buf().await?;
+        }
+        Self::identify_peer(stream.into(), credentials, configuration, true)
+    }
+
+    pub async fn start_server(
+        socket: TcpStream,
+        service: Service,
+        credentials: Option<&Credentials>,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        let Some(credentials) = credentials else { return Ok(Self::Plaintext(socket)) };
+        let configuration = credentials.get_configuration();
+        let acceptor = TlsAcceptor::from(configuration.build_server_config(service));
+        let stream = acceptor.accept(buffer_socket(socket)).await?;
+        Self::identify_peer(stream.into(), credentials, configuration, service == Service::Peer)
+    }
+
+    fn identify_peer(
+        stream: TlsStream<BufReader<TcpStream>>,
+        credentials: &Credentials,
+        verified_with: Arc<Configuration>,
+        must_be_node: bool,
+    ) -> io::Result<Self> {
+        let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = leaf.map(summarize_certificate).transpose().map_err(create_refusal)?;
+        let role = certificate.as_ref().map(|certificate| certificate.principal.get_role());
+        if must_be_node && role != Some(Role::Node) {
+            return Err(create_refusal("the other end's certificate does not have the node role"));
+        }
+        let (credentials, checked_tick_count) = (credentials.clone(), credentials.get_tick_count());
+        let connection =
+            TlsConnection { stream, certificate, credentials, verified_with, checked_tick_count };
+        Ok(Self::Tls(Box::new(connection)))
+    }
+
+    pub fn get_peer(&self) -> Peer {
+        let Self::Tls(connection) = self else { return Peer::Plaintext };
+        let certificate = connection.certificate.as_ref();
+        certificate.map_or(Peer::Anonymous, |summary| Peer::Certified(summary.principal.clone()))
+    }
+
+    fn get_stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut dyn Stream>> {
+        match self.get_mut() {
+            Self::Plaintext(socket) => Ok(Pin::new(socket)),
+            Self::Tls(connection) => {
+                connection.check_certificate()?;
+                Ok(Pin::new(&mut connection.stream))
+            }
+        }
+    }
+}
+
+impl TlsConnection {
+    /// Costs one atomic load, except once in each reload interval.
+    fn check_certificate(&mut self) -> io::Result<()> {
+        let tick_count = self.credentials.get_tick_count();
+        if tick_count == self.checked_tick_count {
+            return Ok(());
+        }
+        let configuration = self.credentials.get_configuration();
+        if let Some(certificate) = &self.certificate
+            && let Some(chain) = self.stream.get_ref().1.peer_certificates()
+            && (!Arc::ptr_eq(&configuration, &self.verified_with)
+                || UnixTime::now() > certificate.expiry)
+        {
+            configuration.verify_chain(chain).map_err(create_refusal)?;
+        }
+        (self.verified_with, self.checked_tick_count) = (configuration, tick_count);
+        Ok(())
+    }
+}
+
+pub(crate) fn parse_server_name(address: &str) -> io::Result<ServerName<'static>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)
+}
+
+fn buffer_socket(socket: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket)
+}
+
+/// It has the kind that `tokio-rustls` gives to its own refusals.
+fn create_refusal(reason: impl Into<Box<dyn StdError + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+/// Returns the connector for a `tonic::transport::Endpoint` with the URI `http://host:port`.
+pub fn create_grpc_connector(
+    credentials: Option<Credentials>,
+) -> BoxService<Uri, TokioIo<Connection>, io::Error> {
+    BoxService::new(tower::service_fn(move |uri: Uri| {
+        let credentials = credentials.clone();
+        async move {
+            let address = uri.authority().map_or("", |authority| authority.as_str());
+            Connection::dial(address, Service::Grpc, credentials.as_ref()).await.map(TokioIo::new)
+        }
+    }))
+}
+
+/// Puts the [`Peer`] among the extensions of every gRPC request.
+impl Connected for Connection {
+    type ConnectInfo = Peer;
+
+    fn connect_info(&self) -> Peer {
+        self.get_peer()
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_stream()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.get_stream()?.poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_shutdown(context)
+    }
+}

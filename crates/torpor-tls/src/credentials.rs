@@ -1,0 +1,229 @@
+//! A directory with a certificate, its key and the trusted authorities, kept current by a thread.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fmt, fs, thread};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::RwLock;
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::connection::parse_server_name;
+use crate::{CA_FILE, CERTIFICATE_FILE, KEY_FILE, Principal, Role, Service};
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Clones share their state. Changed files take effect within about a second.
+#[derive(Clone)]
+pub struct Credentials(Arc<Shared>);
+
+struct Shared {
+    directory: PathBuf,
+    current: RwLock<Arc<Configuration>>,
+    /// Counts the reload intervals, so that a connection needs no clock to know when to check.
+    tick_count: AtomicU64,
+}
+
+/// The bytes of `ca.crt`, `tls.crt` and `tls.key`.
+type FileContents = [Vec<u8>; 3];
+
+/// What one version of the files gives.
+pub(crate) struct Configuration {
+    chain: Vec<CertificateDer<'static>>,
+    own: CertificateSummary,
+    verifier: Arc<dyn ClientCertVerifier>,
+    client: ClientConfig,
+    /// Requires a client certificate.
+    server: ServerConfig,
+    optional_verifier_server: ServerConfig,
+}
+
+pub(crate) struct CertificateSummary {
+    pub principal: Arc<Principal>,
+    pub expiry: UnixTime,
+}
+
+impl Credentials {
+    /// Reads `ca.crt`, `tls.crt` and `tls.key` in `directory`, and checks that they fit together.
+    pub fn load(directory: impl AsRef<Path>) -> Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        let (contents, configuration) = read_files(&directory)
+            .and_then(|contents| Configuration::parse(&contents).map(|parsed| (contents, parsed)))
+            .with_context(|| {
+                format!("cannot load the TLS credentials in {}", directory.display())
+            })?;
+        let current = RwLock::new(Arc::new(configuration));
+        let shared = Arc::new(Shared { directory, current, tick_count: AtomicU64::new(0) });
+        let weak = Arc::downgrade(&shared);
+        thread::Builder::new().name("tls-reload".into()).spawn(|| watch_files(weak, contents))?;
+        Ok(Self(shared))
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.0.directory
+    }
+
+    /// A reload never changes the role.
+    pub fn get_role(&self) -> Role {
+        self.get_configuration().own.principal.get_role()
+    }
+
+    /// Returns the Unix time at which the current certificate expires.
+    pub fn get_expiry_seconds(&self) -> u64 {
+        self.get_configuration().own.expiry.as_secs()
+    }
+
+    /// Checks that whoever dials `address`, a `host:port`, accepts the certificate's names.
+    pub fn check_address(&self, address: &str) -> Result<()> {
+        let configuration = self.get_configuration();
+        let certificate = ParsedCertificate::try_from(&configuration.chain[0])?;
+        Ok(verify_server_name(&certificate, &parse_server_name(address)?)?)
+    }
+
+    pub(crate) fn get_configuration(&self) -> Arc<Configuration> {
+        self.0.current.read().clone()
+    }
+
+    pub(crate) fn get_tick_count(&self) -> u64 {
+        self.0.tick_count.load(Ordering::Relaxed)
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Credentials").field(&self.0.directory).finish()
+    }
+}
+
+fn read_files(directory: &Path) -> Result<FileContents> {
+    let read_file = |name| fs::read(directory.join(name)).context(name);
+    Ok([read_file(CA_FILE)?, read_file(CERTIFICATE_FILE)?, read_file(KEY_FILE)?])
+}
+
+/// Compares contents, since modification times miss a swapped symbolic link. Files that are invalid
+/// or half replaced leave the previous credentials in use.
+fn watch_files(shared: Weak<Shared>, mut loaded_contents: FileContents) {
+    let mut last_error = None;
+    loop {
+        thread::sleep(RELOAD_INTERVAL);
+        let Some(shared) = shared.upgrade() else { return };
+        let error =
+            shared.reload_files(&mut loaded_contents).err().map(|error| format!("{error:#}"));
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            let directory = shared.directory.display();
+            tracing::warn!(%directory, error, "keeping the previous TLS credentials");
+        }
+        last_error = error;
+        shared.tick_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+impl Shared {
+    fn reload_files(&self, loaded_contents: &mut FileContents) -> Result<()> {
+        let contents = read_files(&self.directory)?;
+        if contents != *loaded_contents {
+            let configuration = Configuration::parse(&contents)?;
+            let role = configuration.own.principal.get_role();
+            let expected_role = self.current.read().own.principal.get_role();
+            ensure!(
+                role == expected_role,
+                "{CERTIFICATE_FILE} has role {role}, not {expected_role}"
+            );
+            *self.current.write() = Arc::new(configuration);
+            *loaded_contents = contents;
+            tracing::info!(directory = %self.directory.display(), "reloaded the TLS credentials");
+        }
+        Ok(())
+    }
+}
+
+impl Configuration {
+    fn parse([ca_pem, certificate_pem, key_pem]: &FileContents) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for authority in parse_certificates(ca_pem).context(CA_FILE)? {
+            roots.add(authority).context(CA_FILE)?;
+        }
+        let chain = parse_certificates(certificate_pem).context(CERTIFICATE_FILE)?;
+        // The parser's error can quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(key_pem)
+            .map_err(|_| anyhow!("{KEY_FILE} holds no unencrypted private key in PEM format"))?;
+
+        let (roots, provider) = (Arc::new(roots), create_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let optional_verifier = verifier.clone().allow_unauthenticated().build()?;
+        let verifier = verifier.build()?;
+        let build_server = |verifier| -> Result<ServerConfig> {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&TLS13])?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(chain.clone(), key.clone_key())
+                .with_context(|| format!("{KEY_FILE} is not the key of {CERTIFICATE_FILE}"))?;
+            // A resumed session would skip the verification of the certificate.
+            server.send_tls13_tickets = 0;
+            Ok(server)
+        };
+        let server = build_server(verifier.clone())?;
+        let optional_verifier_server = build_server(optional_verifier)?;
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain.clone(), key)?;
+        client.resumption = Resumption::disabled();
+
+        let own = summarize_certificate(&chain[0]).context(CERTIFICATE_FILE)?;
+        let configuration = Self { chain, own, verifier, client, server, optional_verifier_server };
+        configuration
+            .verify_chain(&configuration.chain)
+            .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {CA_FILE}"))?;
+        Ok(configuration)
+    }
+
+    /// Checks the non-empty `chain` against the trusted authorities and the current time.
+    pub fn verify_chain(&self, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
+        self.verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).map(drop)
+    }
+
+    pub fn build_client_config(&self, service: Service) -> Arc<ClientConfig> {
+        let mut client = self.client.clone();
+        client.alpn_protocols = vec![service.get_alpn_protocol().into()];
+        Arc::new(client)
+    }
+
+    pub fn build_server_config(&self, service: Service) -> Arc<ServerConfig> {
+        let mut server = match service {
+            Service::Peer | Service::Grpc => self.server.clone(),
+            Service::Http => self.optional_verifier_server.clone(),
+        };
+        server.alpn_protocols = vec![service.get_alpn_protocol().into()];
+        Arc::new(server)
+    }
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange; see journal/tls-and-roles.md")]
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// Returns at least one certificate.
+fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok();
+    certificates.filter(|list| !list.is_empty()).context("expected certificates in PEM format")
+}
+
+pub(crate) fn summarize_certificate(certificate: &CertificateDer) -> Result<CertificateSummary> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+    let expiry_seconds = certificate.validity().not_after.timestamp().try_into()?;
+    Ok(CertificateSummary {
+        principal: Arc::new(Principal::from_certificate(&certificate)?),
+        expiry: UnixTime::since_unix_epoch(Duration::from_secs(expiry_seconds)),
+    })
+}

@@ -1,0 +1,21 @@
+//! Certificates, the roles in them, and mutually authenticated TLS 1.3 connections.
+//!
+//! A node or a client has one directory of [`Credentials`], which an [`Authority`] writes. Its
+//! certificate names a [`Principal`]. What a principal may do is decided in `torpor-server`.
+
+mod authority;
+mod connection;
+mod credentials;
+mod failure;
+mod principal;
+
+pub use authority::{Authority, CertificateRequest};
+pub use connection::{Connection, Peer, Service, create_grpc_connector};
+pub use credentials::Credentials;
+pub use failure::{ConnectFailure, FailureKind, is_tls_error};
+pub use principal::{Principal, Role};
+
+/// The certificates of the trusted authorities. These three names are those of a Kubernetes secret.
+pub const CA_FILE: &str = "ca.crt";
+pub const CERTIFICATE_FILE: &str = "tls.crt";
+pub const KEY_FILE: &str = "tls.key";

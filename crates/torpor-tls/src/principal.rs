@@ -1,0 +1,135 @@
+//! The role and the key prefixes in a certificate.
+//!
+//! Both are in one URI among the subject alternative names, such as
+//! `torpor:read-only?prefix=billing/&prefix=shipment/`, so neither can be read without the other.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use torpor_proto::keys::merge_ranges;
+use torpor_proto::limits::{check_key, check_limit};
+use torpor_proto::{Key, KeyRange};
+use x509_parser::prelude::{GeneralName, X509Certificate};
+
+const URI_SCHEME: &str = "torpor:";
+const ESCAPED_BYTES: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
+/// Keeps a certificate within one TLS handshake message.
+const MAX_URI_BYTES: usize = 16 << 10;
+
+/// Each role may do everything that the roles before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Role {
+    ReadOnly,
+    ReadWrite,
+    Admin,
+    Node,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Principal {
+    role: Role,
+    prefixes: Vec<Key>,
+    /// The keys with `prefixes`: sorted, and with a gap between any two ranges.
+    ranges: Vec<KeyRange>,
+}
+
+impl Principal {
+    /// Without `prefixes`, the role applies to every key.
+    pub fn new(role: Role, prefixes: Vec<Key>) -> Result<Self> {
+        ensure!(
+            prefixes.is_empty() || role <= Role::ReadWrite,
+            "role {role} cannot be limited to key prefixes; only read-write and read-only can"
+        );
+        prefixes.iter().try_for_each(|prefix| check_key(prefix)).context("invalid key prefix")?;
+        let ranges = merge_ranges(prefixes.iter().map(|key| KeyRange::from_prefix(key)).collect());
+        let principal = Self { role, prefixes, ranges };
+        let uri_bytes = principal.to_string().len();
+        check_limit("encoded size in bytes of the key prefixes", uri_bytes, MAX_URI_BYTES)?;
+        Ok(principal)
+    }
+
+    pub fn get_role(&self) -> Role {
+        self.role
+    }
+
+    /// Returns the ranges that the principal is limited to, if it is.
+    pub fn get_ranges(&self) -> Option<&[KeyRange]> {
+        (!self.prefixes.is_empty()).then_some(&self.ranges)
+    }
+
+    pub(crate) fn from_certificate(certificate: &X509Certificate) -> Result<Self> {
+        let names = certificate.subject_alternative_name()?;
+        let uris: Vec<_> = (names.iter().flat_map(|names| &names.value.general_names))
+            .filter_map(|name| match name {
+                GeneralName::URI(uri) if uri.starts_with(URI_SCHEME) => Some(*uri),
+                _ => None,
+            })
+            .collect();
+        let [uri] = uris[..] else {
+            bail!(
+                "the certificate has {} subject alternative names of the form URI:torpor:ROLE; it \
+                 must have one",
+                uris.len()
+            );
+        };
+        uri.parse()
+    }
+}
+
+impl From<Role> for Principal {
+    fn from(role: Role) -> Self {
+        Self { role, prefixes: Vec::new(), ranges: Vec::new() }
+    }
+}
+
+impl FromStr for Principal {
+    type Err = anyhow::Error;
+
+    fn from_str(uri: &str) -> Result<Self> {
+        let describe_error = || format!("{uri:?} is not of the form torpor:ROLE?prefix=P&prefix=Q");
+        let text = uri.strip_prefix(URI_SCHEME).with_context(describe_error)?;
+        let (role, query) = text.split_once('?').map_or((text, None), |(l, r)| (l, Some(r)));
+        let prefixes = query.iter().flat_map(|query| query.split('&')).map(|parameter| {
+            let prefix = parameter.strip_prefix("prefix=").with_context(describe_error)?;
+            Ok(percent_decode_str(prefix).collect())
+        });
+        Self::new(role.parse().ok().with_context(describe_error)?, prefixes.collect::<Result<_>>()?)
+    }
+}
+
+impl fmt::Display for Principal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{URI_SCHEME}{}", self.role)?;
+        self.prefixes.iter().enumerate().try_for_each(|(index, prefix)| {
+            let separator = if index == 0 { '?' } else { '&' };
+            write!(formatter, "{separator}prefix={}", percent_encode(prefix, ESCAPED_BYTES))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefix_with_uri_syntax_stays_one_prefix() {
+        let prefixes = vec![Key::from("a/&prefix=b"), Key::from_static(b"%41 \xff")];
+        let principal = Principal::new(Role::ReadOnly, prefixes).unwrap();
+        let uri = principal.to_string();
+        assert_eq!(uri, "torpor:read-only?prefix=a/%26prefix%3Db&prefix=%2541%20%FF");
+        assert_eq!(uri.parse::<Principal>().unwrap(), principal);
+    }
+
+    #[test]
+    fn malformed_limit_is_refused_instead_of_ignored() {
+        for suffix in
+            ["root", "read-only?", "read-only?prefix=", "read-only?prefx=a", "admin?prefix=a"]
+        {
+            assert!(format!("torpor:{suffix}").parse::<Principal>().is_err(), "{suffix}");
+        }
+    }
+}

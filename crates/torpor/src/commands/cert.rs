@@ -1,0 +1,89 @@
+//! `torpor cert`: creates a certificate authority, and the credentials of nodes and clients.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use torpor_tls::{Authority, CertificateRequest, Credentials, Principal, Role};
+
+use crate::output::print_line;
+use crate::parse::parse_duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create the cluster's certificate authority: ca.crt and ca.key
+    Ca {
+        /// The authority's directory. Keep it off the nodes
+        directory: PathBuf,
+        #[arg(long, default_value = "3650d", value_parser = parse_duration, value_name = "DURATION")]
+        lifetime: Duration,
+    },
+    /// Create or renew the credentials of a store or a placement member
+    Node {
+        #[command(flatten)]
+        issue: IssueArgs,
+        /// Every DNS name and IP address at which the node is dialed
+        #[arg(long = "host", required = true, value_delimiter = ',', value_name = "HOST")]
+        hosts: Vec<String>,
+    },
+    /// Create or renew the credentials of a client
+    Client {
+        #[command(flatten)]
+        issue: IssueArgs,
+        #[arg(long, value_parser = PossibleValuesParser::new(["admin", "read-write", "read-only"])
+            .try_map(|name| name.parse::<Role>()))]
+        role: Role,
+        /// Limit read-write or read-only to the keys with this prefix. It can be repeated
+        #[arg(long = "prefix", value_name = "PREFIX")]
+        prefixes: Vec<OsString>,
+    },
+}
+
+#[derive(clap::Args)]
+struct IssueArgs {
+    /// Receives ca.crt, tls.crt and tls.key. Pass it to the node or the client as --tls-dir
+    directory: PathBuf,
+    /// The directory from `torpor cert ca`
+    #[arg(long = "ca", value_name = "DIRECTORY")]
+    authority_directory: PathBuf,
+    #[arg(long, default_value = "365d", value_parser = parse_duration, value_name = "DURATION")]
+    lifetime: Duration,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.action {
+        Action::Ca { directory, lifetime } => {
+            Authority::create(&directory, lifetime)?;
+            print_line(format_args!("Created a certificate authority in {}", directory.display()))
+        }
+        Action::Node { issue, hosts } => issue.issue_credentials(Role::Node.into(), hosts),
+        Action::Client { issue, role, prefixes } => {
+            let prefixes = prefixes.into_iter().map(|prefix| prefix.into_vec().into()).collect();
+            issue.issue_credentials(Principal::new(role, prefixes)?, Vec::new())
+        }
+    }
+}
+
+impl IssueArgs {
+    fn issue_credentials(self, principal: Principal, hosts: Vec<String>) -> Result<()> {
+        let Self { directory, authority_directory, lifetime } = self;
+        let name = directory.file_name().map_or("torpor".into(), |name| name.to_string_lossy());
+        let request = CertificateRequest { name: name.into(), principal, hosts, lifetime };
+        Authority::open(&authority_directory)?.issue_credentials(&request, &directory)?;
+        let credentials = Credentials::load(&directory).context(
+            "the first certificate in the authority's ca.crt must be that of its ca.key",
+        )?;
+        let expiry = jiff::Timestamp::from_second(credentials.get_expiry_seconds().try_into()?)?;
+        let (principal, directory) = (request.principal, directory.display());
+        print_line(format_args!("Created {principal} in {directory}, valid until {expiry}"))
+    }
+}

@@ -1,0 +1,205 @@
+//! Stored formats and protocol versions across releases.
+//!
+//! `make upgrade-fixture` replaces the committed cluster with one that this build writes.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::{Child, Command};
+use torpor_client::Credentials;
+use torpor_proto::message::Lane;
+use torpor_proto::{ClusterId, NodeId, codec};
+use torpor_tls::{Connection, Service};
+
+use crate::harness::{
+    Output, TEST_TIMEOUT, TestCluster, acquire_cluster_slot, build_command, limit_time,
+    parse_timestamp, run_command, wait_until,
+};
+use crate::security::run_in_directory;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/cluster.tar.gz");
+const MAX_FIXTURE_BYTES: u64 = 200_000;
+/// A placement member's addresses are part of its data, so the fixture cannot pick other ports. It
+/// has a loopback address of its own instead.
+const HOST: &str = "127.84.79.82";
+const BASE_PORT: u16 = 17400;
+const NODE_NAMES: [&str; 6] =
+    ["placement-a", "placement-b", "placement-c", "store-a", "store-b", "store-c"];
+
+struct FixtureCluster {
+    nodes: Vec<Child>,
+    directory: TempDir,
+    /// Excludes other runs of this test from the ports.
+    _lock: TcpListener,
+}
+
+fn format_address(node_index: usize, offset: u16) -> String {
+    format!("{HOST}:{}", BASE_PORT + 3 * node_index as u16 + offset)
+}
+
+impl FixtureCluster {
+    async fn reserve_ports() -> Self {
+        let mut lock = None;
+        wait_until("the fixture's ports are free", async || {
+            lock = lock.take().or_else(|| TcpListener::bind((HOST, BASE_PORT - 1)).ok());
+            let mut ports = (BASE_PORT..).take(3 * NODE_NAMES.len());
+            lock.is_some() && ports.all(|port| TcpListener::bind((HOST, port)).is_ok())
+        })
+        .await;
+        Self { nodes: Vec::new(), directory: tempfile::tempdir().unwrap(), _lock: lock.unwrap() }
+    }
+
+    fn get_endpoints() -> String {
+        [0, 1, 2].map(|index| format_address(index, 0)).join(",")
+    }
+
+    fn start_nodes(&mut self) {
+        for (index, name) in NODE_NAMES.into_iter().enumerate() {
+            let (role, zone) = name.split_once('-').unwrap();
+            let mut command = build_command([role, "--zone", zone, "--data-dir", name]);
+            for (offset, flag) in (0..).zip(["--listen", "--peer-listen", "--http-listen"]) {
+                command.args([flag, &format_address(index, offset)]);
+            }
+            if role == "store" {
+                command.args(["--endpoints", &Self::get_endpoints()]);
+            }
+            command.args(["--memory", "64MB"]).env("RUST_LOG", "warn").stderr(Stdio::inherit());
+            self.nodes.push(command.current_dir(&self.directory).spawn().unwrap());
+        }
+    }
+
+    async fn stop_nodes(&mut self, signal: Signal) {
+        for node in &self.nodes {
+            kill_process(Pid::from_raw(node.id().unwrap() as i32).unwrap(), signal).unwrap();
+        }
+        for mut node in self.nodes.drain(..) {
+            limit_time(node.wait()).await.unwrap();
+        }
+    }
+
+    async fn run_with_input(&self, line: &str, input: &str) -> Vec<Value> {
+        let mut command = build_command(line.split_whitespace());
+        command.args(["--json", "--endpoints", &Self::get_endpoints()]);
+        command.arg(format!("--timeout={}s", TEST_TIMEOUT.as_secs()));
+        run_command(&mut command, input.as_bytes()).await.parse_json_lines()
+    }
+
+    async fn run(&self, line: &str) -> Vec<Value> {
+        self.run_with_input(line, "").await
+    }
+
+    async fn commit_mutations(&self, mutations: Value) -> u64 {
+        let input = json!({ "mutations": mutations }).to_string();
+        parse_timestamp(&self.run_with_input("txn", &input).await[0]["commit_ts"])
+    }
+
+    async fn scan_rows(&self, flags: &str) -> Value {
+        let rows = self.run(&format!("scan {flags}")).await;
+        rows.iter().map(|row| json!([row["key"], row["value"]])).collect()
+    }
+
+    async fn run_tar(&self, arguments: &[&str]) {
+        let mut command = Command::new("tar");
+        let status = command.args(arguments).current_dir(&self.directory).status().await.unwrap();
+        assert!(status.success());
+    }
+
+    fn get_timestamps_path(&self) -> PathBuf {
+        self.directory.path().join("commit-timestamps.json")
+    }
+}
+
+/// A checkpoint puts the first two transactions in the engine. The third is only in the log.
+async fn write_fixture() {
+    let mut cluster = FixtureCluster::reserve_ports().await;
+    cluster.start_nodes();
+    cluster.run("init").await;
+    // The longest retention: the fixture's history is readable for ten years.
+    cluster.run("settings --history-retention 3650d").await;
+    let put = |key, value| json!({ "put": key, "value": value });
+    let first =
+        cluster.commit_mutations(json!([put("a", "1"), put("b", "1"), put("x", "1")])).await;
+    cluster.run("split m").await;
+    let second = cluster.commit_mutations(json!([{ "delete": "b" }, put("x", "2")])).await;
+    cluster.stop_nodes(Signal::INT).await;
+    cluster.start_nodes();
+    let third = cluster.commit_mutations(json!([put("c", ""), put("y", "3")])).await;
+    cluster.stop_nodes(Signal::KILL).await;
+    fs::write(cluster.get_timestamps_path(), json!([first, second, third]).to_string()).unwrap();
+    cluster.run_tar(&["-czf", FIXTURE, "--numeric-owner", "--exclude=LOG*", "."]).await;
+}
+
+#[tokio::test]
+async fn committed_cluster_opens_with_its_rows_history_and_regions() {
+    let _slot = acquire_cluster_slot().await;
+    if std::env::var_os("TORPOR_WRITE_FIXTURE").is_some() {
+        write_fixture().await;
+    }
+    assert!(fs::metadata(FIXTURE).unwrap().len() <= MAX_FIXTURE_BYTES);
+    let mut cluster = FixtureCluster::reserve_ports().await;
+    cluster.run_tar(&["-xzf", FIXTURE, "--no-same-owner"]).await;
+    let [first, _, third]: [u64; 3] =
+        serde_json::from_slice(&fs::read(cluster.get_timestamps_path()).unwrap()).unwrap();
+    cluster.start_nodes();
+
+    for store in 4..=6 {
+        let newest = json!([["a", "1"], ["c", ""], ["x", "2"], ["y", "3"]]);
+        assert_eq!(cluster.scan_rows(&format!("--store {store}")).await, newest);
+        let oldest = json!([["a", "1"], ["b", "1"], ["x", "1"]]);
+        assert_eq!(cluster.scan_rows(&format!("--store {store} --at {first}")).await, oldest);
+    }
+    assert_eq!(cluster.run("region x").await[0]["start"], "m");
+    let lines = cluster.run(&format!("feed --from {first} --until {third}")).await;
+    let changes: Value = lines.iter().filter_map(|line| line.get("changes").cloned()).collect();
+    let expected = json!([
+        [{ "key": "b", "value": null }, { "key": "x", "value": "2" }],
+        [{ "key": "c", "value": "" }, { "key": "y", "value": "3" }],
+    ]);
+    assert_eq!(changes, expected);
+    assert!(cluster.commit_mutations(json!([{ "delete": "a" }, { "delete": "y" }])).await > third);
+    cluster.stop_nodes(Signal::KILL).await;
+}
+
+async fn start_blank_member(directory: &Path) -> Output {
+    let listeners = "--listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --http-listen 127.0.0.1:0";
+    run_in_directory(directory, &format!("placement --zone a --data-dir . {listeners}")).await
+}
+
+#[tokio::test]
+async fn data_directory_with_a_newer_format_is_refused_and_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, contents) = (directory.path().join("identity"), "torpor 999 00000000\n{}\n");
+    fs::write(&path, contents).unwrap();
+    let output = start_blank_member(directory.path()).await;
+    output.assert_error(&["identity", "format version 999 is newer", "run a newer release"]);
+    assert_eq!(fs::read_to_string(path).unwrap(), contents);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
+
+/// Opens a peer connection as a release with protocol versions 998 to 999, and returns the answer.
+pub async fn send_future_hello(address: &str, credentials: Option<&Credentials>) -> String {
+    let hello = (998u32, 999u32, ClusterId(1), NodeId(99), NodeId(4), Lane::Interactive, 0u64);
+    let payload = codec::encode(&hello);
+    let header = [payload.len() as u32, crc32fast::hash(&payload)].map(u32::to_le_bytes);
+    let mut connection = Connection::dial(address, Service::Peer, credentials).await.unwrap();
+    let mut answer = Vec::new();
+    let _ = connection.write_all(&[header.concat(), payload].concat()).await;
+    let _ = limit_time(connection.read_to_end(&mut answer)).await;
+    String::from_utf8_lossy(&answer).into()
+}
+
+#[tokio::test]
+async fn peer_with_an_unsupported_protocol_version_is_refused_and_logged() {
+    let cluster = TestCluster::start().await;
+    let node = cluster.local.get_node("store-1").unwrap();
+    let expected = "the dialer supports protocol versions 998 to 999, and the acceptor";
+    assert!(send_future_hello(&node.peer_address, None).await.contains(expected));
+    let read_log = || fs::read_to_string(node.get_log_path()).unwrap();
+    wait_until("the refusal is logged", async || read_log().contains(expected)).await;
+}
