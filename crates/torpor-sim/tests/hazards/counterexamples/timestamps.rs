@@ -85,6 +85,7 @@ fn write_commits_above_a_lock_that_was_resolved_while_its_timestamp_was_in_trans
         let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
         let commit = script.start_cross_region_commit();
         script.expect_message(filters::COMMIT_DECISION_REQUESTS);
+        script.wait_until(SECOND, |it| it.get_status(NEXT_REGION, follower).lock_count == 1);
         let timestamps = hold_next_timestamps(script, leader);
         let put = script.start_commit(&[get_key(NEXT_REGION, 0)], "late");
         script.advance(10 * MILLISECOND);

@@ -63,15 +63,15 @@ fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
     run_script_with_config(create_decision_expiry_config(), |script| {
         let (_, follower) = script.get_next_region_roles();
         let [resolves, _] = commit_without_resolving(script);
-        let queries = script.hold_messages(follower, NodeSet::MEMBERS, filters::ALL);
+        script.hold_messages(follower, NodeSet::MEMBERS, filters::ALL);
         let read = script.start_read(follower, Fresh);
         script.wait_for_count("read_lock_queries", SECOND);
+        script.advance(250 * MILLISECOND);
         script.repair(resolves);
-        script.advance(220 * MILLISECOND);
+        script.advance(20 * MILLISECOND);
         // The coordinator's next batch finalizes the attempt, whose record is then dropped.
         let commit = script.start_commit(&[get_key(REGION, 0), get_key(NEXT_REGION, 0)], "next");
         script.wait_for_commit(commit);
-        script.repair(queries);
         script.repair_all();
         assert_eq!(script.wait_for_read(read).unwrap(), "both");
         assert_eq!(script.get_count("reads_refused"), 1);
