@@ -97,7 +97,7 @@ impl Runner {
             command.arg("--test-threads=1").env(SWITCH_VARIABLE, mutation_name);
             let output = run_process(command, |_| false)?;
             let reports = output.split("\n---- ").skip(1);
-            failures.extend(reports.filter_map(|report| parse_test_report(package, report)));
+            failures.extend(reports.flat_map(|report| parse_test_report(package, report)));
             if !output.contains("\ntest result: ") {
                 let scenario = format!("a test of {package} aborted or timed out");
                 failures.push(Failure { detector: Detector::Assertion, scenario });
@@ -154,15 +154,20 @@ fn parse_seed_report(line: &str) -> Option<Failure> {
     Some(Failure { detector, scenario: scenario.into() })
 }
 
-/// `report` is the captured output of one failed test, from its name on.
-fn parse_test_report(package: &str, report: &str) -> Option<Failure> {
-    let (name, output) = report.split_once(" stdout ----")?;
+/// `report` is the captured output of one failed test, from its name on. A script can fail an assertion
+/// and then any number of checkers.
+fn parse_test_report(package: &str, report: &str) -> Vec<Failure> {
+    let Some((name, output)) = report.split_once(" stdout ----") else { return Vec::new() };
+    let mut detectors: Vec<_> = output.lines().filter_map(parse_checker).collect();
     let first_panic = output.lines().find(|line| line.contains(" panicked at "));
-    let is_in_test = first_panic.is_none_or(|line| line.contains("/tests/"));
-    let panic_detector = if is_in_test { Detector::Test } else { Detector::Assertion };
-    let detector = output.lines().find_map(parse_checker).unwrap_or(panic_detector);
+    if first_panic.is_none_or(|line| line.contains("/tests/")) {
+        detectors.push(Detector::Test);
+    } else if detectors.is_empty() {
+        detectors.push(Detector::Assertion);
+    }
     let prefix = if package == SIMULATOR_PACKAGE { String::new() } else { format!("{package} ") };
-    Some(Failure { detector, scenario: format!("{prefix}{name}") })
+    let create_failure = |detector| Failure { detector, scenario: format!("{prefix}{name}") };
+    detectors.into_iter().map(create_failure).collect()
 }
 
 #[cfg(test)]
@@ -179,7 +184,7 @@ mod tests {
 
         let describe_test = |output: &str| {
             let report = format!("reads::a stdout ----\nthread 'a' panicked at {output}");
-            parse_test_report(SIMULATOR_PACKAGE, &report).unwrap().to_string()
+            parse_test_report(SIMULATOR_PACKAGE, &report)[0].to_string()
         };
         assert_eq!(describe_test("crates/x/tests/reads.rs:1:1:\nfalse"), "test: reads::a");
         assert_eq!(describe_test("crates/x/src/lib.rs:1:1:\nfalse"), "assertion: reads::a");

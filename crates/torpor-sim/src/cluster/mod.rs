@@ -238,8 +238,7 @@ impl Cluster {
     /// # Panics
     /// With the trace, if [`Self::find_violations`] finds any.
     pub fn verify(mut self) {
-        if let Some(violation) = self.find_violations().first() {
-            panic!("{}{violation}", self.take_trace());
-        }
+        let reports: Vec<_> = self.find_violations().iter().map(Violation::to_string).collect();
+        assert!(reports.is_empty(), "{}{}", self.take_trace(), reports.join("\n"));
     }
 }

@@ -180,7 +180,10 @@ impl Script {
     /// The caller has cut the links that would tell it of the new term.
     pub fn depose_leader(&mut self) -> Timestamp {
         let pause = self.cluster.inject(Fault::PauseProcess(self.leader));
+        // A copy of the write in its log would make the old leader's reads wait in any case.
+        let cut = self.cut_links(self.leader, self.get_clients()[0]);
         let commit_ts = self.put_value("new");
+        self.repair(cut);
         self.repair(pause);
         assert_eq!(self.get_status(REGION, self.leader).leader, Some(self.leader));
         assert_ne!(self.find_leader(REGION), Some(self.leader));

@@ -3,7 +3,7 @@
 use torpor_proto::RegionId;
 use torpor_proto::region::RegionAction;
 use torpor_routing::Freshness::{At, Fresh};
-use torpor_sim::{Fault, NodeSet, filters, get_key};
+use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
@@ -116,10 +116,13 @@ fn leader_that_commits_nothing_resolves_nothing() {
         script.advance(400 * MILLISECOND);
 
         let stalled_ts = script.get_max_resolved_ts(REGION);
+        let appends = script.hold_messages(leader, interim, filters::APPENDS);
         script.repair(cut);
-        let max_delay = 150 * MILLISECOND;
-        let links = torpor_sim::Links::one_way(leader, [interim, voter]);
+        let (links, max_delay) = (Links::one_way(leader, interim), 400 * MILLISECOND);
         script.hold_messages(interim, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        let get_index = |it: &Script, store| it.get_status(REGION, store).applied_index;
+        script.wait_until(3 * MAX_LAG, |it| get_index(it, leader) > get_index(it, interim));
+        script.repair(appends);
         script.inject(Fault::DegradeLinks {
             links,
             loss_percent: 0,

@@ -12,26 +12,29 @@ const SNAPSHOT_PULLS: MessageFilter = MessageFilter {
 };
 
 #[test]
-fn write_that_only_one_follower_has_synced_is_not_acknowledged() {
-    run_script(|script| {
-        let (leader, [synced, lagging]) = script.get_roles();
-        script.cut_links(leader, lagging);
-        let hang = script.inject(Fault::HangDisk(leader));
-        // A record of the witness now blocks the log, so the entry does not even reach the disk.
-        script.advance(SECOND + 100 * MILLISECOND);
-        let put = script.start_put("unsynced");
-        script.expect_message(filters::APPEND_ACCEPTANCES);
-        script.advance(50 * MILLISECOND);
-        let is_acknowledged = put.has_ended();
-        put.cancel();
+fn write_that_only_one_replica_has_synced_is_not_acknowledged() {
+    for is_leader_hung in [true, false] {
+        run_script(|script| {
+            let (leader, [follower, lagging]) = script.get_roles();
+            let (hung, synced) =
+                if is_leader_hung { (leader, follower) } else { (follower, leader) };
+            script.cut_links(leader, lagging);
+            script.inject(Fault::HangDisk(hung));
+            // A record of the witness now blocks the log, so the entry does not even reach the disk.
+            script.advance(SECOND + 100 * MILLISECOND);
+            let put = script.start_put("unsynced");
+            script.expect_message(filters::APPENDS);
+            script.advance(50 * MILLISECOND);
+            let is_acknowledged = put.has_ended();
+            put.cancel();
 
-        script.cut_power(leader);
-        script.repair(hang);
-        script.repair_all();
-        script.cut_power(synced);
-        script.put(&get_key(REGION, 1), "after").unwrap();
-        assert!(!is_acknowledged);
-    });
+            script.cut_power(hung);
+            script.repair_all();
+            script.cut_power(synced);
+            script.put(&get_key(REGION, 1), "after").unwrap();
+            assert!(!is_acknowledged);
+        });
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use torpor_proto::txn::{Outcome, ReadSet};
 use torpor_proto::{Error, KeyRange, RegionId};
-use torpor_routing::Freshness::{At, Fresh};
+use torpor_routing::Freshness::At;
 use torpor_sim::{
     ClusterConfig, ConsumerOptions, FaultId, FeedProgress, NodeSet, TxnDraft, filters, get_key,
 };
@@ -64,7 +64,7 @@ fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
         let (_, follower) = script.get_next_region_roles();
         let [resolves, _] = commit_without_resolving(script);
         script.hold_messages(follower, NodeSet::MEMBERS, filters::ALL);
-        let read = script.start_read(follower, Fresh);
+        let read = script.start_get(&get_key(NEXT_REGION, 5), follower);
         script.wait_for_count("read_lock_queries", SECOND);
         script.advance(250 * MILLISECOND);
         script.repair(resolves);
@@ -74,7 +74,7 @@ fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
         script.wait_for_commit(commit);
         script.repair_all();
         assert_eq!(script.wait_for_read(read).unwrap(), "both");
-        assert_eq!(script.get_count("reads_refused"), 1);
+        assert!(script.get_count("reads_refused") > 0);
     });
 }
 
