@@ -16,12 +16,19 @@ fn deposed_placement_leader_issues_no_timestamp() {
             script.key = get_key([REGION, NEXT_REGION].into_iter().find(is_elsewhere).unwrap(), 0);
             script.put_value("old");
             script.advance(30 * MILLISECOND);
+            let pause_time = script.get_time();
             let pauses = [member, store].map(|node| script.inject(Fault::PauseProcess(node)));
             let cut = script.cut_links(member, NodeSet::MEMBERS);
+            script.wait_until(SECOND, |script| script.get_placement_leader() != Some(member));
+            // The write must be quick: a leader issues nothing once its bound is a second old.
+            let successor = script.get_placement_leader().unwrap();
             script.put_value("new");
 
-            let successor = script.get_placement_leader().unwrap();
-            assert_ne!(successor, member);
+            assert!(
+                script.get_time() - pause_time < SECOND,
+                "{:?}",
+                script.get_time() - pause_time
+            );
             script.cut_links([member, store], successor);
             script.cut_links(store, NodeSet::MEMBERS - member);
             if hears_follower {
