@@ -5,21 +5,27 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 PYTHON_BIN := $(CURDIR)/target/python/bin
 PROTO_DIRECTORY := crates/torpor-api/proto
 # mypy checks each of these by itself, and pytest runs in each of those.
-PYTHON_SOURCES := examples/billing/billing.py
-PYTHON_TEST_DIRECTORIES := examples/billing
+PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py
+PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
+PYTHON_STUB_DIRECTORIES := clients/python/src examples/billing
 
-.PHONY: build demo test fault-test mutation-test upgrade-fixture lint prerequisites clean
+.PHONY: build dist demo test fault-test mutation-test upgrade-fixture lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test
 
 # Leaves the optimized binary at target/release/torpor.
 build: prerequisites
 	$(CARGO) build --release --locked -p torpor
 
+# Leaves target/dist/torpor-VERSION-linux-ARCHITECTURE.tar.gz and its checksum.
+dist: build
+	scripts/build-archive.sh
+
 demo: build
 	target/release/torpor demo
 
 test: prerequisites
 	$(CARGO) test --release --locked --workspace --no-fail-fast
+	$(MAKE) python-test
 
 # The long form of the fault suite, about 10 minutes. `make test` includes the short form.
 fault-test: prerequisites
@@ -37,6 +43,7 @@ upgrade-fixture: prerequisites
 lint: prerequisites
 	cargo fmt --all --check
 	$(CARGO) clippy --release --locked --workspace --all-targets --all-features -- -D warnings
+	$(MAKE) python-lint
 
 python-environment: target/python/installed
 
@@ -46,10 +53,12 @@ target/python/installed: requirements-dev.txt
 	touch $@
 
 python-stubs: python-environment
-	PATH="$(PYTHON_BIN):$$PATH" python -m grpc_tools.protoc -I $(PROTO_DIRECTORY) \
-		--python_out=examples/billing --grpc_python_out=examples/billing \
-		--mypy_out=quiet:examples/billing --mypy_grpc_out=quiet:examples/billing \
-		torpor/v1/torpor.proto
+	set -e; for directory in $(PYTHON_STUB_DIRECTORIES); do \
+		PATH="$(PYTHON_BIN):$$PATH" python -m grpc_tools.protoc -I $(PROTO_DIRECTORY) \
+			--python_out=$$directory --grpc_python_out=$$directory \
+			--mypy_out=quiet:$$directory --mypy_grpc_out=quiet:$$directory \
+			torpor/v1/torpor.proto; \
+	done
 
 python-lint: python-stubs
 	$(PYTHON_BIN)/ruff format --check

@@ -1,0 +1,43 @@
+"""The Python client of Torpor. Start with `Client`."""
+
+from torpor._client import Client
+from torpor._errors import (
+    ConflictError,
+    DiskFullError,
+    FencedError,
+    InvalidArgumentError,
+    OutcomeUnknownError,
+    OverloadedError,
+    PermissionDeniedError,
+    TooLargeError,
+    TooOldError,
+    TorporError,
+    UnavailableError,
+)
+from torpor._feed import Change, Feed, FeedBatch, FeedTransaction
+from torpor._messages import CommitResult, Condition, FailedCondition, Row
+from torpor._transaction import Transaction
+
+__all__ = [
+    "Change",
+    "Client",
+    "CommitResult",
+    "Condition",
+    "ConflictError",
+    "DiskFullError",
+    "FailedCondition",
+    "Feed",
+    "FeedBatch",
+    "FeedTransaction",
+    "FencedError",
+    "InvalidArgumentError",
+    "OutcomeUnknownError",
+    "OverloadedError",
+    "PermissionDeniedError",
+    "Row",
+    "TooLargeError",
+    "TooOldError",
+    "TorporError",
+    "Transaction",
+    "UnavailableError",
+]

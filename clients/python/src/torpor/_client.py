@@ -1,0 +1,280 @@
+"""The client's methods. Routing and the commit protocol run in the stores."""
+
+import math
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Self, TypeVar
+
+from torpor._connection import Backoff, Connection, build_outcome_unknown_error
+from torpor._errors import ConflictError, OutcomeUnknownError, TorporError
+from torpor._feed import Feed
+from torpor._messages import (
+    CommitResult,
+    Condition,
+    Data,
+    Row,
+    build_commit_request,
+    build_read_options,
+    decode_commit_response,
+    decode_row,
+    decode_value,
+    encode_data,
+    encode_keys,
+    encode_ranges,
+)
+from torpor._transaction import Transaction
+from torpor.v1 import torpor_pb2
+
+Result = TypeVar("Result")
+Key = TypeVar("Key", bound=Data)
+
+
+class Client:
+    """A thread-safe client of one cluster. Durations are in seconds, and ranges are [start, end).
+
+    `endpoints` holds the HOST:PORT of some stores, as a list or separated by commas. `tls_dir`
+    holds ca.crt, tls.crt and tls.key. `timeout` limits each request, with all of its resends.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Iterable[str] = "127.0.0.1:7400",
+        *,
+        tls_dir: str | os.PathLike[str] | None = None,
+        timeout: float = 10.0,
+    ) -> None:
+        items = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        addresses = [item.strip() for item in items if item.strip()]
+        if not addresses:
+            raise ValueError(f"endpoints is {endpoints!r}; expected at least one HOST:PORT")
+        if not 0 < timeout < math.inf:
+            raise ValueError(f"timeout is {timeout}; expected a positive, finite number of seconds")
+        tls_directory = None if tls_dir is None else Path(tls_dir).absolute()
+        self._connection = Connection(addresses, tls_directory, timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def get(
+        self, key: Data, *, at_ts: int | None = None, max_staleness: float | None = None
+    ) -> bytes | None:
+        """Returns the value, or None. By default it reflects every acknowledged write."""
+        options = build_read_options(at_ts, max_staleness)
+        request = torpor_pb2.GetRequest(key=encode_data(key), options=options)
+        response = self._connection.send_request(lambda stub, t: stub.Get(request, timeout=t))
+        return decode_value(response.row)
+
+    def get_many(
+        self, keys: Iterable[Data], *, at_ts: int | None = None, max_staleness: float | None = None
+    ) -> list[Row | None]:
+        """Reads up to 10,000 keys in one snapshot, and returns the rows in the order of `keys`."""
+        options = build_read_options(at_ts, max_staleness)
+        request = torpor_pb2.MultiGetRequest(keys=encode_keys(keys, "keys"), options=options)
+        rows = self._connection.fetch_rows(request).rows if request.keys else ()
+        return [decode_row(row) if row.HasField("value") else None for row in rows]
+
+    def scan(
+        self,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data = b"",
+        reverse: bool = False,
+        limit: int | None = None,
+        at_ts: int | None = None,
+        max_staleness: float | None = None,
+        page_size: int = 10_000,
+    ) -> Iterator[Row]:
+        """Yields one snapshot of the range's keys that have `prefix`, one page at a time."""
+        if page_size < 1:
+            raise ValueError(f"page_size is {page_size}; expected 1 to 10000")
+        request = torpor_pb2.ScanRequest(
+            prefix=encode_data(prefix),
+            start=encode_data(start),
+            end=encode_data(end),
+            reverse=reverse,
+            limit=page_size,
+            options=build_read_options(at_ts, max_staleness),
+        )
+        for page in self._connection.fetch_pages(request, limit):
+            yield from map(decode_row, page.rows)
+
+    def put(self, key: Data, value: Data, *, origin: Data = b"", partition_key: Data = b"") -> int:
+        """Returns the commit timestamp."""
+        writes = {key: encode_data(value)}
+        return self.commit(writes, origin=origin, partition_key=partition_key).commit_ts
+
+    def delete(self, key: Data, *, origin: Data = b"", partition_key: Data = b"") -> int:
+        """Returns the commit timestamp. Deleting an absent key succeeds."""
+        return self.commit({key: None}, origin=origin, partition_key=partition_key).commit_ts
+
+    def commit(
+        self,
+        writes: Mapping[Key, Data | None],
+        *,
+        conditions: Iterable[Condition] = (),
+        origin: Data = b"",
+        partition_key: Data = b"",
+    ) -> CommitResult:
+        """Applies `writes` atomically if all `conditions` hold. A value of None deletes its key.
+
+        Feeds deliver the tag `origin`, and `partition_key` selects the shard in named feeds.
+        """
+        encoded_writes = {
+            encode_data(key): None if value is None else encode_data(value)
+            for key, value in writes.items()
+        }
+        request = build_commit_request(encoded_writes, origin, partition_key)
+        request.conditions.extend(condition.message for condition in conditions)
+        return decode_commit_response(self._connection.send_commit(request))
+
+    def resend_commit(self, request: torpor_pb2.CommitRequest) -> CommitResult:
+        """Returns the outcome of `OutcomeUnknownError.request`, within 10 minutes of its first try.
+
+        The request executes now if it has not before. `ConflictError` means that it never will.
+        """
+        try:
+            return decode_commit_response(self._connection.send_commit(request))
+        except (ConflictError, OutcomeUnknownError):
+            raise
+        except TorporError as error:
+            raise build_outcome_unknown_error(request, error) from error
+
+    def run_transaction(
+        self,
+        body: Callable[[Transaction], Result],
+        *,
+        origin: Data = b"",
+        partition_key: Data = b"",
+    ) -> Result:
+        """Commits the writes of `body`, strictly serializably, and returns its result.
+
+        After a conflict `body` runs again, until the client's timeout, so it must have no other
+        effects. Any other failure resends the same commit. If `body` raises, nothing is written.
+        """
+        backoff = Backoff(self._connection.timeout)
+        while True:
+            transaction = Transaction(self._connection)
+            result = body(transaction)
+            try:
+                if (request := transaction._finish(origin, partition_key)) is not None:
+                    self._connection.send_commit(request)
+                return result
+            except ConflictError:
+                if not backoff.wait_for_retry():
+                    raise
+
+    def subscribe(
+        self,
+        prefixes: Iterable[Data] = (),
+        *,
+        ranges: Iterable[tuple[Data, Data]] = (),
+        after: int | str | None = None,
+        until_ts: int | None = None,
+        initial_scan: bool = False,
+        old_values: bool = False,
+        skip_origins: Iterable[Data] = (),
+    ) -> Feed:
+        """Follows the changes in `prefixes` and `ranges`, or of every key if both are empty.
+
+        `after` is a timestamp or a checkpoint. By default the feed starts during this call.
+        """
+        request = build_feed_request(after, until_ts, old_values, skip_origins)
+        request.prefixes.extend(encode_keys(prefixes, "prefixes"))
+        request.ranges.extend(encode_ranges(ranges))
+        request.initial_scan = initial_scan
+        if after is None:
+            # A second call from "now", after a failure of the first, would skip changes. The key
+            # is a subscribed one, since the certificate may allow no other.
+            starts = [*request.prefixes, *(key_range.start for key_range in request.ranges)]
+            read = torpor_pb2.MultiGetRequest(keys=[max(starts, default=b"") or b"\0"])
+            request.from_ts = self._connection.fetch_rows(read).read_ts
+        return Feed(self._connection, request)
+
+    def consume_feed(
+        self,
+        name: str,
+        *,
+        shard: int | None = None,
+        after: int | str | None = None,
+        until_ts: int | None = None,
+        old_values: bool = False,
+        skip_origins: Iterable[Data] = (),
+    ) -> Feed:
+        """Follows a shard of a named feed. The first iteration fences its previous consumer.
+
+        `after` is a timestamp or a checkpoint, and by default the acknowledged checkpoint.
+        """
+        if not name:
+            raise ValueError("name is empty; expected the name of a feed")
+        request = build_feed_request(after, until_ts, old_values, skip_origins)
+        request.MergeFrom(torpor_pb2.FeedRequest(name=name, shard=shard))
+        return Feed(self._connection, request)
+
+    def create_feed(
+        self,
+        name: str,
+        prefixes: Iterable[Data] = (),
+        *,
+        ranges: Iterable[tuple[Data, Data]] = (),
+        shard_count: int = 1,
+        after: int | None = None,
+        initial_scan: bool = False,
+        retain: float = 0,
+        max_hold: float = 0,
+    ) -> torpor_pb2.NamedFeed:
+        """Creates a named feed, unless it exists with the same definition."""
+        request = torpor_pb2.CreateFeedRequest(
+            name=name,
+            prefixes=encode_keys(prefixes, "prefixes"),
+            ranges=encode_ranges(ranges),
+            shard_count=shard_count,
+            from_ts=after,
+            initial_scan=initial_scan,
+            retain_ms=math.ceil(retain * 1000),
+            max_hold_ms=math.ceil(max_hold * 1000),
+            if_not_exists=True,
+        )
+        return self._connection.send_request(lambda stub, t: stub.CreateFeed(request, timeout=t))
+
+    def list_feeds(self) -> list[torpor_pb2.NamedFeed]:
+        request = torpor_pb2.ListFeedsRequest()
+        response = self._connection.send_request(lambda stub, t: stub.ListFeeds(request, timeout=t))
+        return list(response.feeds)
+
+    def seek_feed(
+        self, name: str, after: int | str, *, shard: int | None = None
+    ) -> torpor_pb2.NamedFeed:
+        """Moves `shard`, or every shard, to a timestamp or checkpoint, and fences its consumer."""
+        request = torpor_pb2.SeekFeedRequest(name=name, shard=shard)
+        if isinstance(after, str):
+            request.to_checkpoint = after
+        else:
+            request.to_ts = after
+        return self._connection.send_request(lambda stub, t: stub.SeekFeed(request, timeout=t))
+
+    def drop_feed(self, name: str) -> None:
+        request = torpor_pb2.DropFeedRequest(name=name)
+        self._connection.send_request(lambda stub, t: stub.DropFeed(request, timeout=t))
+
+
+def build_feed_request(
+    after: int | str | None, until_ts: int | None, old_values: bool, skip_origins: Iterable[Data]
+) -> torpor_pb2.FeedRequest:
+    request = torpor_pb2.FeedRequest(
+        until_ts=until_ts or 0,
+        old_values=old_values,
+        skip_origins=encode_keys(skip_origins, "skip_origins"),
+    )
+    if isinstance(after, str):
+        request.from_checkpoint = after
+    elif after is not None:
+        request.from_ts = after
+    return request

@@ -1,0 +1,192 @@
+"""Channels to the endpoints, and the resending of requests until a timeout."""
+
+import contextlib
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import grpc
+
+from torpor._errors import (
+    RETRYABLE_ERRORS,
+    ConflictError,
+    OutcomeUnknownError,
+    TorporError,
+    TransportError,
+    convert_rpc_error,
+)
+from torpor.v1 import torpor_pb2
+from torpor.v1.torpor_pb2_grpc import TorporStub
+
+Response = TypeVar("Response")
+
+# A store that hangs must not use up the whole timeout. Each further attempt gets twice as long, so
+# that a slow request still completes.
+FIRST_ATTEMPT_TIMEOUT_S = 2.0
+FIRST_RETRY_DELAY_S = 0.005
+MAX_RETRY_DELAY_S = 0.25
+CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", 64 << 20),
+    # A store that hangs, or has lost power, closes no connection.
+    ("grpc.keepalive_time_ms", 2000),
+    ("grpc.keepalive_timeout_ms", 3000),
+    ("grpc.http2.ping_timeout_ms", 3000),
+    ("grpc.http2.max_pings_without_data", 0),
+    # Despite its name, this is the timeout of connecting.
+    ("grpc.min_reconnect_backoff_ms", 3000),
+    # By default gRPC waits up to 2 minutes before it dials a restarted store.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.enable_http_proxy", 0),
+]
+
+
+class Endpoint(NamedTuple):
+    address: str
+    channel: grpc.Channel
+    stub: TorporStub
+
+
+class Backoff:
+    """Random, growing delays between the attempts of one operation."""
+
+    def __init__(self, timeout: float) -> None:
+        self._deadline = time.monotonic() + timeout
+        self._delay = FIRST_RETRY_DELAY_S
+
+    def get_remaining_time(self) -> float:
+        return self._deadline - time.monotonic()
+
+    def wait_for_retry(self) -> bool:
+        """Returns False at once if the delay would pass the deadline."""
+        delay = random.uniform(self._delay / 2, self._delay)
+        if delay >= self.get_remaining_time():
+            return False
+        time.sleep(delay)
+        self._delay = min(self._delay * 2, MAX_RETRY_DELAY_S)
+        return True
+
+
+class Connection:
+    """Sends every request to one endpoint, and moves to the next one when that fails."""
+
+    def __init__(
+        self, addresses: Sequence[str], tls_directory: Path | None, timeout: float
+    ) -> None:
+        self.timeout = timeout
+        self._addresses = addresses
+        self._tls_directory = tls_directory
+        self._tls_files = self._read_tls_files()
+        self._endpoints = self._create_endpoints()
+        # Spreads many clients over the stores.
+        self._index = random.randrange(len(addresses))
+        self._lock = threading.Lock()
+        self._is_closed = False
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for endpoint in self._endpoints:
+                endpoint.channel.close()
+
+    def get_endpoint(self) -> Endpoint:
+        if self._is_closed:
+            raise ValueError("the client is closed")
+        return self._endpoints[self._index]
+
+    def report_failure(self, endpoint: Endpoint) -> None:
+        """Moves to the next endpoint, unless another thread has already left `endpoint`."""
+        with self._lock:
+            if endpoint is not self._endpoints[self._index]:
+                return
+            self._index = (self._index + 1) % len(self._endpoints)
+            # A store closes a connection when its certificate expires, so look for a renewed one.
+            # The old channels finish their calls, and close when they are garbage-collected.
+            with contextlib.suppress(OSError):
+                if (tls_files := self._read_tls_files()) != self._tls_files:
+                    self._tls_files = tls_files
+                    self._endpoints = self._create_endpoints()
+
+    def send_request(
+        self, call: Callable[[TorporStub, float], Response], errors: list[TorporError] | None = None
+    ) -> Response:
+        """Repeats `call(stub, attempt_timeout)`, and appends each failure to `errors`."""
+        backoff = Backoff(self.timeout)
+        attempt_timeout = FIRST_ATTEMPT_TIMEOUT_S
+        while True:
+            endpoint = self.get_endpoint()
+            try:
+                return call(endpoint.stub, min(attempt_timeout, backoff.get_remaining_time()))
+            except grpc.RpcError as rpc_error:
+                error = convert_rpc_error(rpc_error, endpoint.address)
+            if errors is not None:
+                errors.append(error)
+            if not isinstance(error, RETRYABLE_ERRORS):
+                raise error
+            self.report_failure(endpoint)
+            if not backoff.wait_for_retry():
+                raise error
+            attempt_timeout = min(attempt_timeout * 2, self.timeout)
+
+    def send_commit(self, request: torpor_pb2.CommitRequest) -> torpor_pb2.CommitResponse:
+        """Every attempt has the identity of `request`, so at most one of them takes effect."""
+        errors: list[TorporError] = []
+        try:
+            return self.send_request(lambda stub, t: stub.Commit(request, timeout=t), errors)
+        except ConflictError:
+            # A conflict is the identity's outcome. Any other error concerns only its own attempt.
+            raise
+        except TorporError as error:
+            if any(isinstance(it, TransportError | OutcomeUnknownError) for it in errors):
+                raise build_outcome_unknown_error(request, error) from error
+            raise
+
+    def fetch_rows(self, request: torpor_pb2.MultiGetRequest) -> torpor_pb2.MultiGetResponse:
+        return self.send_request(lambda stub, timeout: stub.MultiGet(request, timeout=timeout))
+
+    def fetch_pages(
+        self, request: torpor_pb2.ScanRequest, limit: int | None
+    ) -> Iterator[torpor_pb2.ScanResponse]:
+        """Yields pages of at most `limit` rows in all. Each token is valid at every store."""
+        if limit is not None and limit < 0:
+            raise ValueError(f"limit is {limit}; expected None or at least 0")
+        page_size = request.limit
+        while limit != 0:
+            request.limit = page_size if limit is None else min(page_size, limit)
+            page = self.send_request(lambda stub, timeout: stub.Scan(request, timeout=timeout))
+            yield page
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
+            limit = None if limit is None else limit - len(page.rows)
+
+    def _read_tls_files(self) -> list[bytes]:
+        if self._tls_directory is None:
+            return []
+        names = ("ca.crt", "tls.key", "tls.crt")
+        return [(self._tls_directory / name).read_bytes() for name in names]
+
+    def _create_endpoints(self) -> list[Endpoint]:
+        endpoints = []
+        for address in self._addresses:
+            if self._tls_files:
+                credentials = grpc.ssl_channel_credentials(*self._tls_files)
+                channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+            else:
+                channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
+            endpoints.append(Endpoint(address, channel, TorporStub(channel)))
+        return endpoints
+
+
+def build_outcome_unknown_error(
+    request: torpor_pb2.CommitRequest, last_error: TorporError
+) -> OutcomeUnknownError:
+    error = OutcomeUnknownError(
+        f"outcome_unknown: transaction {request.identity.id.hex()} may have committed; "
+        f"the last attempt failed with {last_error}"
+    )
+    error.request = request
+    return error

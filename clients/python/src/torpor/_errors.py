@@ -1,0 +1,102 @@
+"""One exception class for each of the API's stable error codes."""
+
+from collections.abc import Iterable
+from typing import cast
+
+import grpc
+
+from torpor.v1 import torpor_pb2
+
+
+class TorporError(Exception):
+    """The base class, and the class of any `code` that this version does not know."""
+
+    code = "unknown"
+
+
+class ConflictError(TorporError):
+    """Something that the transaction read has changed. Nothing was written."""
+
+    code = "conflict"
+
+
+class OutcomeUnknownError(TorporError):
+    """The write may have committed. `Client.resend_commit(error.request)` returns its outcome."""
+
+    code = "outcome_unknown"
+    request: torpor_pb2.CommitRequest
+
+
+class UnavailableError(TorporError):
+    """A store, a majority or the timestamp service was unreachable until the timeout."""
+
+    code = "unavailable"
+
+
+class OverloadedError(TorporError):
+    """A store's queue was full until the timeout."""
+
+    code = "overloaded"
+
+
+class DiskFullError(TorporError):
+    """The disk of a store that holds a written key is nearly full."""
+
+    code = "disk_full"
+
+
+class TooOldError(TorporError):
+    """The history at the timestamp or checkpoint has been collected."""
+
+    code = "too_old"
+
+
+class FencedError(TorporError):
+    """A later consumer, or a seek, has taken over the named feed's shard."""
+
+    code = "fenced"
+
+
+class TooLargeError(TorporError):
+    """A key, a value or a transaction is above its limit."""
+
+    code = "too_large"
+
+
+class InvalidArgumentError(TorporError):
+    """The request is malformed."""
+
+    code = "invalid_argument"
+
+
+class PermissionDeniedError(TorporError):
+    """The certificate's role or prefixes do not allow the request."""
+
+    code = "permission_denied"
+
+
+class TransportError(UnavailableError):
+    """The status came from gRPC itself, so the store may have executed the request."""
+
+
+RETRYABLE_ERRORS = (UnavailableError, OverloadedError, OutcomeUnknownError)
+
+_CLASSES_BY_CODE = {error_class.code: error_class for error_class in TorporError.__subclasses__()}
+# The statuses of gRPC itself that prove that a request had no effect, and that a resend has none.
+_CLASSES_BY_STATUS = {
+    # The request is above the message size limit, and was not decoded.
+    grpc.StatusCode.OUT_OF_RANGE: TooLargeError,
+    grpc.StatusCode.UNIMPLEMENTED: InvalidArgumentError,
+}
+
+
+def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
+    """Returns the exception for a call that failed at the endpoint `address`."""
+    trailers = dict(cast(Iterable[tuple[str, str]], rpc_error.trailing_metadata() or ()))
+    message = f"{rpc_error.details()} (endpoint {address})"
+    if (code := trailers.get("torpor-error-code")) is None:
+        error_class = _CLASSES_BY_STATUS.get(rpc_error.code(), TransportError)
+        return error_class(f"{error_class.code}: {message}")
+    error = _CLASSES_BY_CODE.get(code, TorporError)(message)
+    error.code = code
+    return error

@@ -1,0 +1,104 @@
+"""A transaction's snapshot, read set and buffered writes. The store validates them at commit."""
+
+from collections.abc import Iterable
+
+from torpor._connection import Connection
+from torpor._messages import (
+    Data,
+    build_commit_request,
+    build_read_options,
+    decode_value,
+    encode_data,
+    encode_keys,
+)
+from torpor.v1 import torpor_pb2
+
+SCAN_PAGE_SIZE = 10_000
+
+
+class Transaction:
+    """The argument of a `Client.run_transaction` body. Its reads see its own writes."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._read_ts: int | None = None
+        self._read_values: dict[bytes, bytes | None] = {}
+        self._read_ranges: list[torpor_pb2.KeyRange] = []
+        self._writes: dict[bytes, bytes | None] = {}
+        self._is_finished = False
+
+    def get(self, key: Data) -> bytes | None:
+        return self.get_many([key])[0]
+
+    def get_many(self, keys: Iterable[Data]) -> list[bytes | None]:
+        """Returns the values in the order of `keys`, with one request at most."""
+        self._check_unfinished()
+        keys = encode_keys(keys, "keys")
+        new_keys = [key for key in keys if key not in self._writes and key not in self._read_values]
+        if new_keys:
+            options = build_read_options(self._read_ts, None)
+            request = torpor_pb2.MultiGetRequest(keys=new_keys, options=options)
+            response = self._connection.fetch_rows(request)
+            self._read_ts = response.read_ts
+            self._read_values.update((row.key, decode_value(row)) for row in response.rows)
+        return [self._writes.get(key, self._read_values.get(key)) for key in keys]
+
+    def scan(
+        self,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data = b"",
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> list[tuple[bytes, bytes]]:
+        """Returns keys and values. A change anywhere in the range conflicts, despite `limit`."""
+        self._check_unfinished()
+        start, end = intersect_range(encode_data(prefix), encode_data(start), encode_data(end))
+        if limit == 0 or (end and start >= end):
+            return []
+        writes = {k: v for k, v in self._writes.items() if start <= k and (not end or k < end)}
+        options = build_read_options(self._read_ts, None)
+        request = torpor_pb2.ScanRequest(
+            start=start, end=end, reverse=reverse, limit=SCAN_PAGE_SIZE, options=options
+        )
+        # Each buffered write can hide one stored row.
+        stored_limit = limit if limit is None or limit < 0 else limit + len(writes)
+        stored_values: dict[bytes, bytes | None] = {}
+        for page in self._connection.fetch_pages(request, stored_limit):
+            self._read_ts = page.read_ts
+            stored_values.update((row.key, row.value) for row in page.rows)
+        self._read_ranges.append(torpor_pb2.KeyRange(start=start, end=end))
+        rows = [(k, v) for k, v in (stored_values | writes).items() if v is not None]
+        return sorted(rows, reverse=reverse)[:limit]
+
+    def put(self, key: Data, value: Data) -> None:
+        self._check_unfinished()
+        self._writes[encode_data(key)] = encode_data(value)
+
+    def delete(self, key: Data) -> None:
+        self._check_unfinished()
+        self._writes[encode_data(key)] = None
+
+    def _check_unfinished(self) -> None:
+        if self._is_finished:
+            raise ValueError("the transaction is used after its body has returned")
+
+    def _finish(self, origin: Data, partition_key: Data) -> torpor_pb2.CommitRequest | None:
+        """Returns None without writes: the reads were one snapshot, and need no validation."""
+        self._is_finished = True
+        if not self._writes:
+            return None
+        request = build_commit_request(self._writes, origin, partition_key)
+        if self._read_ts is not None:
+            request.read_set.read_ts = self._read_ts
+            request.read_set.keys.extend(self._read_values)
+            request.read_set.ranges.extend(self._read_ranges)
+        return request
+
+
+def intersect_range(prefix: bytes, start: bytes, end: bytes) -> tuple[bytes, bytes]:
+    """Returns the part of [start, end) whose keys have `prefix`. An empty end is unbounded."""
+    stem = prefix.rstrip(b"\xff")
+    prefix_end = stem[:-1] + bytes([stem[-1] + 1]) if stem else b""
+    return max(start, prefix), min(filter(None, (end, prefix_end)), default=b"")

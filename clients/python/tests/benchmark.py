@@ -1,0 +1,93 @@
+"""Times the client and the generated stubs alone, alternately, at one store."""
+
+import os
+import statistics
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import grpc
+from local_cluster import TIMEOUT_S, LocalCluster
+from torpor import Client
+from torpor.v1 import torpor_pb2, torpor_pb2_grpc
+
+ROUND_COUNT = 3
+SCAN_ROW_COUNT = 200_000
+SMALL_VALUE = os.urandom(256)
+LARGE_VALUE = os.urandom(1 << 20)
+REGION_KEYS = [b"bench/%010d/key" % index for index in range(100)]
+
+
+class StubClient:
+    """The same requests with no deadline, identity or retry."""
+
+    def __init__(self, stub: torpor_pb2_grpc.TorporStub) -> None:
+        self._stub = stub
+
+    def get(self, key: bytes) -> bytes:
+        return self._stub.Get(torpor_pb2.GetRequest(key=key)).row.value
+
+    def put(self, key: bytes, value: bytes) -> int:
+        return self._stub.Put(torpor_pb2.PutRequest(key=key, value=value)).commit_ts
+
+    def commit(self, writes: dict[bytes, bytes]) -> bool:
+        request = torpor_pb2.CommitRequest()
+        for key, value in writes.items():
+            put = request.mutations.add().put
+            put.key, put.value = key, value
+        return self._stub.Commit(request).committed
+
+    def scan(self, prefix: bytes) -> list[tuple[bytes, bytes, int]]:
+        request, rows = torpor_pb2.ScanRequest(prefix=prefix, limit=10_000), []
+        while True:
+            page = self._stub.Scan(request)
+            rows += [(row.key, row.value, row.commit_ts) for row in page.rows]
+            if not page.next_page_token:
+                return rows
+            request.page_token = page.next_page_token
+
+
+# Each has a name, a repeat count for each round, and a function that is true for a correct result.
+OPERATIONS: list[tuple[str, int, Callable[[Client | StubClient], object]]] = [
+    ("Put, 256 bytes", 500, lambda it: it.put(b"small", SMALL_VALUE)),
+    ("Get, 256 bytes", 500, lambda it: it.get(b"small") == SMALL_VALUE),
+    ("Put, 1 MiB", 15, lambda it: it.put(b"large", LARGE_VALUE)),
+    ("Get, 1 MiB", 50, lambda it: it.get(b"large") == LARGE_VALUE),
+    ("Commit, 100 regions", 50, lambda it: it.commit(dict.fromkeys(REGION_KEYS, SMALL_VALUE))),
+    ("Scan, 200,000 rows", 3, lambda it: len(list(it.scan(b"row/"))) == SCAN_ROW_COUNT),
+]
+
+
+def compare_clients(client: Client, stub_client: StubClient) -> None:
+    for start in range(0, SCAN_ROW_COUNT, 5000):
+        client.commit(
+            {b"row/%010d" % index: os.urandom(256) for index in range(start, start + 5000)}
+        )
+    print("| Median of each round, in ms | Client | Stubs |")
+    for name, repeat_count, run_operation in OPERATIONS:
+        medians: list[list[str]] = [[], []]
+        for _ in range(ROUND_COUNT):
+            durations: list[list[float]] = [[], []]
+            for index in [0, 1] * repeat_count:
+                start_time = time.perf_counter()
+                assert run_operation((client, stub_client)[index]), f"{name}: wrong result"
+                durations[index].append((time.perf_counter() - start_time) * 1000)
+            for index in (0, 1):
+                medians[index].append(f"{statistics.median(durations[index]):.3g}")
+        print(f"| {name} | {', '.join(medians[0])} | {', '.join(medians[1])} |")
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory)) as cluster:
+        address = cluster.stores["store-1"]
+        options = [("grpc.enable_http_proxy", 0)]
+        with (
+            Client(address, timeout=TIMEOUT_S) as client,
+            grpc.insecure_channel(address, options) as channel,
+        ):
+            compare_clients(client, StubClient(torpor_pb2_grpc.TorporStub(channel)))
+
+
+if __name__ == "__main__":
+    main()

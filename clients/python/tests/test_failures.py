@@ -1,0 +1,176 @@
+"""Killed and paused stores, and responses that are lost after a commit."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+import torpor
+from local_cluster import TIMEOUT_S
+from torpor.v1 import torpor_pb2_grpc
+
+
+def increment_counter(txn, key):
+    count = int(txn.get(key) or 0) + 1
+    txn.put(key, str(count))
+    return count
+
+
+@pytest.mark.parametrize(("fault", "repair"), [("kill", "start"), ("pause", "resume")])
+def test_transactions_scans_and_feeds_outlast_each_store(cluster, client, prefix, fault, repair):
+    """Every store fails in turn, so the one that the client uses does."""
+    counter_key, row_prefix = prefix + b"counter", prefix + b"row/"
+    row_keys = [row_prefix + b"%d" % index for index in range(4)]
+    client.commit(dict.fromkeys(row_keys, ""))
+    rows = client.scan(row_prefix, page_size=1)
+    assert next(rows).key == row_keys[0]
+    feed_name = f"counter-{fault}"
+    client.create_feed(feed_name, [counter_key])
+    feeds = [client.subscribe([counter_key]), client.consume_feed(feed_name)]
+    counts, feed_counts, stop_event = [], [[], []], threading.Event()
+
+    def write_counts():
+        while not stop_event.is_set():
+            counts.append(client.run_transaction(lambda txn: increment_counter(txn, counter_key)))
+
+    def read_counts(index):
+        for batch in feeds[index]:
+            feed_counts[index] += [int(txn.changes[0].value) for txn in batch.transactions]
+            if index == 1:
+                feeds[index].acknowledge()
+
+    def wait_for_feeds(count):
+        deadline = time.monotonic() + TIMEOUT_S
+        while min(map(len, feed_counts)) < count:
+            for task in tasks:
+                if task.done():
+                    task.result()
+            assert time.monotonic() < deadline, f"the feeds have not reached count {count}"
+            time.sleep(0.02)
+
+    with ThreadPoolExecutor(4) as pool, feeds[0], feeds[1], contextlib.ExitStack() as cleanup:
+        cleanup.callback(stop_event.set)
+        writers = [pool.submit(write_counts) for _ in range(2)]
+        tasks = [*writers, pool.submit(read_counts, 0), pool.submit(read_counts, 1)]
+        for store_name, row_key in zip(cluster.stores, row_keys[1:], strict=True):
+            wait_for_feeds(len(counts) + 5)
+            cluster.run_command(fault, store_name)
+            try:
+                assert next(rows).key == row_key
+                wait_for_feeds(len(counts) + 5)
+            finally:
+                cluster.run_command(repair, store_name)
+        stop_event.set()
+        for writer in writers:
+            writer.result()
+        wait_for_feeds(len(counts))
+    expected_counts = list(range(1, int(client.get(counter_key)) + 1))
+    assert sorted(counts) == feed_counts[0] == feed_counts[1] == expected_counts
+    client.drop_feed(feed_name)
+
+
+class LossyProxy(torpor_pb2_grpc.TorporServicer):
+    """Forwards calls to a store. Each item of `commit_faults` replaces one commit's response."""
+
+    def __init__(self, stub):
+        self.stub = stub
+        self.commit_faults = []
+        self.txn_ids = []
+        self.feed_call_count = 0
+
+    def MultiGet(self, request, context):
+        return self.stub.MultiGet(request, timeout=TIMEOUT_S)
+
+    def Commit(self, request, context):
+        self.txn_ids.append(request.identity.id)
+        fault = self.commit_faults.pop(0) if self.commit_faults else None
+        if fault not in (None, "lost"):
+            context.set_trailing_metadata([("torpor-error-code", fault)])
+            context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, fault)
+        response = self.stub.Commit(request, timeout=TIMEOUT_S)
+        if fault == "lost":
+            context.abort(grpc.StatusCode.UNAVAILABLE, "the response is lost")
+        return response
+
+    def Feed(self, request, context):
+        """Breaks the first call between a transaction and its checkpoint."""
+        self.feed_call_count += 1
+        for response in self.stub.Feed(request, timeout=TIMEOUT_S):
+            for event in response.events:
+                yield type(response)(events=[event])
+                if event.HasField("txn") and self.feed_call_count == 1:
+                    context.abort(grpc.StatusCode.UNAVAILABLE, "the stream is broken")
+
+
+@pytest.fixture
+def proxy(cluster):
+    address = cluster.stores["store-1"]
+    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+        proxy = LossyProxy(torpor_pb2_grpc.TorporStub(channel))
+        server = grpc.server(ThreadPoolExecutor(8))
+        torpor_pb2_grpc.add_TorporServicer_to_server(proxy, server)
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        with torpor.Client(f"127.0.0.1:{port}", timeout=TIMEOUT_S) as proxy.client:
+            yield proxy
+        server.stop(None).wait()
+
+
+def test_lost_response_resends_the_same_id(client, proxy, prefix):
+    proxy.commit_faults = ["lost", "overloaded", "lost"]
+    assert proxy.client.run_transaction(lambda txn: increment_counter(txn, prefix)) == 1
+    assert len(proxy.txn_ids) >= 4 and len(set(proxy.txn_ids)) == 1
+    assert client.get(prefix) == b"1"
+
+
+def test_refusal_after_a_lost_response_is_an_unknown_outcome(client, proxy, prefix):
+    proxy.commit_faults = ["lost", "disk_full", "disk_full"]
+    with pytest.raises(torpor.OutcomeUnknownError) as raised:
+        proxy.client.put(prefix, "first")
+    with pytest.raises(torpor.OutcomeUnknownError):
+        proxy.client.resend_commit(raised.value.request)
+    first_ts = client.resend_commit(raised.value.request).commit_ts
+    client.put(prefix, "second")
+    assert client.resend_commit(raised.value.request).commit_ts == first_ts
+    assert client.get(prefix) == b"second"
+
+
+def test_refusal_of_the_first_attempt_keeps_its_code(proxy, prefix):
+    proxy.commit_faults = ["disk_full", "code_of_a_later_version"]
+    with pytest.raises(torpor.DiskFullError):
+        proxy.client.put(prefix, "")
+    with pytest.raises(torpor.TorporError) as raised:
+        proxy.client.put(prefix, "")
+    assert raised.value.code == "code_of_a_later_version"
+
+
+def test_events_after_the_last_checkpoint_are_delivered_once(client, proxy, prefix):
+    commit_timestamps = [client.put(prefix, str(index)) for index in range(4)]
+    feed = proxy.client.subscribe(
+        [prefix], after=commit_timestamps[0], until_ts=commit_timestamps[-1]
+    )
+    assert [txn.commit_ts for it in feed for txn in it.transactions] == commit_timestamps[1:]
+    assert proxy.feed_call_count == 2
+
+
+def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefix):
+    commit_ts = client.put(prefix, "value")
+    with torpor.Client(cluster.stores["store-1"], timeout=0.5) as single_store_client:
+        feed = single_store_client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts)
+        cluster.run_command("kill", "store-1")
+        try:
+            with pytest.raises(torpor.UnavailableError, match=cluster.stores["store-1"]):
+                single_store_client.get(prefix)
+            with pytest.raises(torpor.OutcomeUnknownError):
+                single_store_client.put(prefix, "value")
+            with pytest.raises(torpor.UnavailableError):
+                next(feed)
+        finally:
+            cluster.run_command("start", "store-1")
+        deadline, transactions = time.monotonic() + TIMEOUT_S, []
+        while not transactions and time.monotonic() < deadline:
+            with contextlib.suppress(torpor.UnavailableError):
+                transactions += next(feed).transactions
+        assert [txn.commit_ts for txn in transactions] == [commit_ts]

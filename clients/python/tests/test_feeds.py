@@ -1,0 +1,68 @@
+"""Plain and named feeds against a healthy cluster."""
+
+import threading
+
+import pytest
+import torpor
+from torpor import Change, Row
+
+
+def collect_commit_timestamps(feed):
+    return [txn.commit_ts for batch in feed for txn in batch.transactions]
+
+
+def read_until(feed, commit_ts):
+    """Returns the batches up to the first one that resolves `commit_ts`."""
+    batches = [next(feed)]
+    while (batches[-1].resolved_ts or 0) < commit_ts:
+        batches.append(next(feed))
+    return batches
+
+
+def test_feed_starts_during_subscribe_and_resumes_from_a_checkpoint(client, prefix):
+    initial_ts = client.put(prefix, "initial")
+    options = {"initial_scan": True, "old_values": True, "skip_origins": ["replay"]}
+    with client.subscribe([prefix], **options) as feed:
+        client.put(prefix + b"skipped", "", origin="replay")
+        commit_ts = client.commit({prefix: None, prefix + b"a": ""}, origin="app").commit_ts
+        batches = read_until(feed, commit_ts)
+    assert [row for batch in batches for row in batch.rows] == [Row(prefix, b"initial", initial_ts)]
+    [txn] = [txn for batch in batches for txn in batch.transactions]
+    assert txn.changes == [Change(prefix, None, b"initial"), Change(prefix + b"a", b"", None)]
+    assert (txn.commit_ts, txn.origin) == (commit_ts, b"app")
+
+    last_ts = client.put(prefix, "last")
+    feed = client.subscribe([prefix], after=batches[-1].checkpoint, until_ts=last_ts)
+    assert collect_commit_timestamps(feed) == [last_ts]
+
+
+def test_close_from_another_thread_ends_the_iteration(client, prefix):
+    feed = client.subscribe(ranges=[(prefix, prefix + b"z")])
+    next(feed)
+    threading.Timer(0.1, feed.close).start()
+    assert collect_commit_timestamps(feed) == []
+
+
+def test_named_feed_resumes_at_the_acknowledged_checkpoint(client, prefix):
+    for _ in range(2):
+        client.create_feed("orders", [prefix], retain=600)
+    first_ts = client.put(prefix, "acknowledged")
+    with client.consume_feed("orders") as first_consumer:
+        read_until(first_consumer, first_ts)
+        first_consumer.acknowledge()
+        second_ts = client.put(prefix, "only received")
+        read_until(first_consumer, second_ts)
+
+        second_consumer = client.consume_feed("orders", until_ts=second_ts)
+        assert collect_commit_timestamps(second_consumer) == [second_ts]
+        with pytest.raises(torpor.FencedError):
+            first_consumer.acknowledge()
+        with pytest.raises(torpor.FencedError):
+            list(first_consumer)
+
+    client.seek_feed("orders", first_ts - 1)
+    third_consumer = client.consume_feed("orders", shard=0, until_ts=second_ts)
+    assert collect_commit_timestamps(third_consumer) == [first_ts, second_ts]
+    assert "orders" in [feed.name for feed in client.list_feeds()]
+    client.drop_feed("orders")
+    assert "orders" not in [feed.name for feed in client.list_feeds()]
