@@ -79,6 +79,25 @@ Three defects were in the suite itself:
 - **SIGSTOP returns before the threads stop**, so a paused store could have served a read inside its declared outage.
   This was found by review, not by a failure. The suite now waits until every thread is stopped.
 
+## Independent check of two corrections
+
+A model that had written neither correction read both, with the code before them, the directory's paging and Porcupine's
+timeout handling. It did not run the suite. **Both are at least as strict as what they replaced.**
+
+- **All pages of routes.** A page is contiguous, the next one starts at its end, and a page that would start with a clipped
+  region is an error, which keeps the previous complete set. Before, a key past the first page had no voters. It then
+  counted as having no majority, which forbade correct answers, but also exempted it from the wait for its resolved
+  timestamp and from the reads of a damaged store. Only the false violation is gone, and those checks now cover it. Routes
+  can still be stale while refreshes fail, as before.
+- **The proposed order above 12 concurrent operations.** Each operation is narrowed to a distinct instant inside its own
+  interval, and Porcupine still checks the result. A pass is therefore a linearization of the original chunk, whatever the
+  timestamps say. If the order does not fit or does not pass, the full search runs for 2 s, and both `Illegal` and `Unknown`
+  are violations. The shorter chunks are still cut only at an operation that overlaps no other. So every history that is
+  not linearizable still fails, and only a former timeout can now pass. The test
+  `stale_read_fails_among_many_concurrent_writes` covers the branch. One comment was wrong: that search decides more than the
+  message, since it can find another valid order. A chunk that is linearizable only against its timestamps can thus fail
+  this checker on a slow machine and pass on a fast one. That is never a false pass. The comment is corrected.
+
 ## Does it catch bugs?
 
 `check/tests.rs` shows each checker rejecting an altered history. In addition, each of these changes was made to the

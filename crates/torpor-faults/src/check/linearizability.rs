@@ -16,7 +16,7 @@ use crate::history::{Expected, Freshness, Reply, Target, Timestamp};
 /// Porcupine's memory is quadratic in the operation count, so a history is checked in chunks.
 const MIN_CHUNK_LENGTH: usize = 100;
 const MAX_SEARCHED_CONCURRENCY: usize = 12;
-/// Applies only after the proposed order has failed, so it decides no more than the message.
+/// Limits the search for another order after the proposed one has failed. A timeout is a violation.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Value = Option<String>;
