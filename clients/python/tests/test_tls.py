@@ -1,0 +1,50 @@
+"""Client certificates against a cluster with TLS."""
+
+import shutil
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import torpor
+from local_cluster import LocalCluster, run_torpor
+
+
+@pytest.fixture(scope="module")
+def tls_cluster():
+    with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name), "--tls") as cluster:
+        yield cluster
+
+
+def test_role_and_prefix_of_the_certificate_apply(tls_cluster, tmp_path):
+    options = ["--ca", tls_cluster.directory / "tls/ca", "--role=read-only", "--prefix=public/"]
+    run_torpor("cert", "client", tmp_path / "reader", *options)
+    with (
+        tls_cluster.create_client(tls_cluster.directory / "tls/admin") as admin,
+        tls_cluster.create_client(tmp_path / "reader") as reader,
+        reader.subscribe(["public/"]) as feed,
+    ):
+        commit_ts = admin.put("public/key", "value")
+        assert reader.get("public/key") == b"value"
+        assert next(txn for batch in feed for txn in batch.transactions).commit_ts == commit_ts
+        with pytest.raises(torpor.PermissionDeniedError):
+            reader.get("private/key")
+        with pytest.raises(torpor.PermissionDeniedError):
+            reader.put("public/key", "other")
+
+
+def test_foreign_certificate_fails_until_it_is_replaced(tls_cluster, tmp_path):
+    tls_directory = tmp_path / "client"
+    run_torpor("cert", "ca", tmp_path / "ca")
+    run_torpor("cert", "client", tls_directory, "--ca", tmp_path / "ca", "--role=admin")
+    for directory in (None, tls_directory):
+        client = tls_cluster.create_client(directory, timeout=1)
+        with client, pytest.raises(torpor.UnavailableError):
+            client.get("absent")
+    with tls_cluster.create_client(tls_directory) as client, ThreadPoolExecutor() as pool:
+        read = pool.submit(client.get, "absent")
+        time.sleep(0.2)
+        assert not read.done()
+        shutil.copytree(tls_cluster.directory / "tls/admin", tls_directory, dirs_exist_ok=True)
+        assert read.result() is None
