@@ -130,6 +130,8 @@ impl RegionState {
         self.range_epoch = self.descriptor.epoch;
         self.summary.written_bytes = self.get_estimated_bytes() / 2;
         self.summary.measured_bytes = 0;
+        // A merge adds the counts, so repeated splits and merges would otherwise double them.
+        self.summary.deleted_key_count /= 2;
         let mut child = self.clone();
         child.descriptor.id = child_id;
         child.descriptor.range.start = key.clone();
