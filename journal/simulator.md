@@ -24,12 +24,21 @@ on 28 threads of a shared, overloaded 32-core machine.
 A seed reproduces only at the commit where it failed, so this list names scenarios. Those marked
 *script* have a test in `crates/torpor-sim/tests/`. The others are covered only by random seeds.
 
-### Wrong answers
+### Wrong answers, lost replicas and crashes
 
 1. **A feed skipped writes after a split** (P3, 150 of 500 seeds). Until both sides had reported, the
    directory served the parent's old epoch with a clipped range. The consumer took it for a region,
    and published resolved timestamps for keys whose writes it never received. The directory now ends a
    page before such a fragment.
+
+Two more appeared only in a run of 6,000 seeds:
+
+- **A split destroyed a live voter** (1 seed, seen as a failed recovery). A replica that applied a
+  split late announced the child to the parent's current leader, whose replica ID came from a later
+  move. That store took the higher ID as proof that its own replica of the child had been removed,
+  and deleted it for good. The announcement now goes only to a replica of the child.
+- **The size estimate overflowed** (5 seeds, of which 4 were traced to it). Both sides of a split kept
+  the whole count of deleted keys, and a merge added them.
 
 With fixed regions, no seed gave a wrong answer.
 

@@ -7,7 +7,7 @@ mod transfer;
 
 use smallvec::SmallVec;
 use torpor_proto::message::RegionBody;
-use torpor_proto::region::{RegionAction, RegionCommand};
+use torpor_proto::region::{Peer, RegionAction, RegionCommand};
 use torpor_proto::{LogIndex, MonotonicTime, ReplicaId, codec};
 
 pub(crate) use self::merge::MergeQuery;
@@ -179,12 +179,18 @@ impl Replica {
         context.coverage.add(&state.descriptor.range);
         context.checkpoints.handoff_count += 1;
         let child = state.descriptor.id;
+        // The parent's leader can be a replica that was added after this split. Its ID means nothing
+        // in the child, and a message to it would remove the child's real replica on that store.
+        let is_child_peer =
+            |leader: &Peer| state.descriptor.list_peers().any(|peer| peer == *leader);
+        let leader =
+            self.find_leader().filter(|leader| leader.replica != self.id && is_child_peer(leader));
         let handoff = Handoff {
             parent: self.get_region_id(),
             record: RegionRecord::for_new_region(self.id, state),
             resolved_ts: self.resolved_ts,
             is_leader,
-            leader: self.find_leader().filter(|leader| leader.replica != self.id),
+            leader,
         };
         context.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
     }
