@@ -4,6 +4,7 @@ pub mod bulk;
 pub mod corners;
 pub mod demo;
 pub mod failover;
+pub mod feed;
 pub mod grow;
 pub mod idle;
 pub mod membership;

@@ -77,16 +77,28 @@ pub(super) async fn run_phases<T>(
     on_progress: ProgressCallback,
     operation: impl AsyncFnOnce(&mut Experiment<'_>) -> Result<T>,
 ) -> Result<PhasedReport<T>> {
+    let operation = async |experiment: &mut Experiment<'_>, ()| operation(experiment).await;
+    run_prepared_phases(plan, on_progress, async |_| Ok(()), operation).await
+}
+
+/// Runs `prepare` between the preload and the warm-up, and passes its result to `operation`.
+pub(super) async fn run_prepared_phases<P, T>(
+    plan: &PhasePlan,
+    on_progress: ProgressCallback,
+    prepare: impl AsyncFnOnce(&Client) -> Result<P>,
+    operation: impl AsyncFnOnce(&mut Experiment<'_>, P) -> Result<T>,
+) -> Result<PhasedReport<T>> {
     let PhasePlan { shape, options, warm_up, operation_timeout } = plan;
     options.validate()?;
     let mut cluster = TemporaryCluster::start(shape, &on_progress).await?;
     let mut session = cluster.start_session(options.clone(), on_progress).await?;
-    let (client, load_start_time) = (cluster.connect().await?, Instant::now());
+    let client = cluster.connect().await?;
+    let (prepared, load_start_time) = (prepare(&client).await?, Instant::now());
     let operate = async {
         sleep(*warm_up).await;
         let (cluster, session, start_time) = (&mut cluster, &session, Instant::now());
         let mut experiment = Experiment { cluster, session, client, start_time, end_time: None };
-        let result = timeout(*operation_timeout, operation(&mut experiment)).await;
+        let result = timeout(*operation_timeout, operation(&mut experiment, prepared)).await;
         let end_time = experiment.end_time.unwrap_or_else(Instant::now) + COOL_DOWN;
         tokio::time::sleep_until(end_time.into()).await;
         session.stop_load();

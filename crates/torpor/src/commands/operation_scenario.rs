@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use torpor_bench::ProgressCallback;
-use torpor_bench::scenario::{PhasePlan, PhasedReport, grow, membership, overwrite, restart};
+use torpor_bench::scenario::{PhasePlan, PhasedReport, feed, grow, membership, overwrite, restart};
 
 use super::bench::WorkloadArgs;
 use super::scenario::ShapeArgs;
@@ -62,7 +62,35 @@ pub enum OperationScenario {
         #[command(flatten)]
         plan: PlanArgs,
     },
+    /// Replay the warm-up's writes through the Rust client, and through the Feed call across shards
+    #[command(mut_arg("warm_up", |arg| arg.default_value("60s")))]
+    #[command(mut_arg("rate", |arg| arg.default_value("110000").help(FEED_RATE_HELP)))]
+    FeedThroughput {
+        /// The number of shards, each with one Feed call
+        #[arg(long, value_name = "COUNT", default_value_t = 4)]
+        shards: u32,
+        #[command(flatten)]
+        plan: PlanArgs,
+    },
+    /// Let a feed hold much history in one region; report its latencies, a move and the replay
+    #[command(mut_arg("regions", |arg| arg.default_value("1000")))]
+    #[command(mut_arg("stores", |arg| arg.default_value("4")))]
+    FeedOutage {
+        /// The size of the history; the default is 100 times the default split size
+        #[arg(long, value_name = "SIZE", default_value = "4GB")]
+        history: ByteSize,
+        #[command(flatten)]
+        plan: PlanArgs,
+    },
+    /// Resume a feed that has missed the warm-up; report the rate, the memory and the load's latency
+    #[command(mut_arg("warm_up", |arg| arg.default_value("5m")))]
+    #[command(mut_arg("rate", |arg| arg.default_value("110000").help(FEED_RATE_HELP)))]
+    #[command(mut_arg("preload", |arg| arg.default_value("10GB")))]
+    FeedResume(PlanArgs),
 }
+
+const FEED_RATE_HELP: &str =
+    "Transactions plus reads per second; 3 in 11 are transactions in the Remora mix";
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
@@ -106,6 +134,19 @@ pub async fn run(scenario: OperationScenario) -> Result<()> {
             })
             .await
         }
+        OperationScenario::FeedThroughput { shards, plan } => {
+            plan.run_scenario(async |plan, progress| {
+                feed::run_throughput(plan, shards, progress).await
+            })
+            .await
+        }
+        OperationScenario::FeedOutage { history, plan } => {
+            plan.run_scenario(async |plan, progress| {
+                feed::run_outage(plan, history.0, progress).await
+            })
+            .await
+        }
+        OperationScenario::FeedResume(plan) => plan.run_scenario(feed::run_resume).await,
         OperationScenario::Remove(plan) => plan.run_scenario(membership::run_remove).await,
         OperationScenario::Expand { add, plan } => {
             plan.run_scenario(async |plan, progress| {

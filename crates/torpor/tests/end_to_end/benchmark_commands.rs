@@ -124,6 +124,8 @@ async fn operation_scenarios_finish_without_violations() {
         ("expand --stores 3 --add 1", &["moved_bytes", "minimum_bytes"]),
         ("restart --pause 0s", &["transactions"]),
         ("overwrite --duration 2s", &["transactions"]),
+        ("feed-outage --stores 4 --history 2MB", &["retained_bytes", "move_s"]),
+        ("feed-resume --preload 1MB", &["backlog_txns", "live_rate_multiple"]),
     ] {
         let line = format!("bench scenario {line} --warm-up 1s --rate 400");
         let report = run_scenario(&line).await.parse_json_object();
@@ -131,4 +133,12 @@ async fn operation_scenarios_finish_without_violations() {
         assert_positive(&report["during"], &["txn_p99_ms", "read_p99_ms"]);
         assert_eq!(report["violations"], 0, "{line}");
     }
+}
+
+#[tokio::test]
+async fn feed_throughput_scenario_replays_the_backlog_both_ways() {
+    let line = "bench scenario feed-throughput --warm-up 2s --rate 400";
+    let report = run_scenario(line).await.parse_json_object();
+    assert_positive(&report["rust_client"], &["txn_per_s"]);
+    assert_positive(&report["grpc"], &["txn_per_s"]);
 }

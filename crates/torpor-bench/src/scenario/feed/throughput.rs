@@ -1,0 +1,88 @@
+//! The highest rate of a consumer: it replays a backlog, so that the writers do not limit it.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use torpor_api::v1::feed_event::Event;
+use torpor_api::v1::torpor_client::TorporClient;
+use torpor_api::{MAX_MESSAGE_BYTES, v1};
+use torpor_client::{Client, CreateFeedOptions, FeedDefinition, NodeRole, Timestamp};
+
+use super::replay::{Backlog, Digest, DigestBuilder, Outage, ReplayFigures};
+use crate::scenario::phases::{Experiment, PhasePlan, PhasedReport, run_prepared_phases};
+use crate::session::ProgressCallback;
+
+const SHARDED_FEED_NAME: &str = "bench-shards";
+
+#[derive(Debug, Serialize)]
+pub struct ThroughputResult {
+    pub backlog_txns: u64,
+    pub rust_client: ReplayFigures,
+    pub shards: u32,
+    /// The sum over the shards, whose `Feed` calls are spread over the stores.
+    pub grpc: ReplayFigures,
+}
+
+/// The load of the warm-up is the backlog.
+pub async fn run_throughput(
+    plan: &PhasePlan,
+    shard_count: u32,
+    on_progress: ProgressCallback,
+) -> Result<PhasedReport<ThroughputResult>> {
+    let operation = async |experiment: &mut Experiment<'_>, outage: Outage| {
+        let Experiment { session, client, .. } = experiment;
+        session.stop_load();
+        let backlog = outage.finish(client).await?;
+        session.show_stage("Replaying through the Rust client");
+        let rust_client = backlog.replay_feed(client).await?;
+        session.show_stage("Replaying through the Feed call");
+        let grpc = replay_shards(client, &backlog, shard_count).await?;
+        let backlog_txns = backlog.digest.txn_count;
+        Ok(ThroughputResult { backlog_txns, rust_client, shards: shard_count, grpc })
+    };
+    run_prepared_phases(plan, on_progress, Outage::start, operation).await
+}
+
+async fn replay_shards(
+    client: &Client,
+    backlog: &Backlog,
+    shard_count: u32,
+) -> Result<ReplayFigures> {
+    let definition = FeedDefinition { shard_count, ..FeedDefinition::default() };
+    let options =
+        CreateFeedOptions { definition, start_ts: Some(backlog.start_ts), allows_existing: false };
+    client.create_feed(SHARDED_FEED_NAME, options).await?;
+    let (topology, start_time) = (client.get_topology(), Instant::now());
+    let stores = topology.nodes.iter().filter(|node| node.role == NodeRole::Store);
+    let tasks = (0..shard_count).zip(stores.cycle()).map(|(shard_index, store)| {
+        tokio::spawn(digest_shard(store.addresses.client.clone(), shard_index, backlog.end_ts))
+    });
+    let mut digest = Digest::default();
+    for task in Vec::from_iter(tasks) {
+        digest = digest.merge(task.await??);
+    }
+    backlog.check_replay(digest, start_time)
+}
+
+async fn digest_shard(address: String, shard_index: u32, end_ts: Timestamp) -> Result<Digest> {
+    let stub = TorporClient::connect(format!("http://{address}")).await?;
+    let request = v1::FeedRequest {
+        name: SHARDED_FEED_NAME.into(),
+        shard: Some(shard_index),
+        until_ts: end_ts.0,
+        ..v1::FeedRequest::default()
+    };
+    let mut stream =
+        stub.max_decoding_message_size(MAX_MESSAGE_BYTES).feed(request).await?.into_inner();
+    let mut builder = DigestBuilder::new(end_ts);
+    while let Some(response) = stream.message().await? {
+        for event in response.events {
+            if let Event::Txn(txn) = event.event.context("a feed event has no kind")? {
+                let changes = txn.changes.iter().map(|it| (&it.key[..], it.value.as_deref()));
+                builder.add_txn(Timestamp(txn.commit_ts), changes)?;
+            }
+        }
+    }
+    Ok(builder.digest)
+}
