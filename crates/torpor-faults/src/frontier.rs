@@ -39,7 +39,7 @@ impl<'a> KeyFrontier<'a> {
                 let members = (0..self.keys.len()).filter(|&i| self.key_groups[i] == Some(*group));
                 members.map(|index| (index, *ts)).collect()
             }
-            FeedEvent::Txn { .. } | FeedEvent::Resolved(_) => Vec::new(),
+            _ => Vec::new(),
         }
     }
 }

@@ -186,6 +186,25 @@ pub enum FeedEvent {
         group: u64,
         ts: Timestamp,
     },
+    /// Follows a `Txn`: the previous value of each of its keys.
+    OldValues(Vec<(String, Option<String>)>),
+    /// A shard of a named feed starts at this stored checkpoint.
+    Attached(Timestamp),
+    /// Precedes the acknowledgements of a timestamp.
+    Acknowledging(Timestamp),
+    /// Every shard has confirmed this acknowledgement.
+    Acknowledged(Timestamp),
+    /// The answer to an acknowledgement of a consumer that has been replaced.
+    StaleAcknowledgement {
+        is_fenced: bool,
+    },
+}
+
+impl FeedEvent {
+    /// Returns whether this is a transaction of another client of the cluster.
+    pub fn is_foreign_txn(&self) -> bool {
+        matches!(self, Self::Txn { txn: None, changes, .. } if changes.is_empty())
+    }
 }
 
 /// What must not be served while a fault lasts.

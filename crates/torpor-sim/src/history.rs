@@ -137,6 +137,8 @@ pub(crate) struct SubscriptionRecord {
     /// Not empty.
     pub ranges: Vec<KeyRange>,
     pub is_ordered: bool,
+    /// A named feed holds its history, so it may never fail.
+    pub is_named: bool,
     /// The consumer reads without a break, so a lag is the cluster's and not its own.
     pub is_eager: bool,
     pub started: VirtualTime,

@@ -33,6 +33,11 @@ pub fn check_feeds(records: &[Record], ledger: &Ledger, report: &mut Report) {
                 *subscription = Some(Subscription::new(ledger, *from_ts, *is_ordered));
             }
             FeedEvent::Txn { .. } => report.add_count("feed transactions"),
+            FeedEvent::OldValues(_) => report.add_count("feed transactions with old values"),
+            FeedEvent::Attached(_)
+            | FeedEvent::Acknowledging(_)
+            | FeedEvent::Acknowledged(_)
+            | FeedEvent::StaleAcknowledgement { .. } => {}
             _ => report.add_count("feed resolved events"),
         }
         if let Some(Err(error)) = subscription.as_mut().map(|state| state.check_event(event)) {
@@ -98,8 +103,21 @@ impl<'a> Subscription<'a> {
                     self.check_change(key, (*commit_ts, txn, value.as_deref()))
                 })
             }
+            FeedEvent::OldValues(old_values) => old_values
+                .iter()
+                .try_for_each(|(key, value)| self.check_old_value(key, value.as_deref())),
             _ => Ok(()),
         }
+    }
+
+    /// `key` is in the transaction that was delivered last.
+    fn check_old_value(&self, key: &str, old_value: Option<&str>) -> Result<()> {
+        let index =
+            self.ledger.find_key_index(key).with_context(|| format!("no client wrote {key}"))?;
+        let previous_index = self.next_version_indexes[index].checked_sub(2);
+        let expected = previous_index.and_then(|it| self.ledger.versions[index][it].value);
+        ensure!(old_value == expected, "the old value of {key} is {expected:?}");
+        Ok(())
     }
 
     fn check_change(&mut self, key: &str, change: (Timestamp, u64, Option<&str>)) -> Result<()> {

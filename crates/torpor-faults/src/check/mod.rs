@@ -4,6 +4,7 @@ mod feed;
 mod lag;
 mod ledger;
 mod linearizability;
+mod named_feed;
 mod outage;
 mod serializability;
 #[cfg(test)]
@@ -100,6 +101,7 @@ pub fn check_history(records: &[Record], lag_limit: Option<Duration>) -> Result<
     let points = serializability::check_strict_serializability(&ledger, &mut report);
     linearizability::check_linearizability(&ledger, &points, &mut report);
     feed::check_feeds(records, &ledger, &mut report);
+    named_feed::check_named_feeds(records, &mut report);
     outage::check_outages(records, &ledger, &mut report);
     lag::check_lag(records, keys, lag_limit, &mut report);
     Ok(report)

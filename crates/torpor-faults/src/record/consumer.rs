@@ -11,6 +11,7 @@ use torpor_api::v1::{self, Delivery, feed_event, feed_request};
 use torpor_client::{self as api, FeedOptions, FeedStart};
 
 use super::keys::{decode_span, decode_text, encode_span};
+use super::named_consumer::NAMED_CONSUMER;
 use super::{Recording, connect_client};
 use crate::frontier::KeyFrontier;
 use crate::history::{Event, FeedEvent, Timestamp};
@@ -37,9 +38,9 @@ pub struct ConsumerProgress {
 }
 
 pub struct Consumer {
-    recording: Arc<Recording>,
+    pub(super) recording: Arc<Recording>,
     options: ConsumerOptions,
-    checkpoint: Option<String>,
+    pub(super) checkpoint: Option<String>,
     pub progress: Arc<Mutex<ConsumerProgress>>,
 }
 
@@ -70,6 +71,9 @@ impl Consumer {
     }
 
     async fn consume_feed(&mut self) -> Result<()> {
+        if self.options.name == NAMED_CONSUMER {
+            return self.consume_named_feed().await;
+        }
         let recording = self.recording.clone();
         let mut frontier = KeyFrontier::new(&recording.key_space.keys);
         let from_ts = self.progress.lock().resolved_ts;
@@ -164,7 +168,7 @@ impl Consumer {
         }
     }
 
-    fn convert_txn<'a>(
+    pub(super) fn convert_txn<'a>(
         &self,
         id: &[u8],
         commit_ts: Timestamp,
@@ -178,8 +182,7 @@ impl Consumer {
     }
 
     fn record_event(&self, frontier: &mut KeyFrontier<'_>, event: FeedEvent) {
-        if matches!(&event, FeedEvent::Txn { txn: None, changes, .. } if changes.is_empty()) {
-            // Another client of the cluster wrote it.
+        if event.is_foreign_txn() {
             return;
         }
         let mut progress = self.progress.lock();

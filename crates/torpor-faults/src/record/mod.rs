@@ -3,6 +3,7 @@
 mod consumer;
 mod grpc_client;
 mod keys;
+mod named_consumer;
 mod rust_client;
 mod workload;
 
@@ -26,6 +27,7 @@ pub(crate) use self::consumer::MONITOR_PREFIX;
 use self::consumer::{Consumer, ConsumerOptions, ConsumerProgress};
 use self::grpc_client::{GrpcCall, Stub};
 use self::keys::{KeySpace, encode_span};
+use self::named_consumer::NAMED_CONSUMER;
 use self::workload::WorkloadClient;
 use crate::history::{
     Commit, Event, Freshness, HistoryWriter, Read, ReadResult, Reply, Request, Row, Target,
@@ -106,6 +108,7 @@ impl Recorder {
             next_number: AtomicU64::new(1),
         });
         recording.history.append(Event::Begin { keys: recording.key_space.keys.clone() });
+        recording.create_named_feed().await?;
 
         let mut recorder = Self {
             recording: recording.clone(),
@@ -138,6 +141,7 @@ impl Recorder {
         for (name, is_grpc, delivery) in [
             ("rust-ordered", false, Delivery::Ordered),
             ("rust-per-region", false, Delivery::PerRegion),
+            (NAMED_CONSUMER, false, Delivery::Ordered),
             ("grpc-ordered", true, Delivery::Ordered),
             ("grpc-per-region", true, Delivery::PerRegion),
             ("grpc-compact", true, Delivery::PerRegionCompact),
@@ -202,6 +206,7 @@ impl Recorder {
         };
         wait_until("every consumer reaches the end", timeout, check_consumers).await?;
         self.background_tasks.shutdown().await;
+        recording.clients[0].with_timeout(timeout).drop_feed(&recording.get_feed_name()).await?;
         recording.history.append(Event::End { final_ts });
         recording.history.flush()
     }

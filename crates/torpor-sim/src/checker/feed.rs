@@ -62,7 +62,7 @@ fn check_subscription(
     Ok(())
 }
 
-/// A feed may fail only by falling behind the retention.
+/// Only an unnamed feed may fail, and only by falling behind the retention.
 fn check_ending(
     config: &ClusterConfig,
     history: &History,
@@ -80,7 +80,7 @@ fn check_ending(
     let may_be_collected = end_time - resolved_time >= config.settings.history_retention
         || (config.settings.history_retention < MAX_CLOCK_LEAD
             && (NodeSet::MEMBERS - correct_clocks).count_nodes() > 1);
-    if matches!(error, Error::TooOld(_)) && may_be_collected {
+    if matches!(error, Error::TooOld(_)) && may_be_collected && !subscription.is_named {
         return Ok(());
     }
     let message = format!(

@@ -43,7 +43,7 @@ impl Consumers {
             let stores = cluster.get_stores().to_vec();
             let nodes = if random.draw_bool(25) { &stores } else { clients };
             let region_count = cluster.environment.config.region_count;
-            let options = ConsumerOptions {
+            let mut options = ConsumerOptions {
                 ranges: if random.draw_bool(50) {
                     draw_ranges(&mut random, region_count)
                 } else {
@@ -54,6 +54,7 @@ impl Consumers {
                 ..ConsumerOptions::default()
             };
             let death_percent = random.choose(&[0, 2, 10]);
+            options.feed_name = (options.is_ordered && death_percent == 10).then_some("billing");
             consumers.push(Consumer {
                 node: random.choose(nodes),
                 options,

@@ -6,8 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::named_feed::FeedDefinition;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
-use torpor_routing::{Delivery, FeedEvent, FeedOptions, FeedStart, Network};
+use torpor_routing::{
+    CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, NamedShard, Network,
+};
 
 use super::Session;
 use crate::history::{FeedRecord, Recorder, SubscriptionRecord};
@@ -21,6 +24,9 @@ pub struct ConsumerOptions {
     pub processing_duration: Duration,
     /// Where the consumer starts, and keeps its checkpoint.
     pub progress: FeedProgress,
+    /// Consumes a named feed, which the first consumer creates. It needs ordered delivery. Each
+    /// consumer starts at the stored checkpoint, and `progress` is the last confirmed one.
+    pub feed_name: Option<&'static str>,
 }
 
 /// The minimum resolved timestamp that a consumer has received. It outlives the consumer, and a
@@ -50,15 +56,14 @@ impl<N: Network> Session<N> {
         options: ConsumerOptions,
         end_ts: Timestamp,
     ) -> Result<(), Error> {
-        let ConsumerOptions { mut ranges, is_ordered, processing_duration, progress } = options;
-        let feed_options = FeedOptions {
-            ranges: ranges.clone(),
-            start: progress.get_resolved_ts().map_or(FeedStart::Now, FeedStart::After),
-            delivery: if is_ordered { Delivery::Ordered } else { Delivery::PerRegion },
-            ..FeedOptions::default()
-        };
-        let mut feed = self.router.subscribe(feed_options, self.timeout).await?;
-        let start_ts = progress.get_resolved_ts().unwrap_or(feed.get_start_ts());
+        let mut feed = self.open_feed(&options).await?;
+        let ConsumerOptions { mut ranges, is_ordered, processing_duration, progress, feed_name } =
+            options;
+        let (start_ts, previous_ts) = (feed.get_start_ts(), progress.get_resolved_ts());
+        assert!(
+            Some(start_ts) >= previous_ts,
+            "the feed starts at {start_ts:?}, below {previous_ts:?}"
+        );
         progress.0.set(Some(start_ts));
         if ranges.is_empty() {
             ranges.push(KeyRange::default());
@@ -69,7 +74,8 @@ impl<N: Network> Session<N> {
                 node: self.node,
                 ranges,
                 is_ordered,
-                is_eager: processing_duration.is_zero(),
+                is_named: feed_name.is_some(),
+                is_eager: processing_duration.is_zero() && feed_name.is_none(),
                 started: self.recorder.now.get(),
                 ended: None,
                 start_ts,
@@ -80,17 +86,39 @@ impl<N: Network> Session<N> {
         while progress.get_resolved_ts() < Some(end_ts) {
             let events =
                 feed.read_events().await.inspect_err(|error| subscription.record_error(error))?;
-            for event in events {
-                if let FeedEvent::Resolved(resolved_ts) = event {
-                    progress.0.set(Some(resolved_ts));
-                }
-                subscription.record_event(event);
+            events.into_iter().for_each(|event| subscription.record_event(event));
+            let checkpoint = feed.get_checkpoint(feed.get_resolved_ts());
+            if let Some(name) = feed_name {
+                self.router.acknowledge_feed(name, &checkpoint, self.timeout).await?;
             }
+            progress.0.set(Some(checkpoint.timestamp));
             if !processing_duration.is_zero() {
                 self.sleep(processing_duration).await;
             }
         }
         Ok(())
+    }
+
+    async fn open_feed(&self, options: &ConsumerOptions) -> Result<Feed<N>, Error> {
+        let (ranges, resolved_ts) = (options.ranges.clone(), options.progress.get_resolved_ts());
+        let Some(name) = options.feed_name else {
+            let feed_options = FeedOptions {
+                ranges,
+                start: resolved_ts.map_or(FeedStart::Now, FeedStart::After),
+                delivery: if options.is_ordered { Delivery::Ordered } else { Delivery::PerRegion },
+                ..FeedOptions::default()
+            };
+            return self.router.subscribe(feed_options, self.timeout).await;
+        };
+        if resolved_ts.is_none() {
+            let definition = FeedDefinition { ranges, ..FeedDefinition::default() };
+            let creation = CreateFeedOptions { definition, start_ts: None, allows_existing: true };
+            self.router.create_feed(name, creation, self.timeout).await?;
+        }
+        let named = Some(NamedShard { name: name.into(), shard_index: None });
+        let feed_options = FeedOptions { named, ..FeedOptions::default() };
+        let result = self.router.subscribe(feed_options, self.timeout).await;
+        result.inspect_err(|error| assert!(error.is_retryable(), "feed {name} is lost: {error}"))
     }
 }
 
