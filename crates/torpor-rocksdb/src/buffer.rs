@@ -40,6 +40,7 @@ pub struct WriteBuffer {
     region_records: Mutex<BTreeMap<RegionId, Vec<u8>>>,
     hasher: RandomState,
     memory_bytes: AtomicUsize,
+    min_commit_ts: AtomicU64,
     max_commit_ts: AtomicU64,
     max_first_try_ms: AtomicU64,
 }
@@ -129,6 +130,7 @@ impl WriteBuffer {
             region_records: Mutex::default(),
             hasher: RandomState::default(),
             memory_bytes: AtomicUsize::new(0),
+            min_commit_ts: AtomicU64::new(u64::MAX),
             max_commit_ts: AtomicU64::new(0),
             max_first_try_ms: AtomicU64::new(0),
         }
@@ -166,6 +168,11 @@ impl WriteBuffer {
 
     pub fn count_versions(&self) -> u64 {
         self.partitions.iter().map(|partition| read_sorted(partition).versions.len() as u64).sum()
+    }
+
+    /// Returns whether a batch whose insertion has ended can have a version in `(from, to]`.
+    pub fn may_have_versions(&self, from: Timestamp, to: Timestamp) -> bool {
+        from.0 < self.max_commit_ts.load(Relaxed) && self.min_commit_ts.load(Relaxed) <= to.0
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -214,6 +221,7 @@ impl WriteBuffer {
         }
         self.memory_bytes.fetch_add(added_bytes, Relaxed);
         let commit_timestamps = batch.writes.iter().map(|write| write.commit_ts.0);
+        self.min_commit_ts.fetch_min(commit_timestamps.clone().min().unwrap_or(u64::MAX), Relaxed);
         self.max_commit_ts.fetch_max(commit_timestamps.max().unwrap_or(0), Relaxed);
         let first_tries_ms = batch.retry_records.iter().map(|record| record.key.first_try_ms);
         self.max_first_try_ms.fetch_max(first_tries_ms.max().unwrap_or(0), Relaxed);

@@ -21,8 +21,8 @@ use crate::view::View;
 const MIN_WRITE_BYTES: usize = size_of::<CommittedWrite>() + size_of::<Mutation>();
 
 impl View<'_> {
-    /// Costs a step for each buffered version in `range`, two seeks for each group of the change
-    /// index in the page's interval, and a get for each version returned.
+    /// Costs a step for each version in `range` of a buffer that overlaps the interval, two seeks for
+    /// each group of the change index in the page's interval, and a get for each version returned.
     pub fn read_changes(
         &self,
         range: &KeyRange,
@@ -57,7 +57,7 @@ impl View<'_> {
                 }
             });
         }
-        for buffer in self.iterate_buffers() {
+        for buffer in self.iterate_buffers().filter(|buffer| buffer.may_have_versions(from, to)) {
             buffer.visit_versions(&bounds, |key, version| {
                 if shard == Shard::ALL
                     || shard.contains(decode_partition_hash(version).or_abort(directory))
@@ -105,7 +105,9 @@ impl View<'_> {
     /// Decodes the version that has exactly this key.
     fn read_version<T>(&self, key: &[u8], decode: impl Fn(&[u8]) -> T + Copy) -> Option<T> {
         let decode_exact = |found: &[u8], version: &[u8]| (found == key).then(|| decode(version));
+        let commit_ts = get_commit_ts(key);
         self.iterate_buffers()
+            .filter(|buffer| buffer.may_have_versions(commit_ts.previous(), commit_ts))
             .find_map(|buffer| buffer.find_version(key, decode_exact)?)
             .or_else(|| self.database.read_value(Family::Versions, key, decode))
     }

@@ -12,6 +12,9 @@ use crate::io::Token;
 
 /// The most regions in one task, so that a frame is not delayed by many small reads.
 pub(super) const MAX_CATCH_UP_REGIONS: usize = 1024;
+/// The most bytes of one task. A get from disk takes about 10 µs, or much more on a busy store, and
+/// a consumer that waits 500 ms for a frame asks the other replicas to read the same changes.
+const MAX_CATCH_UP_BYTES: usize = 512 << 10;
 
 /// One region's interval `(from, to]`, which is at or below its resolved timestamp.
 #[derive(Debug)]
@@ -53,8 +56,11 @@ impl CatchUp {
             dropped: Vec::new(),
             has_more: false,
         };
-        let mut reader =
-            Reader { engine, selection: &self.selection, remaining_bytes: self.byte_limit };
+        let mut reader = Reader {
+            engine,
+            selection: &self.selection,
+            remaining_bytes: self.byte_limit.min(MAX_CATCH_UP_BYTES),
+        };
         for interval in self.intervals {
             if reader.remaining_bytes == 0 {
                 result.has_more = true;

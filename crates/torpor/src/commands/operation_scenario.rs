@@ -76,8 +76,8 @@ pub enum OperationScenario {
     #[command(mut_arg("regions", |arg| arg.default_value("1000")))]
     #[command(mut_arg("stores", |arg| arg.default_value("4")))]
     FeedOutage {
-        /// The size of the history; the default is 100 times the default split size
-        #[arg(long, value_name = "SIZE", default_value = "4GB")]
+        /// The size of the history; by default one key gets 100 times the default split size
+        #[arg(long, value_name = "SIZE", default_value = "8GB")]
         history: ByteSize,
         #[command(flatten)]
         plan: PlanArgs,

@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::Serialize;
 use torpor_client::{
-    Client, ClientConfig, ClusterChange, Key, KeyRange, Mutation, NodeRole, ScanOptions, Setting,
+    Client, ClientConfig, ClusterChange, Key, KeyRange, NodeRole, ScanOptions, Setting,
 };
 use torpor_local::ZONES;
 
@@ -21,9 +21,8 @@ use crate::workload::Values;
 
 const VALUE_BYTES: usize = 1000;
 const ROW_COUNT: u64 = 100;
-/// The row that every transaction writes.
 const HOT_ROW_INDEX: u64 = ROW_COUNT / 2;
-const CONCURRENT_WRITE_COUNT: usize = 128;
+const CONCURRENT_WRITE_COUNT: usize = 512;
 const PROBE_COUNT: usize = 300;
 /// Only the feed keeps the history for longer.
 const HISTORY_RETENTION: Duration = Duration::from_secs(30);
@@ -72,11 +71,11 @@ pub async fn run_outage(
         let Experiment { cluster, session, client, .. } = experiment;
         let rows = Rows::new(client.clone(), prefix);
         client.update_settings(vec![Setting::HistoryRetention(HISTORY_RETENTION)]).await?;
-        rows.write_txns(ROW_COUNT).await?;
+        rows.write_txns(2 * ROW_COUNT).await?;
         let without_history = rows.measure_latencies().await?;
         session.show_stage("Writing the history");
         let start_time = Instant::now();
-        rows.write_txns(history_bytes / (2 * VALUE_BYTES as u64)).await?;
+        rows.write_txns(history_bytes / VALUE_BYTES as u64).await?;
         let history_write_s = start_time.elapsed().as_secs_f64();
         let with_history = rows.measure_latencies().await?;
         let retained_bytes = Outage::measure_retained_bytes(client).await?;
@@ -113,14 +112,14 @@ impl Rows {
         format!("{}{row_index:04}", self.prefix).into()
     }
 
-    /// Writes the hot row, and the row that `txn_index` selects.
+    /// Every other transaction writes the hot row. Each has one key, so that a split of the region
+    /// does not turn them into transactions across regions, which wait for each other's locks.
     async fn write_txn(&self, txn_index: u64) -> Result<()> {
+        let is_hot = txn_index.is_multiple_of(2);
+        let key = self.build_key(if is_hot { HOT_ROW_INDEX } else { txn_index / 2 % ROW_COUNT });
         let mut rng = SmallRng::seed_from_u64(txn_index);
-        let mutations = [HOT_ROW_INDEX, txn_index % ROW_COUNT].map(|row_index| {
-            let key = self.build_key(row_index);
-            Mutation::Put { value: self.encoder.encode(&key, &Header::default(), &mut rng).0, key }
-        });
-        Ok(self.client.write(mutations.into()).await.map(drop)?)
+        let (value, _) = self.encoder.encode(&key, &Header::default(), &mut rng);
+        Ok(self.client.put(key, value).await.map(drop)?)
     }
 
     async fn write_txns(&self, txn_count: u64) -> Result<()> {
@@ -146,7 +145,7 @@ impl Rows {
         };
         Ok(ProbeLatencies {
             get_ms: measure_quantiles(get_row).await?,
-            put_ms: measure_quantiles(async || self.write_txn(HOT_ROW_INDEX).await).await?,
+            put_ms: measure_quantiles(async || self.write_txn(0).await).await?,
             scan_ms: measure_quantiles(scan_rows).await?,
         })
     }

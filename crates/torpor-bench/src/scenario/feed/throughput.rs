@@ -11,6 +11,8 @@ use torpor_client::{Client, CreateFeedOptions, FeedDefinition, NodeRole, Timesta
 
 use super::replay::{Backlog, Digest, DigestBuilder, Outage, ReplayFigures};
 use crate::scenario::phases::{Experiment, PhasePlan, PhasedReport, run_prepared_phases};
+use crate::scenario::process_usage::read_process_usage;
+use crate::scenario::temporary_cluster::TemporaryCluster;
 use crate::session::ProgressCallback;
 
 const SHARDED_FEED_NAME: &str = "bench-shards";
@@ -18,10 +20,19 @@ const SHARDED_FEED_NAME: &str = "bench-shards";
 #[derive(Debug, Serialize)]
 pub struct ThroughputResult {
     pub backlog_txns: u64,
-    pub rust_client: ReplayFigures,
+    pub rust_client: ReplayCost,
     pub shards: u32,
     /// The sum over the shards, whose `Feed` calls are spread over the stores.
-    pub grpc: ReplayFigures,
+    pub grpc: ReplayCost,
+}
+
+/// The CPU times depend less than the rates on what else the machine runs.
+#[derive(Debug, Serialize)]
+pub struct ReplayCost {
+    #[serde(flatten)]
+    pub figures: ReplayFigures,
+    pub consumer_cpu_us_per_txn: f64,
+    pub cluster_cpu_us_per_txn: f64,
 }
 
 /// The load of the warm-up is the backlog.
@@ -31,17 +42,36 @@ pub async fn run_throughput(
     on_progress: ProgressCallback,
 ) -> Result<PhasedReport<ThroughputResult>> {
     let operation = async |experiment: &mut Experiment<'_>, outage: Outage| {
-        let Experiment { session, client, .. } = experiment;
+        let Experiment { cluster, session, client, .. } = experiment;
         session.stop_load();
+        // The requests that an overload has queued would compete with the replay until they expire.
+        tokio::time::sleep(plan.options.timeout).await;
         let backlog = outage.finish(client).await?;
         session.show_stage("Replaying through the Rust client");
-        let rust_client = backlog.replay_feed(client).await?;
+        let rust_client = measure_cost(cluster, &backlog, backlog.replay_feed(client)).await?;
         session.show_stage("Replaying through the Feed call");
-        let grpc = replay_shards(client, &backlog, shard_count).await?;
+        let grpc =
+            measure_cost(cluster, &backlog, replay_shards(client, &backlog, shard_count)).await?;
         let backlog_txns = backlog.digest.txn_count;
         Ok(ThroughputResult { backlog_txns, rust_client, shards: shard_count, grpc })
     };
     run_prepared_phases(plan, on_progress, Outage::start, operation).await
+}
+
+async fn measure_cost(
+    cluster: &TemporaryCluster,
+    backlog: &Backlog,
+    replay: impl Future<Output = Result<ReplayFigures>>,
+) -> Result<ReplayCost> {
+    let read_cpu_times = || -> Result<_> {
+        let nodes = read_process_usage(cluster.nodes.get_nodes().iter().map(|node| node.pid))?;
+        Ok([read_process_usage([std::process::id()])?.cpu, nodes.cpu])
+    };
+    let (before, figures, after) = (read_cpu_times()?, replay.await?, read_cpu_times()?);
+    let [consumer_cpu_us_per_txn, cluster_cpu_us_per_txn] = [0, 1].map(|index| {
+        (after[index] - before[index]).as_micros() as f64 / backlog.digest.txn_count.max(1) as f64
+    });
+    Ok(ReplayCost { figures, consumer_cpu_us_per_txn, cluster_cpu_us_per_txn })
 }
 
 async fn replay_shards(
