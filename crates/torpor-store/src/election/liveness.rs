@@ -86,12 +86,13 @@ impl Liveness {
     }
 
     /// Counts the answering voters, other than `claimant`, that may campaign before this store.
-    /// Healthy stores rank first. A hash breaks ties, which spreads a failed store's regions evenly.
+    /// Healthy stores rank first, and among them the preferred leader. A hash breaks ties, which
+    /// spreads a failed store's regions evenly.
     pub fn get_rank(&self, region: &RegionDescriptor, claimant: Option<NodeId>) -> u32 {
         let get_order = |store: NodeId| {
             let seed = region.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(store.0);
             let hash = (seed ^ (seed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            (self.is_suspected(store), hash, store)
+            (self.is_suspected(store), store != region.voters[0].store, hash, store)
         };
         let rivals = region.voters.iter().map(|voter| voter.store);
         let rivals =

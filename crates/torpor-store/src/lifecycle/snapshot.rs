@@ -25,7 +25,7 @@ use crate::task::{Export, Job};
 use crate::worker::{Context, Worker};
 
 /// The most chunks that one worker has requested at once, one per region.
-const MAX_CHUNKS_IN_FLIGHT: usize = 8;
+const MAX_CHUNKS_IN_FLIGHT: usize = 16;
 /// A chunk is requested again after this many rounds. It is short because the region may have no
 /// majority without this replica, and it doubles for a slow link.
 const CHUNK_TIMEOUT_ROUNDS: u32 = 4;

@@ -110,6 +110,10 @@ impl Replica {
     pub fn try_hibernate(&mut self, context: &mut Context) {
         if self.is_past_hibernation_delay(context) && self.is_quiescent(context) {
             context.counters.increment(Counter::Hibernations);
+            // Otherwise a restart would not know that the last entry is committed, and after an
+            // election the replica would have to pull that entry's data again.
+            let (region, index) = (self.get_region_id(), self.get_applied().index);
+            context.log.items.push(LogItem::Applied { region, index });
             self.hibernate(context);
         }
     }
