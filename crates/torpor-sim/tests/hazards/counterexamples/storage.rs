@@ -70,6 +70,8 @@ fn incremental_snapshot_includes_the_commit_of_a_lock_below_the_newest_write() {
 fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
     let mut config = create_snapshot_config();
     config.checkpoint_interval = 3600 * SECOND;
+    // Hibernation would log the commit index.
+    config.store_tuning.hibernation_delay = 3600 * SECOND;
     run_script_with_config(config, |script| {
         let (leader, [follower, other]) = script.get_roles();
         let cut = script.make_snapshot_necessary(follower);
