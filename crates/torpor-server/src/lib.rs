@@ -10,7 +10,8 @@
 //! | `worker-N` | One store worker each. A worker writes its own output to the peer sockets |
 //! | `log` | Group commit |
 //! | `client`'s blocking pool | Reads that may wait for the disk |
-//! | `long-task` | Snapshots, feed catch-up, size measurements and deletions |
+//! | `catch-up` | Feed reads from the engine |
+//! | `long-task` | Snapshots, size measurements and deletions |
 //! | `checkpoint`, `disk` | Engine flushes, and the check for a full disk |
 
 mod acceptor;

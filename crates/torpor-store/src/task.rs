@@ -116,6 +116,11 @@ impl Task {
         matches!(self.job, Job::Read { .. } | Job::Prefetch(_) | Job::MeasureHistory { .. })
     }
 
+    /// Returns whether a feed's frame, and so its resolved timestamp, waits for the task.
+    pub fn is_feed_catch_up(&self) -> bool {
+        matches!(self.job, Job::CatchUp(_))
+    }
+
     /// Refuses a client's read, for a driver whose queue is full. Returns any other task, which must
     /// run: their number is bounded.
     pub fn refuse(self) -> Result<(Token, Reply), Box<Self>> {

@@ -1,5 +1,5 @@
-//! Runs the workers' blocking tasks. Client reads and long tasks have separate thread pools, so that
-//! snapshots, measurements and deletions cannot delay a read.
+//! Runs the workers' blocking tasks. Client reads, feed catch-up and long tasks have separate thread
+//! pools, so that snapshots, measurements and deletions delay neither a read nor a feed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -23,17 +23,25 @@ const MIN_LONG_TASK_THREAD_COUNT: usize = 4;
 pub struct TaskPools {
     /// The client reads that are queued or running.
     read_count: AtomicUsize,
-    /// Only its blocking pool is used. The workers bound the number of its tasks.
+    /// Only the blocking pools of these two are used. The workers bound the number of their tasks.
+    catch_up_runtime: Runtime,
     long_task_runtime: Runtime,
 }
 
 impl TaskPools {
     pub fn new(worker_count: usize) -> Result<Self> {
-        let long_task_runtime = Builder::new_current_thread()
-            .thread_name("long-task")
-            .max_blocking_threads(worker_count.max(MIN_LONG_TASK_THREAD_COUNT))
-            .build()?;
-        Ok(Self { read_count: AtomicUsize::new(0), long_task_runtime })
+        let thread_count = worker_count.max(MIN_LONG_TASK_THREAD_COUNT);
+        let create_pool = |name: &str| {
+            Builder::new_current_thread()
+                .thread_name(name)
+                .max_blocking_threads(thread_count)
+                .build()
+        };
+        Ok(Self {
+            read_count: AtomicUsize::new(0),
+            catch_up_runtime: create_pool("catch-up")?,
+            long_task_runtime: create_pool("long-task")?,
+        })
     }
 
     pub fn is_read_queue_full(&self) -> bool {
@@ -57,9 +65,13 @@ impl Store {
             });
         }
         for task in long_tasks {
-            let store = self.clone();
-            let run_task = move || store.run_tasks(worker_index, [task]);
-            self.task_pools.long_task_runtime.spawn_blocking(run_task);
+            let (store, pools) = (self.clone(), &self.task_pools);
+            let runtime = if task.is_feed_catch_up() {
+                &pools.catch_up_runtime
+            } else {
+                &pools.long_task_runtime
+            };
+            runtime.spawn_blocking(move || store.run_tasks(worker_index, [task]));
         }
     }
 
