@@ -37,7 +37,7 @@ Two more appeared only in a run of 6,000 seeds:
   split late announced the child to the parent's current leader, whose replica ID came from a later
   move. That store took the higher ID as proof that its own replica of the child had been removed,
   and deleted it for good. The announcement now goes only to a replica of the child.
-- **The size estimate overflowed** (5 seeds, of which 4 were traced to it). Both sides of a split kept
+- **The size estimate overflowed** (5 seeds panicked, and the one traced did so here). Both sides of a split kept
   the whole count of deleted keys, and a merge added them.
 
 With fixed regions, no seed gave a wrong answer.
@@ -90,6 +90,8 @@ With fixed regions, no seed gave a wrong answer.
   be undecidable after a restart. A script keeps the decidable case covered.
 - **Backlog in P4.** A consumer that starts a minute in the past cannot be current in 3 s with 500-byte
   frames. It must now advance at least every 3 s.
+- **Keys outside a subscription.** P3 failed once in 10,000 seeds, when the value of keys that the
+  consumer had not subscribed to fell after a merge and a split. Only subscribed keys count now.
 - **Chunk size.** 300-byte chunks at 20 ms each made one snapshot take 2 s, five times as many chunks
   as a full region takes by default. The smallest chunk now grows with the round trip.
 
@@ -108,7 +110,9 @@ refusing a read at an expired lock; and the applied-index check of a snapshot's 
 ## Open failures
 
 With fixed regions, 27 of 50,000 seeds failed: 12 for P4, 3 for P5 and 12 for recovery.
-RESULT
+With changing regions, 44 of 10,000 seeds fail: 40 for P4, 3 for P5 and 1 for recovery. That run took
+0.27 CPU-seconds per seed. The causes below come from traces of earlier runs; most of these 44 seeds
+have not been traced.
 
 - **Lock convoy** (recovery; one of the 12 traced). Dozens of cross-region transactions queue on one
   key and time out after 3 s, so few commit until the load has drained. A wounded attempt also keeps

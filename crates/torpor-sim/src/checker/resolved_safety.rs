@@ -37,7 +37,14 @@ fn collect_publications(
                 (indexes.clone(), &mut span_values[indexes], *ts)
             }
         };
-        if let Some(previous_ts) = previous_values.iter().find(|ts| **ts > resolved_ts) {
+        // A region's range can extend beyond the subscription, and its value says nothing there.
+        let is_subscribed = |index: usize| {
+            matches!(event, FeedRecord::Resolved(_)) || subscription.overlaps(&spans[index])
+        };
+        let mut previous = previous_values.iter().zip(span_indexes.clone());
+        if let Some((previous_ts, _)) =
+            previous.find(|(ts, index)| **ts > resolved_ts && is_subscribed(*index))
+        {
             let message =
                 format!("consumer {} saw {event:?} after {previous_ts:?}", subscription.node);
             let region =
