@@ -39,6 +39,20 @@ thing did: the feed retried every failed route load for ever, which would have t
 - `ring` builds in seconds and needs no CMake. rustls marks it deprecated because it has no post-quantum key exchange.
   Changing to `aws-lc-rs` is one function and two feature flags.
 
+## Cost
+
+A worker still writes to the peer socket itself. The two halves of a TLS connection share a mutex, which a plaintext
+connection does not have. Server CPU per operation in µs, Remora mix, three stores, alternating runs of 8 s on a shared
+32-core machine at a load average of 84 to 103:
+
+| Load | Plaintext | TLS | Each pair |
+| --- | --- | --- | --- |
+| 5,500 operations/s | 350, 337, 309, 294 | 340, 339, 277, 381 | −3%, +1%, −11%, +30% |
+| 512 in flight | 118, 119, 126, 137 | 132, 128, 140, 142 | +12%, +8%, +11%, +4% |
+
+The means differ by 4% and 8.5%, against a goal of under 10%. The first row is noise, and two pairs of the second miss
+the goal, so this needs a quiet machine. The 32 KiB buffer between rustls and the socket was not measured by itself.
+
 ## The committed cluster
 
 A placement member's addresses are in its log, so the test cannot move the fixture to free ports. The fixture has a
