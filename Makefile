@@ -10,7 +10,7 @@ PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
 PYTHON_STUB_DIRECTORIES := clients/python/src examples/billing
 
 .PHONY: build dist demo test fault-test mutation-test upgrade-fixture lint prerequisites clean
-.PHONY: python-environment python-stubs python-lint python-test
+.PHONY: python-environment python-stubs python-lint python-test monitoring-test
 
 # Leaves the optimized binary at target/release/torpor.
 build: prerequisites
@@ -67,6 +67,13 @@ python-lint: python-stubs
 
 python-test: build python-stubs
 	set -e; for directory in $(PYTHON_TEST_DIRECTORIES); do $(PYTHON_BIN)/pytest $$directory; done
+
+# Needs promtool and chromium on PATH (Debian: prometheus, chromium).
+monitoring-test: build python-environment
+	promtool check rules deploy/monitoring/alerts.yml
+	promtool test rules deploy/monitoring/alerts_test.yml
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check playwright==1.66.1
+	$(PYTHON_BIN)/pytest tests/status_page
 
 prerequisites:
 	@scripts/install-prerequisites.sh

@@ -1,16 +1,19 @@
 //! Conversions of the cluster's status and of a region's description.
 
-use torpor_proto::placement::{ClusterStatus, NodeRole, NodeStatus};
+use torpor_proto::placement::{NodeRole, NodeStatus};
 use torpor_proto::region::{ReplicaMove, ReplicaStatus};
-use torpor_routing::RegionInfo;
+use torpor_routing::{BlockingRegion, ClusterOverview, RegionInfo};
 
 use crate::v1;
 
-impl From<ClusterStatus> for v1::GetStatusResponse {
-    fn from(status: ClusterStatus) -> Self {
+impl From<ClusterOverview> for v1::GetStatusResponse {
+    fn from(overview: ClusterOverview) -> Self {
+        let (confirmed, status) = (overview.is_confirmed(), overview.status);
         let (stores, members): (Vec<_>, Vec<_>) =
             status.nodes.into_iter().partition(|node| node.info.role == NodeRole::Store);
         Self {
+            confirmed,
+            blocking_region: overview.blocking_region.map(Into::into),
             cluster_id: status.cluster.0,
             stores: stores.into_iter().map(v1::Node::from).collect(),
             placement_members: members.into_iter().map(v1::Node::from).collect(),
@@ -25,10 +28,24 @@ impl From<ClusterStatus> for v1::GetStatusResponse {
     }
 }
 
+impl From<BlockingRegion> for v1::BlockingRegion {
+    fn from(region: BlockingRegion) -> Self {
+        Self {
+            region_id: region.descriptor.id.0,
+            range: Some(region.descriptor.range.into()),
+            store_id: region.store.0,
+            resolved_ts: region.resolved_ts.0,
+            blocker: region.blocker.to_string(),
+        }
+    }
+}
+
 impl From<NodeStatus> for v1::Node {
     fn from(node: NodeStatus) -> Self {
         let report = node.report.unwrap_or_default();
         Self {
+            condition: node.describe_state(),
+            resolved_lag_ms: report.resolved_lag_ms,
             id: node.info.id.0,
             zone: node.info.zone,
             address: node.info.addresses.client,

@@ -214,6 +214,12 @@ impl Client {
         self.router.get_status(self.timeout).await
     }
 
+    /// Returns the status and the region that holds the resolved timestamp back. Without the
+    /// placement service, it returns the stores' own state.
+    pub async fn get_overview(&self) -> Result<torpor_routing::ClusterOverview, Error> {
+        self.router.get_overview(self.timeout).await
+    }
+
     /// Describes the region that holds `key`, without waking it.
     pub async fn get_region(&self, key: impl Into<Key>) -> Result<RegionInfo, Error> {
         self.router.get_region_info(key.into(), self.timeout).await

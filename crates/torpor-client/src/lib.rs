@@ -41,8 +41,8 @@ pub use torpor_proto::{
     Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
 pub use torpor_routing::{
-    Checkpoint, ClusterChange, CommitRequest, CreateFeedOptions, Delivery, FeedEvent, FeedOptions,
-    FeedStart, FeedStatus, Freshness, GetResult, MultiGetResult, NamedShard, ReadOptions,
-    RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
+    BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest, CreateFeedOptions,
+    Delivery, FeedEvent, FeedOptions, FeedStart, FeedStatus, Freshness, GetResult, MultiGetResult,
+    NamedShard, ReadOptions, RegionInfo, RegionTable, Scan, ScanPage, ScanRow,
 };
 pub use torpor_tls::Credentials;

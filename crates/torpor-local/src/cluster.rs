@@ -40,6 +40,12 @@ impl LocalCluster {
         &self.manifest.endpoints
     }
 
+    /// Every node serves the page. This is that of the first node.
+    pub fn get_status_page_url(&self) -> String {
+        let scheme = if self.get_admin_directory().is_some() { "https" } else { "http" };
+        format!("{scheme}://{}/", self.get_nodes()[0].http_address)
+    }
+
     pub fn get_nodes(&self) -> &[Node] {
         &self.manifest.nodes
     }

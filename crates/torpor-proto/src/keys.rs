@@ -100,6 +100,23 @@ pub fn merge_ranges(mut ranges: Vec<KeyRange>) -> Vec<KeyRange> {
     ranges
 }
 
+/// Escapes backslashes, control characters and invalid UTF-8, so that data can neither forge a line
+/// nor drive the terminal.
+pub fn escape_bytes(bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    for chunk in bytes.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            if character.is_control() || character == '\\' {
+                text.extend(character.escape_default());
+            } else {
+                text.push(character);
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,6 +5,7 @@ pub mod codec;
 pub mod error;
 pub mod feed;
 pub mod ids;
+pub mod inspection;
 pub mod keys;
 pub mod limits;
 pub mod message;

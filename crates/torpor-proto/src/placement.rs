@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::check::Health;
+use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse};
 use crate::region::{RegionCommand, RegionDescriptor};
@@ -139,6 +140,9 @@ pub struct StoreReport {
     pub leader_count: u64,
     pub awake_leader_count: u64,
     pub awake_replica_count: u64,
+    pub slowest_replica: Option<SlowestReplica>,
+    /// The age of that replica's resolved timestamp.
+    pub resolved_lag_ms: u64,
 }
 
 /// A request that any member answers, by itself or through the leader.
@@ -195,6 +199,8 @@ pub enum PlacementRequest {
     },
     Operate(OperatorRequest),
     Feed(FeedRequest),
+    /// Divides the regions into a bounded number of equal spans, from the member's own state.
+    GetRegionSpans,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,6 +222,7 @@ pub enum PlacementResponse {
     },
     Operator(OperatorResponse),
     Feed(FeedResponse),
+    RegionSpans(Vec<RegionSpan>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -264,6 +271,18 @@ pub struct NodeStatus {
     pub is_up: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
+}
+
+impl NodeStatus {
+    /// Returns `up`, `down`, `disk_full`, or the health of an unhealthy store.
+    pub fn describe_state(&self) -> String {
+        match self.report.unwrap_or_default() {
+            _ if !self.is_up => "down".into(),
+            report if report.health != Health::Healthy => report.health.to_string(),
+            report if report.is_disk_full => "disk_full".into(),
+            _ => "up".into(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

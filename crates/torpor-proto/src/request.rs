@@ -5,9 +5,10 @@ use std::cell::Cell;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::feed::{FeedFrame, FeedPoll};
-use crate::placement::{PlacementRequest, PlacementResponse};
+use crate::inspection::{Inspection, SlowestReplica, StoreActivity};
+use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse};
-use crate::region::ReplicaStatus;
+use crate::region::{RegionDescriptor, ReplicaStatus};
 use crate::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, Txn};
 use crate::{Epoch, Error, NodeId, RegionId, Timestamp};
 
@@ -29,6 +30,8 @@ pub enum Request {
         #[serde(deserialize_with = "deserialize_forwarded")]
         request: Box<Request>,
     },
+    /// For a store, which answers from its own state.
+    Inspect(Inspection),
 }
 
 /// Refuses a nested `Forward` before it descends, or deep nesting would overflow the stack.
@@ -91,6 +94,9 @@ pub enum Response {
     Placement(Box<PlacementResponse>),
     Done,
     HistoryBytes(Vec<u64>),
+    Report(Box<StoreReport>),
+    Slowest(Option<Box<(SlowestReplica, RegionDescriptor)>>),
+    Activity(Box<StoreActivity>),
 }
 
 pub type Reply = Result<Response, Error>;

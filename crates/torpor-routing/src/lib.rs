@@ -18,7 +18,7 @@ pub use feed::{
 pub use gateway::{Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{
-    ClusterChange, CommitRequest, Freshness, GetResult, MultiGetResult, ReadOptions, RegionInfo,
-    Router, Scan, ScanPage, ScanRow,
+    BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Freshness, GetResult,
+    MultiGetResult, ReadOptions, RegionInfo, Router, Scan, ScanPage, ScanRow,
 };
 pub use transaction::Transaction;

@@ -1,4 +1,4 @@
-//! The HTTP endpoints for monitoring: `/metrics`, `/healthz` and `/readyz`.
+//! The HTTP endpoints for monitoring: `/metrics`, `/healthz`, `/readyz` and the status page.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,8 +14,8 @@ use torpor_tls::Service;
 use crate::acceptor::Acceptor;
 use crate::access::Caller;
 use crate::access::paths::authorize_http;
-use crate::metrics;
 use crate::process::Process;
+use crate::status_page;
 
 pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io::Result<()> {
     let acceptor = Acceptor::new(listener, Service::Http, &process);
@@ -23,6 +23,7 @@ pub async fn serve_http(listener: TcpListener, process: Arc<Process>) -> std::io
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness))
+        .merge(status_page::create_routes(process.clone()))
         .layer(axum::middleware::from_fn(authorize_http))
         .with_state(process);
     axum::serve(acceptor, router.into_make_service_with_connect_info::<Caller>()).await
@@ -32,7 +33,13 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     let mut samples = process.metrics.collect_samples();
     let core = process.get_core().ok();
     samples.extend(core.iter().flat_map(|core| core.collect_samples()));
-    match metrics::encode_samples(samples, core.is_some(), process.credentials.as_ref()) {
+    let gauges = core.map(|core| core.collect_gauges()).unwrap_or_default();
+    match process.metrics.encode_samples(
+        samples,
+        gauges,
+        core.is_some(),
+        process.credentials.as_ref(),
+    ) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }

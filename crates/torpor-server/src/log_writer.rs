@@ -105,7 +105,9 @@ impl LogWriter {
         let start = Instant::now();
         let synced_position = self.log.sync()?;
         self.node.metrics.add(Metric::LogSyncs, 1);
-        self.node.metrics.add(Metric::LogSyncMicroseconds, start.elapsed().as_micros() as u64);
+        let duration = start.elapsed();
+        self.node.metrics.add(Metric::LogSyncMicroseconds, duration.as_micros() as u64);
+        self.node.metrics.latencies.record_log_sync(duration);
         // The stamp moves first, so a frame that acknowledges these records carries their position.
         self.node.advance_stamp(synced_position);
         if let Some(core) = self.node.get_core() {

@@ -1,4 +1,4 @@
-//! The counters of the I/O layer, and the Prometheus exposition of every counter.
+//! The counters of the I/O layer, and the Prometheus exposition of every metric.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,6 +8,8 @@ use prometheus::{Counter, IntCounter, IntGauge, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{EnumCount, EnumMessage, IntoEnumIterator};
 use torpor_tls::Credentials;
+
+use crate::latency::Latencies;
 
 const CPU_METRIC: &str = "process_cpu_seconds_total";
 
@@ -63,7 +65,13 @@ pub enum Metric {
 }
 
 #[derive(Default)]
-pub struct Metrics([AtomicU64; Metric::COUNT]);
+pub struct Metrics {
+    counters: [AtomicU64; Metric::COUNT],
+    pub latencies: Latencies,
+}
+
+/// The name without `torpor_`, the help text and the current value.
+pub struct Gauge(pub &'static str, pub &'static str, pub f64);
 
 /// The value of one counter of one thread.
 #[derive(Clone, Copy)]
@@ -81,11 +89,11 @@ impl Sample {
 
 impl Metrics {
     pub fn add(&self, metric: Metric, amount: u64) {
-        self.0[metric as usize].fetch_add(amount, Ordering::Relaxed);
+        self.counters[metric as usize].fetch_add(amount, Ordering::Relaxed);
     }
 
     pub fn get_value(&self, metric: Metric) -> u64 {
-        self.0[metric as usize].load(Ordering::Relaxed)
+        self.counters[metric as usize].load(Ordering::Relaxed)
     }
 
     pub fn collect_samples(&self) -> Vec<Sample> {
@@ -95,38 +103,47 @@ impl Metrics {
         };
         Metric::iter().map(create_sample).collect()
     }
-}
 
-/// Returns the Prometheus text format of `samples`. Those with the same name are summed.
-pub fn encode_samples(
-    samples: Vec<Sample>,
-    is_serving: bool,
-    credentials: Option<&Credentials>,
-) -> prometheus::Result<String> {
-    let mut totals = BTreeMap::new();
-    for sample in samples {
-        totals.entry(sample.name).or_insert((sample.help, 0)).1 += sample.value;
+    /// Returns the Prometheus text format of `samples`. Those with the same name are summed.
+    pub fn encode_samples(
+        &self,
+        samples: Vec<Sample>,
+        gauges: Vec<Gauge>,
+        is_serving: bool,
+        credentials: Option<&Credentials>,
+    ) -> prometheus::Result<String> {
+        let mut totals = BTreeMap::new();
+        for sample in samples {
+            totals.entry(sample.name).or_insert((sample.help, 0)).1 += sample.value;
+        }
+        let registry = Registry::new();
+        for (name, (help, value)) in totals {
+            let counter = IntCounter::new(format!("torpor_{name}_total"), help)?;
+            counter.inc_by(value);
+            registry.register(Box::new(counter))?;
+        }
+        for Gauge(name, help, value) in gauges {
+            let gauge = prometheus::Gauge::new(format!("torpor_{name}"), help)?;
+            gauge.set(value);
+            registry.register(Box::new(gauge))?;
+        }
+        let serving = IntGauge::new("torpor_serving", "1 if the node serves requests, else 0.")?;
+        serving.set(is_serving.into());
+        registry.register(Box::new(serving))?;
+        if let Some(credentials) = credentials {
+            let help = "The Unix time at which the node's certificate expires.";
+            let expiry = IntGauge::new("torpor_certificate_expiry_time_seconds", help)?;
+            expiry.set(credentials.get_expiry_seconds() as i64);
+            registry.register(Box::new(expiry))?;
+        }
+        let cpu_seconds = Counter::new(CPU_METRIC, "User and system CPU time in seconds.")?;
+        let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+        cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
+        registry.register(Box::new(cpu_seconds))?;
+        let families =
+            [registry.gather(), self.latencies.collect_families(), collect_process_metrics()];
+        TextEncoder::new().encode_to_string(&families.concat())
     }
-    let registry = Registry::new();
-    for (name, (help, value)) in totals {
-        let counter = IntCounter::new(format!("torpor_{name}_total"), help)?;
-        counter.inc_by(value);
-        registry.register(Box::new(counter))?;
-    }
-    let serving = IntGauge::new("torpor_serving", "1 if the node serves requests, else 0.")?;
-    serving.set(is_serving.into());
-    registry.register(Box::new(serving))?;
-    if let Some(credentials) = credentials {
-        let help = "The Unix time at which the node's certificate expires.";
-        let expiry = IntGauge::new("torpor_certificate_expiry_time_seconds", help)?;
-        expiry.set(credentials.get_expiry_seconds() as i64);
-        registry.register(Box::new(expiry))?;
-    }
-    let cpu_seconds = Counter::new(CPU_METRIC, "User and system CPU time in seconds.")?;
-    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-    cpu_seconds.inc_by(cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9);
-    registry.register(Box::new(cpu_seconds))?;
-    TextEncoder::new().encode_to_string(&[registry.gather(), collect_process_metrics()].concat())
 }
 
 /// Leaves out the library's CPU time, which is truncated to whole seconds.

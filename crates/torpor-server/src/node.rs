@@ -22,7 +22,7 @@ use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
 use crate::inbox::Inbox;
 use crate::log_writer::{AppendPosition, LogCommand, LogWriter};
-use crate::metrics::{Metrics, Sample};
+use crate::metrics::{Gauge, Metrics, Sample};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::process::Process;
 use crate::shutdown::StopMode;
@@ -58,6 +58,8 @@ pub trait Core: Send + Sync {
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()>;
 
     fn collect_samples(&self) -> Vec<Sample>;
+
+    fn collect_gauges(&self) -> Vec<Gauge>;
 }
 
 /// A log that has been replayed.

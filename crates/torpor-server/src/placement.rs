@@ -23,10 +23,11 @@ use crate::bootstrap::{join, membership};
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
 use crate::log_writer::AppendPosition;
-use crate::metrics::Sample;
+use crate::metrics::{Gauge, Sample};
 use crate::node::{Core, Node, NodeConfig, ReceivedMessage, ReceivedRequest, RecoveredLog};
 use crate::options::NodeOptions;
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
+use crate::placement_gauges;
 use crate::process::{self, Process, StartupPhase};
 use crate::shutdown::{StopMode, wait_for_hand_over};
 
@@ -137,8 +138,15 @@ fn start_member(process: &Arc<Process>, confirmed: ConfirmedNode, split_bytes: u
     let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
     process.peer_runtime.clone().spawn(async move {
+        let mut logged_leader = None;
         while !driver.state.lock().member.is_removed() {
             driver.run_member(|_, _| {});
+            let leader = driver.state.lock().member.get_leader();
+            match (std::mem::replace(&mut logged_leader, leader) != leader).then_some(leader) {
+                Some(Some(leader)) => tracing::info!(%leader, "the placement service has a leader"),
+                Some(None) => tracing::warn!("the placement service has no known leader"),
+                None => {}
+            }
             driver.timer.wait_for_expiry().await;
         }
         process.stop_removed_node(node.membership).await
@@ -264,6 +272,10 @@ impl Core for MemberDriver {
 
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
         Box::pin(wait_for_hand_over(mode, self.hand_over_leadership()))
+    }
+
+    fn collect_gauges(&self) -> Vec<Gauge> {
+        placement_gauges::collect_gauges(&self.state.lock().member)
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::{ClaimUpdate, Verdict};
+use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::SourceStatus;
 use torpor_proto::placement::{
     CollectionPoint, Decision, DecisionRequest, RegionReport, StoreReport,
 };
-use torpor_proto::region::RegionCommand;
+use torpor_proto::region::{RegionCommand, RegionDescriptor};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
 
@@ -142,6 +143,7 @@ pub(crate) struct RoundReport {
     /// How long the oldest unsynced log write has waited.
     pub sync_wait: Duration,
     pub counts: StoreReport,
+    pub slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     /// The stores that the worker's regions name.
     pub neighbors: Vec<NodeId>,
     pub needs_vacancy: bool,

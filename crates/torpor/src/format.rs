@@ -8,6 +8,7 @@ use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::Value;
 use torpor_api::v1;
 use torpor_client::Timestamp;
+pub use torpor_proto::keys::escape_bytes;
 
 /// A JSON object in Torpor's conventions, with its fields in the order in which they were added.
 #[derive(Default)]
@@ -100,23 +101,6 @@ pub fn append_row(output: &mut Vec<u8>, row: &v1::Row, read_ts: Option<Timestamp
     }
 }
 
-/// Escapes backslashes, control characters and invalid UTF-8, so that data can neither forge a line
-/// nor drive the terminal.
-pub fn escape_bytes(bytes: &[u8]) -> String {
-    let mut text = String::with_capacity(bytes.len());
-    for chunk in bytes.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            if character.is_control() || character == '\\' {
-                text.extend(character.escape_default());
-            } else {
-                text.push(character);
-            }
-        }
-        text.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    text
-}
-
 pub fn describe_range(range: Option<v1::KeyRange>) -> String {
     let range = range.unwrap_or_default();
     let [start, end] = [range.start, range.end].map(|bound| match &bound[..] {
@@ -124,6 +108,21 @@ pub fn describe_range(range: Option<v1::KeyRange>) -> String {
         key => format!("\"{}\"", escape_bytes(key)),
     });
     format!("[{start}, {end})")
+}
+
+pub const UNCONFIRMED_NOTE: &str = " (unconfirmed: the nodes' last known state)";
+
+/// Adds an explanation to the name of a `ResolvedBlocker`.
+pub fn describe_blocker(blocker: &str) -> String {
+    let explanation = match blocker {
+        "no_majority" => "a majority of its replicas is unreachable",
+        "no_leader" => "it has no leader",
+        "lock" => "a transaction holds a lock",
+        "apply_lag" => "its replicas have not applied the log",
+        "timestamp_service" => "the timestamp service does not answer",
+        _ => return escape_bytes(blocker.as_bytes()),
+    };
+    format!("{blocker} ({explanation})")
 }
 
 pub fn describe_move(change: &v1::ReplicaMove) -> String {

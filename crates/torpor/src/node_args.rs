@@ -23,6 +23,14 @@ const MIN_SIZE_SETTING: ByteSize = ByteSize::kb(64);
 const DEFAULT_DISK_FULL_PERCENT: f64 = 95.0;
 const DEFAULT_HOST: &str = "127.0.0.1";
 
+#[derive(Clone, Copy, Default, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
 #[derive(clap::Args)]
 pub struct NodeArgs {
     /// A TOML file with any of the settings below, as data_dir, peer_listen and so on
@@ -63,6 +71,9 @@ pub struct NodeSettings {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     insecure: Option<bool>,
+    /// The format of the log on standard error [default: text]
+    #[arg(long, env = "TORPOR_LOG_FORMAT", value_name = "FORMAT")]
+    log_format: Option<LogFormat>,
     /// The --listen addresses of other nodes, through which a node with an empty data directory
     /// joins. A placement member then succeeds another, unless `torpor init` reaches it first
     #[arg(long, env = "TORPOR_ENDPOINTS", value_name = "HOST:PORT,...")]
@@ -178,6 +189,7 @@ impl NodeSettings {
             advertise: self.advertise.or(file.advertise),
             tls_dir: self.tls_dir.or(file.tls_dir),
             insecure: self.insecure.or(file.insecure),
+            log_format: self.log_format.or(file.log_format),
             endpoints: self.endpoints.or(file.endpoints),
             replaces: self.replaces.or(file.replaces),
             memory: self.memory.or(file.memory),
@@ -290,13 +302,16 @@ fn load_node_credentials(directory: &Path) -> Result<Credentials> {
 }
 
 /// Logs to standard error, at the levels in `RUST_LOG` or else from `info` up.
-pub fn start_logging() {
+pub fn start_logging(settings: &NodeSettings) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    tracing_subscriber::fmt()
+    let builder = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match settings.log_format.unwrap_or_default() {
+        LogFormat::Text => builder.init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
 }

@@ -53,6 +53,7 @@ pub async fn run_demo(
 ) -> Result<DemoReport> {
     options.validate()?;
     let mut cluster = TemporaryCluster::start(shape, &on_progress).await?;
+    on_progress(Progress::Stage(&format!("Status page: {}", cluster.nodes.get_status_page_url())));
     let rate = options.workload.rate;
     let mut session = cluster.start_session(options, on_progress.clone()).await?;
     on_progress(Progress::Stage(&format!("Running the Remora mix at {rate:.0} operations/s")));

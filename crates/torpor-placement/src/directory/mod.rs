@@ -17,6 +17,7 @@ mod update;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::region::RegionDescriptor;
@@ -226,6 +227,11 @@ impl Directory {
         let mut page = collect_routes(regions.take_while(|it| it.range.overlaps(range)), limit)?;
         page.reverse();
         Ok(page)
+    }
+
+    pub fn list_region_spans(&self) -> Result<Vec<RegionSpan>, Error> {
+        let span_length = self.count_regions().div_ceil(MAX_REGION_SPANS);
+        Ok(self.get_created_regions()?.list_spans(span_length as usize))
     }
 
     pub fn get_initial_regions(

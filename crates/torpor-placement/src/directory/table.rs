@@ -6,6 +6,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::inspection::RegionSpan;
 use torpor_proto::{Key, KeyRange};
 
 use super::initial::InitialRegions;
@@ -98,6 +99,22 @@ impl RegionTable {
             let indexes = (0..count).rev();
             indexes.map(move |index| self.get_page_region(page, index))
         })
+    }
+
+    /// Divides the regions into spans of `span_length`, at a cost that follows the page count.
+    pub(super) fn list_spans(&self, span_length: usize) -> Vec<RegionSpan> {
+        let (mut spans, mut region_count) = (Vec::new(), 0);
+        for page in self.page_ids.values().map(|id| self.get_page(*id)) {
+            let first_index = spans.len() * span_length - region_count;
+            spans.extend((first_index..page.count_regions()).step_by(span_length).map(|index| {
+                let start_key = page.get_start_key(index, &self.initial);
+                RegionSpan { start_key, region_count: span_length as u64 }
+            }));
+            region_count += page.count_regions();
+        }
+        let missing_count = spans.len() * span_length - region_count;
+        spans.last_mut().into_iter().for_each(|span| span.region_count -= missing_count as u64);
+        spans
     }
 
     pub fn list_moving_regions(&self) -> impl Iterator<Item = Region> {

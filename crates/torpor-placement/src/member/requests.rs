@@ -1,6 +1,7 @@
 //! Requests from stores and clients: answered from this member's state, or batched for the leader.
 
 use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::{
     ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
@@ -64,6 +65,9 @@ impl Member {
         let result = match request {
             PlacementRequest::GetTopology => Ok(PlacementResponse::Topology(self.get_topology())),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
+            PlacementRequest::GetRegionSpans => {
+                directory.list_region_spans().map(PlacementResponse::RegionSpans)
+            }
             PlacementRequest::GetRoutes { range, limit } => {
                 directory.get_routes(&range, limit).map(PlacementResponse::Regions)
             }
@@ -125,7 +129,12 @@ impl Member {
         }
     }
 
-    fn get_status(&self) -> ClusterStatus {
+    /// Lists the named feeds that this member knows of, which can be stale.
+    pub fn list_feeds(&self) -> impl Iterator<Item = &NamedFeed> {
+        self.state.feeds.list_feeds()
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
         let directory = &self.state.directory;
         let liveness =
             Liveness::new(&self.clock, self.config.id, &self.store_reports, &self.peer_samples);

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use torpor_proto::feed::{FeedFrame, FeedPoll};
+use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
@@ -51,6 +52,13 @@ pub trait Host: Network {
 
     /// Reports that every lock of a committed attempt has been resolved.
     fn finalize(&self, attempt: AttemptId);
+
+    fn inspect_store(&self, _inspection: Inspection) -> impl Future<Output = Reply> + Send {
+        async { Err(Error::Unavailable("this store answers no inspection".into())) }
+    }
+
+    /// Reports how long a transaction that this store coordinated took.
+    fn record_coordination(&self, _duration: Duration) {}
 
     /// Runs `future` in the background, until it ends or the store stops.
     fn spawn(&self, future: BoxFuture<'static, ()>);
@@ -124,7 +132,13 @@ impl<H: Host> Gateway<H> {
         let router = self.get_router();
         match request {
             Request::Region(request) => router.get_network().call_worker(request).boxed(),
-            Request::Coordinate(txn) => self.coordinate_txn(*txn).boxed(),
+            Request::Coordinate(txn) => {
+                let (network, start) = (router.get_network(), router.get_network().now());
+                let record =
+                    move |_: &Reply| network.host.record_coordination(network.now() - start);
+                self.coordinate_txn(*txn).inspect(record).boxed()
+            }
+            Request::Inspect(inspection) => self.get_host().inspect_store(inspection).boxed(),
             Request::PollFeed(poll) => self.poll_workers(*poll).boxed(),
             Request::GetTimestamp => {
                 async { self.fetch_timestamp().await.map(Response::Timestamp) }.boxed()

@@ -17,6 +17,7 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
+use super::overview::get_step_timeout;
 use super::{Path, Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
@@ -69,20 +70,29 @@ impl<N: Network> Router<N> {
         Ok(self.get_topology())
     }
 
-    /// Reports on the region that holds `key`, also while some or all of its replicas are down.
+    /// Reports on the region that holds `key`, also while its replicas or the placement service are
+    /// down.
     pub async fn get_region_info(&self, key: Key, timeout: Duration) -> Result<RegionInfo, Error> {
         let deadline = self.compute_deadline(timeout);
         let range = KeyRange::new(key, "");
         check_range(&range)?;
         let request = PlacementRequest::GetRoutes { range: range.clone(), limit: 1 };
-        let response = self.call_placement(request, timeout).await?;
-        let Some(descriptor) = expect_response!(response, PlacementResponse::Regions)?.pop() else {
+        let step_timeout = get_step_timeout(timeout);
+        let descriptor = match self.call_placement(request, step_timeout).await {
+            Err(error @ Error::Unavailable(_)) => {
+                let deadline = self.compute_deadline(step_timeout);
+                Some(self.locate_key_at_stores(&range.start, deadline).await.ok_or(error)?)
+            }
+            result => expect_response!(result?, PlacementResponse::Regions)?.pop(),
+        };
+        let Some(descriptor) = descriptor else {
             return Err(Error::Unavailable("the cluster has no regions; run `torpor init`".into()));
         };
-        let deadline = deadline.min(self.compute_deadline(REGION_INFO_TIMEOUT));
         if descriptor.list_peers().any(|peer| !self.shared.nodes.contains_node(peer.store)) {
-            self.refresh_topology(timeout).await?;
+            // If this fails, the unknown store is reported as unreachable.
+            let _ = self.refresh_topology(step_timeout).await;
         }
+        let deadline = deadline.min(self.compute_deadline(REGION_INFO_TIMEOUT));
         let region = descriptor.id;
         let statuses = descriptor.list_peers().map(|peer| async move {
             (peer.store, self.get_replica_status(region, peer.store, deadline).await)
@@ -203,7 +213,7 @@ impl<N: Network> Router<N> {
         candidates
     }
 
-    async fn get_replica_status(
+    pub(super) async fn get_replica_status(
         &self,
         region: RegionId,
         store: NodeId,

@@ -36,6 +36,11 @@ impl Caller {
     /// Returns the reply to send instead of `reply`, if that holds boundaries to hide.
     pub fn mask_reply(&self, reply: &Reply) -> Option<Reply> {
         self.get_ranges()?;
+        if let Ok(Response::Slowest(Some(slowest))) = reply {
+            let mut slowest = slowest.clone();
+            self.mask_region_range(&mut slowest.1.range);
+            return Some(Ok(Response::Slowest(Some(slowest))));
+        }
         let Ok(Response::Placement(response)) = reply else { return None };
         let PlacementResponse::Regions(regions) = &**response else { return None };
         let mut regions = regions.clone();

@@ -4,6 +4,7 @@
 #![deny(clippy::wildcard_enum_match_arm)]
 
 use torpor_proto::feed::FeedPoll;
+use torpor_proto::inspection::Inspection;
 use torpor_proto::named_feed::{FeedRequest, FeedUpdate};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
@@ -23,6 +24,14 @@ impl Caller {
             }
             Request::Coordinate(txn) => self.check_txn(txn),
             Request::PollFeed(poll) => self.check_poll(poll),
+            Request::Inspect(inspection) => match inspection {
+                // The reply's boundaries are masked like those of routes.
+                Inspection::GetReport | Inspection::GetSlowestReplica => {
+                    self.check_role(Role::ReadOnly)
+                }
+                Inspection::LocateKey(key) => self.check_key(Role::ReadOnly, key),
+                Inspection::GetActivity => self.check_role(Role::Admin),
+            },
             Request::GetTimestamp => self.check_role(Role::ReadOnly),
             Request::Placement(request) => self.authorize_placement(request),
             Request::Forward { store: _, request } => self.authorize_request(request),
@@ -95,6 +104,7 @@ impl Caller {
             PlacementRequest::Feed(request) => self.check_named_feed_request(request),
             PlacementRequest::StageSplitKeys { .. }
             | PlacementRequest::CreateRegions { .. }
+            | PlacementRequest::GetRegionSpans
             | PlacementRequest::Operate(_) => self.check_role(Role::Admin),
             PlacementRequest::Join { .. }
             | PlacementRequest::JoinMember { .. }

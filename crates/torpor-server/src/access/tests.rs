@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use prost::Message;
+use torpor_proto::inspection::{Inspection, SlowestReplica};
 use torpor_proto::placement::PlacementRequest;
-use torpor_proto::request::Request;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{Epoch, RegionId, Timestamp};
 use torpor_tls::Principal;
 
 use super::*;
@@ -79,4 +82,25 @@ fn masked_range_keeps_only_allowed_boundaries() {
         caller.mask_region_range(&mut range);
         assert_eq!(range, expected);
     }
+}
+
+#[test]
+fn inspection_shows_no_key_outside_the_prefixes() {
+    let caller = create_caller("torpor:read-only?prefix=b");
+    let is_allowed = |mut request| caller.authorize_request(&mut request).is_ok();
+    assert!(is_allowed(Request::Inspect(Inspection::LocateKey("b5".into()))));
+    assert!(!is_allowed(Request::Inspect(Inspection::LocateKey("a5".into()))));
+    assert!(!is_allowed(Request::Inspect(Inspection::GetActivity)));
+    assert!(!is_allowed(Request::Placement(PlacementRequest::GetRegionSpans.into())));
+    assert!(caller.check_http_path("/status.json").is_err());
+
+    let create_reply = |range| {
+        let (id, voters) = (RegionId(1), Default::default());
+        let replica = SlowestReplica { resolved_ts: Timestamp::ZERO, region: id, blocker: None };
+        let descriptor =
+            RegionDescriptor { id, epoch: Epoch(1), range, voters, replica_move: None };
+        Ok(Response::Slowest(Some(Box::new((replica, descriptor)))))
+    };
+    let masked = caller.mask_reply(&create_reply(KeyRange::new("a-secret", "b5")));
+    assert_eq!(masked, Some(create_reply(KeyRange::new("b", "b5"))));
 }

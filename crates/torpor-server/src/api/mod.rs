@@ -189,8 +189,13 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::GetStatusRequest>,
     ) -> GrpcResult<v1::GetStatusResponse> {
-        let (Operations { router, timeout, .. }, _) = self.begin_call(request);
-        build_response(router.get_status(timeout).await.map(Into::into))
+        let (Operations { router, timeout, caller }, _) = self.begin_call(request);
+        build_response(router.get_overview(timeout).await.map(|mut overview| {
+            if let Some(region) = &mut overview.blocking_region {
+                caller.mask_region_range(&mut region.descriptor.range);
+            }
+            overview.into()
+        }))
     }
 
     async fn get_region(

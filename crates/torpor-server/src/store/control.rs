@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
-use torpor_proto::Timestamp;
+use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::Lane;
-use torpor_proto::placement::{Decision, DecisionRequest};
+use torpor_proto::placement::{Decision, DecisionRequest, StoreReport};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{NodeId, Timestamp};
 use torpor_store::{Control, ControlAction, ControlInput, Token, WorkerInput};
 
 use super::worker::WorkerItem;
@@ -36,6 +38,16 @@ impl ControlDriver {
         let (timestamp_waiters, decision_waiters) = (TokenTable::new(), TokenTable::new());
         let state = ControlState { control, outbox, timestamp_waiters, decision_waiters };
         Self { state: Mutex::new(state), timer: Timer::new(), handed_over: Notify::new() }
+    }
+
+    /// Returns the latest round's report, and the suspected neighbors.
+    pub fn get_state(&self) -> (StoreReport, Vec<NodeId>) {
+        let control = &self.state.lock().control;
+        (control.get_report(clock::get_time()), control.list_suspects().collect())
+    }
+
+    pub fn get_slowest_replica(&self) -> Option<(SlowestReplica, RegionDescriptor)> {
+        self.state.lock().control.get_slowest_replica().cloned()
     }
 
     pub fn collect_samples(&self) -> Vec<Sample> {

@@ -18,10 +18,10 @@ const LOW_SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A full disk must fall this many points below its limit, so that its state does not oscillate.
 const RECOVERY_MARGIN_PERCENT: f64 = 1.0;
 
-#[derive(Debug)]
-struct DiskUse {
-    percent: f64,
-    available_bytes: u64,
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUse {
+    pub percent: f64,
+    pub available_bytes: u64,
     /// The free space that the next checkpoint and compaction may need before they release any.
     working_bytes: u64,
 }
@@ -34,6 +34,7 @@ impl Store {
             let disk = measure_disk_use(directory, limit, memory_bytes).unwrap_or_else(|error| {
                 fatal::stop_with_error(format!("cannot measure the disk use: {error}"))
             });
+            *self.disk_use.lock() = disk;
             let margin = if is_full { RECOVERY_MARGIN_PERCENT } else { 0.0 };
             let lacks_space = disk.percent >= limit.full_percent - margin
                 || disk.available_bytes < disk.working_bytes;

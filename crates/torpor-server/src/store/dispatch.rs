@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
-use torpor_proto::Error;
+use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::request::{RegionRequest, Request};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::request::{RegionRequest, Request, Response};
+use torpor_proto::{Error, MonotonicTime};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
@@ -14,8 +16,9 @@ use super::Store;
 use super::admission::{Admission, WorkerLoad};
 use super::host::StoreHost;
 use super::worker::WorkerItem;
+use crate::clock;
 use crate::log_writer::AppendPosition;
-use crate::metrics::{Metric, Sample};
+use crate::metrics::{Gauge, Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::shutdown::StopMode;
@@ -45,7 +48,8 @@ struct WorkerBatch {
 struct Dispatch<'a> {
     store: &'a Store,
     batches: Vec<WorkerBatch>,
-    refusals: Outbox,
+    replies: Outbox,
+    received_at: MonotonicTime,
 }
 
 impl Dispatch<'_> {
@@ -60,14 +64,17 @@ impl Dispatch<'_> {
 
     fn add_request(&mut self, target: ReplyTarget, request: RegionRequest, bytes: usize) {
         let worker_index = self.store.config.get_worker_index(request.region);
+        let received_at = self.received_at;
         match self.find_batch(worker_index, Admission::get_required(&request.operation)) {
-            Some(batch) => batch.add_item(WorkerItem::Request { target, request }, bytes),
+            Some(batch) => {
+                batch.add_item(WorkerItem::Request { target, request, received_at }, bytes)
+            }
             None => self.refuse_request(target),
         }
     }
 
     fn refuse_request(&mut self, target: ReplyTarget) {
-        self.refusals.add_reply(target, Err(self.store.report_overload()));
+        self.replies.add_reply(target, Err(self.store.report_overload()));
     }
 
     fn submit_batches(mut self) {
@@ -76,7 +83,7 @@ impl Dispatch<'_> {
                 worker.inbox.push_items(batch.items, batch.bytes);
             }
         }
-        self.refusals.send_output();
+        self.replies.send_output();
     }
 }
 
@@ -109,6 +116,17 @@ impl StoreCore {
             Request::Region(request) if !(is_from_client && request.operation.is_internal()) => {
                 return dispatch.add_request(target, request, encoded_bytes);
             }
+            // A client can then connect, and inspect the stores, while the placement service is down.
+            Request::Placement(request)
+                if is_from_client
+                    && *request == PlacementRequest::GetTopology
+                    && self.store.control.get_state().0.health == Health::NoTimestamps =>
+            {
+                let response = PlacementResponse::Topology(self.store.node.topology.get_topology());
+                return dispatch
+                    .replies
+                    .add_reply(target, Ok(Response::Placement(response.into())));
+            }
             request => request,
         };
         let counted_bytes =
@@ -137,7 +155,12 @@ impl Core for StoreCore {
     fn handle_batch(&self, messages: Vec<ReceivedMessage>, requests: Vec<ReceivedRequest>) {
         let store = &*self.store;
         let batches = store.workers.iter().map(|_| WorkerBatch::default()).collect();
-        let mut dispatch = Dispatch { store, batches, refusals: store.node.create_outbox() };
+        let mut dispatch = Dispatch {
+            store,
+            batches,
+            replies: store.node.create_outbox(),
+            received_at: clock::get_time(),
+        };
         let mut control_inputs = Vec::new();
         for ReceivedMessage { from, message, encoded_bytes } in messages {
             match message {
@@ -185,6 +208,10 @@ impl Core for StoreCore {
 
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
         Box::pin(self.store.prepare_stop(mode))
+    }
+
+    fn collect_gauges(&self) -> Vec<Gauge> {
+        self.store.collect_gauges()
     }
 
     fn collect_samples(&self) -> Vec<Sample> {

@@ -1,10 +1,12 @@
 //! The gateway's view of the store that it runs in.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use torpor_proto::feed::FeedPoll;
+use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request};
 use torpor_proto::txn::AttemptId;
@@ -16,6 +18,7 @@ use super::Store;
 use super::admission::Admission;
 use super::worker::WorkerItem;
 use crate::clock;
+use crate::latency::RequestKind;
 use crate::outbox::ReplyTarget;
 
 pub struct StoreHost(pub(super) Arc<Store>);
@@ -85,7 +88,7 @@ impl Host for StoreHost {
             RegionOperation::Lock(lock) => lock.part.count_bytes(),
             _ => 0,
         };
-        let create_item = |target| WorkerItem::Request { target, request };
+        let create_item = |target| WorkerItem::Request { target, request, received_at: self.now() };
         self.submit_item(worker_index, required, bytes, create_item).await
     }
 
@@ -105,6 +108,14 @@ impl Host for StoreHost {
 
     fn finalize(&self, attempt: AttemptId) {
         self.0.run_control([ControlInput::Finalize(attempt)]);
+    }
+
+    async fn inspect_store(&self, inspection: Inspection) -> Reply {
+        self.0.inspect(inspection).await
+    }
+
+    fn record_coordination(&self, duration: Duration) {
+        self.0.node.metrics.latencies.record_request(RequestKind::CrossRegionCommit, duration);
     }
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {

@@ -6,6 +6,7 @@ mod control;
 mod disk;
 mod dispatch;
 mod host;
+mod monitoring;
 mod startup;
 mod tasks;
 mod topology;
@@ -14,6 +15,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use torpor_store::engine::Engine;
@@ -21,6 +23,7 @@ use torpor_store::{Counters, StoreConfig};
 
 use self::checkpoint::Checkpointer;
 use self::control::ControlDriver;
+use self::disk::DiskUse;
 pub use self::startup::run_store;
 use self::tasks::TaskPools;
 use self::worker::WorkerHandle;
@@ -42,6 +45,7 @@ struct Store {
     /// Runs the gateway, and client reads on its blocking pool.
     client_runtime: Handle,
     task_pools: TaskPools,
+    disk_use: Mutex<DiskUse>,
 }
 
 impl Store {

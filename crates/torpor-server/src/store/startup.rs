@@ -95,6 +95,7 @@ async fn start_store(
         checkpointer: Checkpointer::new(options.get_checkpoint_bytes(), workers.len()),
         client_runtime: process.client_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
+        disk_use: Default::default(),
         node,
     });
     start_gateway(process, &store);
@@ -112,6 +113,7 @@ fn start_threads(
         thread::Builder::new().name(format!("worker-{index}")).spawn(|| worker_thread.run())?;
     }
     process.peer_runtime.spawn(store.clone().run_control_timer());
+    process.client_runtime.spawn(store.clone().log_state_changes());
     let (disk_limit, memory_bytes) = (options.disk_limit, options.node.memory_bytes as u64);
     let (disk_store, process) = (store.clone(), process.clone());
     thread::Builder::new()

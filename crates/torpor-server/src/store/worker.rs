@@ -16,6 +16,7 @@ use super::admission::{RequestWindow, WorkerLoad};
 use super::{Store, list_samples};
 use crate::clock;
 use crate::inbox::Inbox;
+use crate::latency::RequestKind;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
@@ -25,9 +26,16 @@ use crate::pacer::Pacer;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(700);
 
 pub enum WorkerItem {
-    Request { target: ReplyTarget, request: RegionRequest },
+    Request { target: ReplyTarget, request: RegionRequest, received_at: MonotonicTime },
     PollFeed { target: ReplyTarget, poll: Box<FeedPoll> },
     Input(WorkerInput),
+    Query(Box<dyn FnOnce(&Worker) + Send>),
+}
+
+struct PendingReply {
+    target: ReplyTarget,
+    /// Set for a request whose latency is measured.
+    arrival: Option<(RequestKind, MonotonicTime)>,
 }
 
 /// The part of a worker that other threads use.
@@ -35,7 +43,7 @@ pub struct WorkerHandle {
     pub inbox: Inbox<WorkerItem>,
     window_size: AtomicUsize,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
-    targets: Mutex<TokenTable<ReplyTarget>>,
+    targets: Mutex<TokenTable<PendingReply>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
     pub samples: Mutex<Vec<Sample>>,
 }
@@ -55,16 +63,25 @@ impl WorkerHandle {
         self.inbox.push_items([WorkerItem::Input(input)], 0);
     }
 
-    fn create_token(&self, target: ReplyTarget) -> Token {
-        Token(self.targets.lock().insert_waiter(target))
-    }
-
-    pub fn take_target(&self, token: Token) -> ReplyTarget {
-        self.targets.lock().remove_waiter(token.0)
+    fn create_token(
+        &self,
+        target: ReplyTarget,
+        arrival: Option<(RequestKind, MonotonicTime)>,
+    ) -> Token {
+        Token(self.targets.lock().insert_waiter(PendingReply { target, arrival }))
     }
 }
 
 impl Store {
+    /// Records the request's latency, and returns where its reply goes.
+    pub fn finish_request(&self, worker_index: usize, token: Token) -> ReplyTarget {
+        let pending = self.workers[worker_index].targets.lock().remove_waiter(token.0);
+        if let Some((kind, received_at)) = pending.arrival {
+            self.node.metrics.latencies.record_request(kind, clock::get_time() - received_at);
+        }
+        pending.target
+    }
+
     pub fn get_worker_load(&self, worker_index: usize) -> WorkerLoad {
         let worker = &self.workers[worker_index];
         let unanswered_count = worker.targets.lock().count_waiters();
@@ -102,7 +119,7 @@ impl WorkerThread {
             let (now, item_count) = (clock::get_time(), items.len());
             items.drain(..).for_each(|item| self.handle_item(handle, now, item));
             self.worker.flush(clock::get_time());
-            self.perform_actions(handle);
+            self.perform_actions();
 
             let window_size = window.record_batch(now, clock::get_time());
             handle.window_size.store(window_size, Ordering::Relaxed);
@@ -122,18 +139,21 @@ impl WorkerThread {
 
     fn handle_item(&mut self, handle: &WorkerHandle, now: MonotonicTime, item: WorkerItem) {
         let input = match item {
-            WorkerItem::Request { target, request } => {
-                WorkerInput::Request { token: handle.create_token(target), request }
+            WorkerItem::Request { target, request, received_at } => {
+                let arrival =
+                    RequestKind::from_operation(&request.operation).zip(Some(received_at));
+                WorkerInput::Request { token: handle.create_token(target, arrival), request }
             }
             WorkerItem::PollFeed { target, poll } => {
-                WorkerInput::PollFeed { token: handle.create_token(target), poll }
+                WorkerInput::PollFeed { token: handle.create_token(target, None), poll }
             }
             WorkerItem::Input(input) => input,
+            WorkerItem::Query(query) => return query(&self.worker),
         };
         self.worker.handle_input(now, input);
     }
 
-    fn perform_actions(&mut self, handle: &WorkerHandle) {
+    fn perform_actions(&mut self) {
         let store = &self.store;
         let is_pool_full = store.task_pools.is_read_queue_full();
         let mut tasks = Vec::new();
@@ -141,7 +161,7 @@ impl WorkerThread {
             match action {
                 WorkerAction::Send { to, message } => add_message(&mut self.outbox, to, message),
                 WorkerAction::Reply { token, reply } => {
-                    self.outbox.add_reply(handle.take_target(token), reply);
+                    self.outbox.add_reply(store.finish_request(self.index, token), reply);
                 }
                 WorkerAction::ToControl(message) => {
                     self.control_inputs.push(ControlInput::FromWorker(message));
@@ -154,7 +174,7 @@ impl WorkerThread {
                 WorkerAction::RunTask(task) => match task.refuse() {
                     Ok((token, reply)) => {
                         store.node.metrics.add(Metric::QueueFullRefusals, 1);
-                        self.outbox.add_reply(handle.take_target(token), reply);
+                        self.outbox.add_reply(store.finish_request(self.index, token), reply);
                     }
                     Err(task) => tasks.push(*task),
                 },

@@ -5,6 +5,7 @@
 //! neighbor. So an idle worker runs once per round, whatever the number of neighbors.
 
 mod failure_detector;
+mod latest_report;
 mod placement_client;
 mod reporter;
 mod session;
@@ -16,11 +17,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::{CheckMessage, Health, SessionNonce};
+use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport};
+use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::failure_detector::FailureDetector;
+use self::latest_report::LatestReport;
 use self::placement_client::{DecisionWaiter, PlacementClient, TimestampWaiter};
 use self::reporter::Reporter;
 use self::session::{RoundSummary, Session};
@@ -60,6 +64,7 @@ struct RunningRound {
     remaining_report_count: usize,
     sync_wait: Duration,
     counts: StoreReport,
+    slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
 }
 
@@ -85,6 +90,8 @@ pub struct Control {
     is_next_round_urgent: bool,
     is_round_timestamp_requested: bool,
     next_report_at: MonotonicTime,
+    latest_report: LatestReport,
+    slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     output: Output,
 }
 
@@ -121,6 +128,8 @@ impl Control {
             is_next_round_urgent: false,
             is_round_timestamp_requested: false,
             next_report_at: now,
+            latest_report: LatestReport::new(now),
+            slowest: None,
             output: Output::default(),
             config,
         }
@@ -133,6 +142,19 @@ impl Control {
     /// Returns the newest timestamp that this store has received.
     pub fn get_newest_timestamp(&self) -> Timestamp {
         self.placement.newest_ts
+    }
+
+    /// Returns the report of the latest round, with the resolved lag as of `now`.
+    pub fn get_report(&self, now: MonotonicTime) -> StoreReport {
+        self.latest_report.get_report(now)
+    }
+
+    pub fn get_slowest_replica(&self) -> Option<&(SlowestReplica, RegionDescriptor)> {
+        self.slowest.as_deref()
+    }
+
+    pub fn list_suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.liveness.list_suspects()
     }
 
     pub fn get_counters(&self) -> &Counters {
@@ -361,6 +383,7 @@ impl Control {
                 is_disk_full: self.liveness.is_disk_full,
                 ..StoreReport::default()
             },
+            slowest: None,
             neighbors: BTreeSet::new(),
         });
     }
@@ -396,6 +419,8 @@ impl Control {
         running.counts.leader_count += report.counts.leader_count;
         running.counts.awake_replica_count += report.counts.awake_replica_count;
         running.counts.awake_leader_count += report.counts.awake_leader_count;
+        let replicas = running.slowest.take().into_iter().chain(report.slowest);
+        running.slowest = replicas.min_by_key(|slowest| slowest.0.resolved_ts);
         running.remaining_report_count -= 1;
         if running.remaining_report_count == 0
             && let Phase::Running(running) = mem::replace(&mut self.phase, Phase::Idle)
@@ -426,9 +451,13 @@ impl Control {
         // Extra rounds take at most a quarter of the workers' time.
         let pause = (3 * (now - running.started_at)).max(self.config.tuning.round_interval / 10);
         self.next_extra_round_at = now + pause;
+        self.slowest = running.slowest;
+        let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);
+        let report = StoreReport { slowest_replica, ..running.counts };
+        self.latest_report.record_round(running.started_at, running.round_ts, report);
         if now >= self.next_report_at {
             self.next_report_at = now + REPORT_INTERVAL;
-            self.placement.send_report(running.counts, &mut self.output);
+            self.placement.send_report(self.get_report(now), &mut self.output);
         }
     }
 }

@@ -65,6 +65,14 @@ impl SessionViews {
             .map_or(Vec::new(), |view| view.shared_regions.iter().copied().collect())
     }
 
+    /// Lists the regions shared with the answering neighbor whose watermark is the lowest.
+    pub fn list_slowest_regions(&self, liveness: &Liveness) -> impl Iterator<Item = RegionId> {
+        let views = (self.0.iter())
+            .filter(|(id, view)| !view.shared_regions.is_empty() && liveness.is_answering(**id));
+        let slowest = views.min_by_key(|(_, view)| view.watermarks.received);
+        slowest.into_iter().flat_map(|(_, view)| view.shared_regions.iter().copied())
+    }
+
     pub fn get_watermarks(&self, neighbor: NodeId) -> Watermarks {
         self.0.get(&neighbor).map_or(Watermarks::default(), |view| view.watermarks)
     }

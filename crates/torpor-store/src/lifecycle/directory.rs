@@ -33,6 +33,10 @@ impl Doubts {
         self.check_at.get_or_insert(now + DOUBT_DELAY);
     }
 
+    pub fn list_regions_from(&self, first: RegionId) -> impl Iterator<Item = RegionId> {
+        self.regions.range(first..).copied()
+    }
+
     /// A snapshot is waiting for a range, which a removed replica may still hold.
     pub fn expedite(&mut self, now: MonotonicTime) {
         self.check_at = self.check_at.map(|time| time.min(now + EXPEDITED_DOUBT_DELAY));

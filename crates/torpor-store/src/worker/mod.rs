@@ -2,6 +2,7 @@
 
 mod context;
 mod dispatch;
+mod inspection;
 mod log_writer;
 mod round;
 
@@ -12,6 +13,7 @@ use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::{MonotonicTime, RegionId};
 
 pub(crate) use self::context::{Context, Ticket, TicketHolder};
+use self::inspection::SlowestSearch;
 use self::round::MemoryUse;
 use crate::election::Liveness;
 use crate::engine::Engine;
@@ -28,6 +30,7 @@ pub struct Worker {
     pub(crate) tombstones: FxHashMap<RegionId, Tombstone>,
     pub(crate) context: Context,
     memory_use: MemoryUse,
+    slowest_search: SlowestSearch,
 }
 
 impl Worker {
@@ -44,6 +47,7 @@ impl Worker {
             tombstones: FxHashMap::default(),
             context: Context::new(config, worker_index, engine, coverage, liveness, now),
             memory_use: MemoryUse::default(),
+            slowest_search: SlowestSearch::default(),
         }
     }
 

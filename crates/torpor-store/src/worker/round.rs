@@ -55,6 +55,7 @@ impl Worker {
             sessions: self.context.sessions.take_reports(),
             sync_wait: self.context.log.get_sync_wait(round.running_time),
             counts,
+            slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
             needs_vacancy: mem::take(&mut self.context.needs_vacancy),
         };

@@ -187,9 +187,10 @@ fn print_cluster(cluster: &LocalCluster, is_json: bool) -> Result<()> {
         [name, node.id.to_string(), zone, address, http_address, node.pid.to_string()]
     });
     print_line(format_args!(
-        "{}\n\nEvery region serves. Data and logs are in {}.\nexport TORPOR_ENDPOINTS={}",
+        "{}\n\nEvery region serves. Data and logs are in {}.\nStatus page: {}\nexport TORPOR_ENDPOINTS={}",
         format_table(["NODE", "ID", "ZONE", "ADDRESS", "HTTP", "PID"], rows),
         cluster.get_directory().display(),
+        cluster.get_status_page_url(),
         endpoints[..endpoints.len().min(3)].join(",")
     ))?;
     cluster.get_admin_directory().map_or(Ok(()), |directory| {

@@ -14,7 +14,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.node.resolve_settings()?;
     let options = settings.build_node_options(DEFAULT_BASE_PORT)?;
-    node_args::start_logging();
+    node_args::start_logging(&settings);
     allocator::start_background_purging();
     match torpor_server::run_placement(&options, settings.get_split_bytes())? {}
 }

@@ -4,7 +4,10 @@ use torpor_api::v1;
 use torpor_client::Key;
 
 use crate::client_args::ClientArgs;
-use crate::format::{JsonObject, describe_move, describe_range, describe_timestamp, format_table};
+use crate::format::{
+    JsonObject, UNCONFIRMED_NOTE, describe_blocker, describe_move, describe_range,
+    describe_timestamp, format_table,
+};
 use crate::output::{print_json, print_line};
 use crate::parse::create_bytes_parser;
 
@@ -82,6 +85,7 @@ fn format_json(region: &v1::GetRegionResponse) -> JsonObject {
         .add("state", get_region_state(region))
         .add("leader", Some(region.leader_store_id).filter(|store_id| *store_id != 0))
         .add_timestamp("resolved_ts", region.resolved_ts)
+        .add("confirmed", region.resolved_ts != 0)
         .add("blocker", find_blocker(region))
         .add_move(region.replica_move.as_ref())
         .add_list("replicas", replicas)
@@ -109,13 +113,14 @@ fn format_text(region: &v1::GetRegionResponse) -> String {
     let describe_line = |change| format!("Moving: {}\n", describe_move(change));
     let move_line = region.replica_move.as_ref().map(describe_line).unwrap_or_default();
     format!(
-        "Region {}, epoch {}: {}\nState: {}\n{move_line}Resolved: {}\nHeld back by: {}\n\n{}",
+        "Region {}, epoch {}: {}\nState: {}{}\n{move_line}Resolved: {}\nHeld back by: {}\n\n{}",
         region.region_id,
         region.epoch,
         describe_range(region.range.clone()),
         get_region_state(region),
+        if region.resolved_ts == 0 { UNCONFIRMED_NOTE } else { "" },
         describe_timestamp(region.resolved_ts),
-        find_blocker(region).unwrap_or("nothing"),
+        find_blocker(region).map_or("nothing".into(), describe_blocker),
         format_table(header, rows)
     )
 }

@@ -3,7 +3,10 @@
 use torpor_api::v1;
 
 use crate::client_args::ClientArgs;
-use crate::format::{JsonObject, escape_bytes, format_table};
+use crate::format::{
+    JsonObject, UNCONFIRMED_NOTE, describe_blocker, describe_range, describe_timestamp,
+    escape_bytes, format_table,
+};
 use crate::output::{print_json, print_line};
 
 #[derive(clap::Args)]
@@ -13,7 +16,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = args.client.connect().await?.get_status().await?.into();
+    let status = args.client.connect().await?.get_overview().await?.into();
     if args.client.json {
         print_json(&format_json(&status))
     } else {
@@ -36,7 +39,11 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
             .add("up", node.up)
     };
     let stores = status.stores.iter().map(|store| {
-        format_node(store).add("replicas", store.replica_count).add("leaders", store.leader_count)
+        format_node(store)
+            .add("replicas", store.replica_count)
+            .add("leaders", store.leader_count)
+            .add("condition", &*store.condition)
+            .add("resolved_lag_ms", Some(store.resolved_lag_ms).filter(|_| store.up))
     });
     let members = (status.placement_members.iter())
         .map(|member| format_node(member).add("leader", member.id == status.placement_leader_id));
@@ -45,18 +52,54 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
         .add("total", counts.total)
         .add("hibernated", counts.hibernated)
         .add("active", counts.active)
-        .add("under_replicated", counts.under_replicated);
-    JsonObject::default()
+        .add("under_replicated", count_under_replicated(status));
+    let object = JsonObject::default()
         .add("cluster_id", status.cluster_id.to_string())
         .add_list("stores", stores)
         .add_list("placement", members)
         .add_object("regions", regions)
+        .add("confirmed", status.confirmed);
+    let Some(region) = &status.blocking_region else {
+        return object.add("blocking_region", None::<u64>);
+    };
+    let region = JsonObject::default()
+        .add("region", region.region_id)
+        .add_range(region.range.clone())
+        .add("store_id", region.store_id)
+        .add_timestamp("resolved_ts", region.resolved_ts)
+        .add("blocker", &*region.blocker);
+    object.add_object("blocking_region", region)
+}
+
+/// Only a placement member knows the count.
+fn count_under_replicated(status: &v1::GetStatusResponse) -> Option<u64> {
+    let has_member = status.placement_members.iter().any(|member| member.up);
+    status.regions.filter(|_| has_member).map(|counts| counts.under_replicated)
+}
+
+fn describe_blocking_region(region: &v1::BlockingRegion) -> String {
+    format!(
+        "region {} {} at {}: {}",
+        region.region_id,
+        describe_range(region.range.clone()),
+        describe_timestamp(region.resolved_ts),
+        describe_blocker(&region.blocker)
+    )
 }
 
 fn format_text(status: &v1::GetStatusResponse) -> String {
-    let format_node = |node: &v1::Node, role: &str, [replicas, leaders]: [String; 2]| {
+    let format_node = |node: &v1::Node, role: &str, [replicas, leaders, lag]: [String; 3]| {
         let [zone, address] = [&node.zone, &node.address].map(|text| escape_bytes(text.as_bytes()));
-        [node.id.to_string(), role.into(), zone, address, get_state(node).into(), replicas, leaders]
+        [
+            node.id.to_string(),
+            role.into(),
+            zone,
+            address,
+            node.condition.clone(),
+            replicas,
+            leaders,
+            lag,
+        ]
     };
     let members = status.placement_members.iter().map(|member| {
         let is_leader = member.id == status.placement_leader_id;
@@ -64,16 +107,26 @@ fn format_text(status: &v1::GetStatusResponse) -> String {
         format_node(member, role, Default::default())
     });
     let stores = status.stores.iter().map(|store| {
-        let counts = [store.replica_count, store.leader_count].map(|count| count.to_string());
-        format_node(store, "store", counts)
+        let lag = if store.up { format!("{} ms", store.resolved_lag_ms) } else { String::new() };
+        format_node(
+            store,
+            "store",
+            [store.replica_count.to_string(), store.leader_count.to_string(), lag],
+        )
     });
-    let header = ["ID", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS"];
-    let v1::RegionCounts { total, hibernated, active, under_replicated } =
-        status.regions.unwrap_or_default();
+    let header = ["ID", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG"];
+    let v1::RegionCounts { total, hibernated, active, .. } = status.regions.unwrap_or_default();
+    let under_replicated =
+        count_under_replicated(status).map_or("unknown".into(), |it| it.to_string());
+    // Nobody reports on a region whose three stores are down.
+    let down_count = status.stores.iter().filter(|store| !store.up).count();
+    let no_region = if down_count < 3 { "nothing" } else { "no region on a live store" };
     format!(
-        "Cluster {}\nRegions: {total} total, {hibernated} hibernated, {active} active, \
-         {under_replicated} under-replicated\n\n{}",
+        "Cluster {}{}\nRegions: {total} total, {hibernated} hibernated, {active} active, \
+         {under_replicated} under-replicated\nResolved timestamp held back by: {}\n\n{}",
         status.cluster_id,
+        if status.confirmed { "" } else { UNCONFIRMED_NOTE },
+        status.blocking_region.as_ref().map_or(no_region.into(), describe_blocking_region),
         format_table(header, members.chain(stores))
     )
 }

@@ -15,7 +15,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let settings = args.node.resolve_settings()?;
     let options = settings.build_store_options(settings.build_node_options(DEFAULT_BASE_PORT)?)?;
-    node_args::start_logging();
+    node_args::start_logging(&settings);
     if options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES {
         allocator::restart_with_huge_pages();
     }

@@ -13,6 +13,7 @@ mod feed_content;
 mod grpc;
 mod harness;
 mod key_value_commands;
+mod monitoring;
 mod named_feeds;
 mod node_commands;
 mod region_commands;

@@ -1,0 +1,165 @@
+//! The operator's summary of a cluster. Without the placement service, it asks the stores.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use futures::future::join_all;
+use torpor_proto::inspection::Inspection;
+use torpor_proto::placement::{
+    ClusterStatus, NodeRole, NodeStatus, PlacementResponse, RegionCounts,
+};
+use torpor_proto::region::{RegionDescriptor, ResolvedBlocker};
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp};
+
+use super::Router;
+use crate::Network;
+
+/// How long a report waits for the placement service, and then for a store.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A replica of a late region often has a busy worker, and the report does without its answer.
+const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
+/// How many of the stores' slowest regions are compared.
+const MAX_INSPECTED_REGIONS: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterOverview {
+    pub status: ClusterStatus,
+    pub blocking_region: Option<BlockingRegion>,
+}
+
+/// The region that holds the resolved timestamp back, as its most advanced replica sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockingRegion {
+    pub descriptor: RegionDescriptor,
+    pub store: NodeId,
+    pub resolved_ts: Timestamp,
+    pub blocker: ResolvedBlocker,
+}
+
+impl ClusterOverview {
+    /// Returns false if this is only the last known state of nodes that lack a majority.
+    pub fn is_confirmed(&self) -> bool {
+        let is_stalled = |region: &BlockingRegion| {
+            matches!(
+                region.blocker,
+                ResolvedBlocker::NoMajority | ResolvedBlocker::TimestampService
+            )
+        };
+        self.status.placement_leader.is_some() && !self.blocking_region.iter().any(is_stalled)
+    }
+}
+
+impl<N: Network> Router<N> {
+    /// Costs one request to a placement member, unless a store reports a late replica.
+    pub async fn get_overview(&self, timeout: Duration) -> Result<ClusterOverview, Error> {
+        let step_timeout = get_step_timeout(timeout);
+        let status = match self.get_status(step_timeout).await {
+            Err(error @ Error::Unavailable(_)) => self
+                .collect_store_reports(self.compute_deadline(step_timeout))
+                .await
+                .ok_or(error)?,
+            result => result?,
+        };
+        let deadline = self.compute_deadline(step_timeout);
+        let inspections = list_late_stores(&status)
+            .map(|store| self.inspect_late_store(&status, store, deadline));
+        let regions = join_all(inspections).await.into_iter().flatten();
+        let blocking_region = regions.min_by_key(|region| region.resolved_ts);
+        Ok(ClusterOverview { status, blocking_region })
+    }
+
+    /// Returns `None` if `store` does not answer by `deadline`.
+    pub async fn inspect_store(
+        &self,
+        store: NodeId,
+        inspection: Inspection,
+        deadline: MonotonicTime,
+    ) -> Option<Response> {
+        self.get_network().call(store, Request::Inspect(inspection), deadline).await.ok()?.ok()
+    }
+
+    /// Asks every store for its replica of `key`, and returns the newest descriptor.
+    pub(super) async fn locate_key_at_stores(
+        &self,
+        key: &Key,
+        deadline: MonotonicTime,
+    ) -> Option<RegionDescriptor> {
+        let topology = self.get_topology();
+        let calls = topology.list_nodes(NodeRole::Store).map(|store| async move {
+            let inspection = Inspection::LocateKey(key.clone());
+            match self.inspect_store(store.id, inspection, deadline).await? {
+                Response::Placement(response) => match *response {
+                    PlacementResponse::Regions(descriptors) => Some(descriptors),
+                    _ => None,
+                },
+                _ => None,
+            }
+        });
+        join_all(calls).await.into_iter().flatten().flatten().max_by_key(|it| it.epoch)
+    }
+
+    /// Returns `None` if no store answers. Only the directory knows the under-replicated regions.
+    async fn collect_store_reports(&self, deadline: MonotonicTime) -> Option<ClusterStatus> {
+        let topology = self.get_topology();
+        let calls = topology.nodes.iter().map(|info| async move {
+            let response = match info.role {
+                NodeRole::Store => {
+                    self.inspect_store(info.id, Inspection::GetReport, deadline).await
+                }
+                NodeRole::Placement => None,
+            };
+            let report = if let Some(Response::Report(it)) = response { Some(*it) } else { None };
+            NodeStatus { info: info.clone(), is_up: report.is_some(), report }
+        });
+        let nodes = join_all(calls).await;
+        let reports = nodes.iter().filter_map(|node| node.report);
+        let active =
+            reports.clone().map(|report| report.awake_leader_count).reduce(|a, b| a + b)?;
+        let leader_count: u64 = reports.map(|report| report.leader_count).sum();
+        let regions = RegionCounts {
+            total: topology.region_count.max(leader_count),
+            active,
+            hibernated: leader_count.saturating_sub(active),
+            under_replicated: 0,
+        };
+        Some(ClusterStatus { cluster: topology.cluster, placement_leader: None, nodes, regions })
+    }
+
+    /// Returns `None` if another replica is current: a consumer follows the most advanced one.
+    async fn inspect_late_store(
+        &self,
+        status: &ClusterStatus,
+        store: NodeId,
+        deadline: MonotonicTime,
+    ) -> Option<BlockingRegion> {
+        let response = self.inspect_store(store, Inspection::GetSlowestReplica, deadline).await?;
+        let Response::Slowest(slowest) = response else { return None };
+        let (replica, descriptor) = *slowest?;
+        let deadline = deadline.min(self.compute_deadline(REPLICA_TIMEOUT));
+        let is_up = |store| status.nodes.iter().any(|node| node.info.id == store && node.is_up);
+        let calls = (descriptor.voters.iter().filter(|voter| is_up(voter.store)))
+            .map(|voter| self.get_replica_status(replica.region, voter.store, deadline));
+        let answers = join_all(calls).await.into_iter().flatten();
+        let (store, resolved_ts, blocker) =
+            std::iter::once((store, replica.resolved_ts, replica.blocker))
+                .chain(answers.map(|answer| (answer.store, answer.resolved_ts, answer.blocker)))
+                .max_by_key(|(_, resolved_ts, _)| *resolved_ts)?;
+        Some(BlockingRegion { descriptor, store, resolved_ts, blocker: blocker? })
+    }
+}
+
+/// A report has at most three steps that wait.
+pub(super) fn get_step_timeout(timeout: Duration) -> Duration {
+    ANSWER_TIMEOUT.min(timeout / 3)
+}
+
+fn list_late_stores(status: &ClusterStatus) -> impl Iterator<Item = NodeId> {
+    let mut stores =
+        Vec::from_iter(status.nodes.iter().filter(|node| node.is_up).filter_map(|node| {
+            let report = node.report?;
+            report.slowest_replica?.blocker.map(|_| (Reverse(report.resolved_lag_ms), node.info.id))
+        }));
+    stores.sort_unstable();
+    stores.into_iter().take(MAX_INSPECTED_REGIONS).map(|(_, store)| store)
+}

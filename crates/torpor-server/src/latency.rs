@@ -1,0 +1,112 @@
+//! The latency histograms. Their labels are resolved once, so an observation takes no lock.
+
+use std::time::Duration;
+
+use prometheus::core::{Collector, Metric};
+use prometheus::proto::MetricFamily;
+use prometheus::{Histogram, HistogramOpts, HistogramVec};
+use strum::IntoEnumIterator;
+use torpor_proto::request::RegionOperation;
+
+/// The upper bounds of the buckets, in seconds. They include the goals of 10 and 25 ms.
+pub const BUCKET_BOUNDS: [f64; 16] = [
+    0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5,
+    5.0, 10.0,
+];
+
+#[derive(Clone, Copy, strum::EnumIter, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum RequestKind {
+    /// A get, or one page of a scan, in one region.
+    Read,
+    /// A transaction within one region.
+    Commit,
+    /// A transaction that this store coordinates.
+    CrossRegionCommit,
+}
+
+impl RequestKind {
+    pub fn from_operation(operation: &RegionOperation) -> Option<Self> {
+        match operation {
+            RegionOperation::Read(_) => Some(Self::Read),
+            RegionOperation::Commit(_) => Some(Self::Commit),
+            _ => None,
+        }
+    }
+}
+
+pub struct Latencies {
+    request_family: HistogramVec,
+    requests: Vec<Histogram>,
+    log_syncs: Histogram,
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        let create_options =
+            |name, help| HistogramOpts::new(name, help).buckets(BUCKET_BOUNDS.into());
+        let help = "Time from a request's arrival at the store to its reply.";
+        let options = create_options("torpor_request_duration_seconds", help);
+        let request_family = HistogramVec::new(options, &["kind"]).expect("the names are valid");
+        let requests = RequestKind::iter()
+            .map(|kind| request_family.with_label_values(&[<&str>::from(kind)]))
+            .collect();
+        let help = "Time to write and sync one batch of the write-ahead log.";
+        let options = create_options("torpor_log_sync_duration_seconds", help);
+        let log_syncs = Histogram::with_opts(options).expect("the name is valid");
+        Self { request_family, requests, log_syncs }
+    }
+}
+
+impl Latencies {
+    pub fn record_request(&self, kind: RequestKind, duration: Duration) {
+        self.requests[kind as usize].observe(duration.as_secs_f64());
+    }
+
+    pub fn record_log_sync(&self, duration: Duration) {
+        self.log_syncs.observe(duration.as_secs_f64());
+    }
+
+    pub fn collect_families(&self) -> Vec<MetricFamily> {
+        [self.request_family.collect(), self.log_syncs.collect()].concat()
+    }
+
+    /// Returns for each [`RequestKind`] the cumulative count of each bucket, and then the total.
+    pub fn count_requests(&self) -> Vec<Vec<u64>> {
+        let count_buckets = |histogram: &Histogram| {
+            let metric = histogram.metric();
+            let histogram = metric.get_histogram();
+            let counts = histogram.get_bucket().iter().map(|bucket| bucket.cumulative_count());
+            counts.chain([histogram.get_sample_count()]).collect()
+        };
+        self.requests.iter().map(count_buckets).collect()
+    }
+}
+
+/// Interpolates within a bucket, like Prometheus. `counts` is a row of [`Latencies::count_requests`].
+pub fn estimate_quantile(counts: &[u64], fraction: f64) -> Option<f64> {
+    let rank = *counts.last().filter(|total| **total > 0)? as f64 * fraction;
+    let index = counts.iter().position(|count| *count as f64 >= rank)?;
+    let Some(upper_bound) = BUCKET_BOUNDS.get(index) else { return BUCKET_BOUNDS.last().copied() };
+    let (lower_bound, lower_count) =
+        index.checked_sub(1).map_or((0.0, 0), |below| (BUCKET_BOUNDS[below], counts[below]));
+    let position = (rank - lower_count as f64) / (counts[index] - lower_count) as f64;
+    Some(lower_bound + (upper_bound - lower_bound) * position)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_are_interpolated_and_capped() {
+        let latencies = Latencies::default();
+        for duration_ms in [7, 7, 7, 60_000] {
+            latencies.record_request(RequestKind::Commit, Duration::from_millis(duration_ms));
+        }
+        let counts = latencies.count_requests();
+        assert_eq!(estimate_quantile(&counts[RequestKind::Read as usize], 0.5), None);
+        assert_eq!(estimate_quantile(&counts[RequestKind::Commit as usize], 0.75), Some(0.01));
+        assert_eq!(estimate_quantile(&counts[RequestKind::Commit as usize], 0.99), Some(10.0));
+    }
+}

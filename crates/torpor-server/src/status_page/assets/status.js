@@ -1,0 +1,213 @@
+// Draws /status.json. Every string from the cluster enters the page as a text node.
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 10000;
+const MIN_PLOT_SECONDS = 30;
+const MAX_SAMPLE_GAP_MS = 10000;
+const BLOCKERS = {
+  no_majority: "a majority of its replicas is unreachable",
+  no_leader: "it has no leader",
+  lock: "a transaction holds a lock",
+  apply_lag: "its replicas have not applied the log",
+  timestamp_service: "the timestamp service does not answer",
+};
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => Math.round(count).toLocaleString("en");
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const formatRange = ({ start, end }) => `[${start || "first key"}, ${end || "last key"})`;
+
+function formatDuration(milliseconds) {
+  if (milliseconds == null) return "–";
+  const units = [[3600000, "h"], [60000, "min"], [1000, "s"]];
+  const [scale, unit] = units.find(([limit]) => milliseconds >= limit) ?? [1, "ms"];
+  return `${Number((milliseconds / scale).toPrecision(3))} ${unit}`;
+}
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function createShape(tag, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+  shape.textContent = text;
+  return shape;
+}
+
+const createBadge = (text, color) => createElement("span", `badge ${color}`, text);
+const createFigure = (value, label, color) =>
+  createElement("span", "muted", createElement("strong", color, value), label);
+
+function fillTable(table, header, rows, emptyText) {
+  const createRow = (tag, cells) =>
+    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  if (rows.length === 0) table.replaceChildren(createRow("th", [emptyText]));
+  else table.replaceChildren(createRow("th", header), ...rows.map((row) => createRow("td", row)));
+  return table;
+}
+
+/** Returns the smallest of 1, 2, 4 or 6 times a power of ten that is at least `value`. */
+function roundUpAxis(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return power * [1, 2, 4, 6, 10].find((factor) => power * factor >= value);
+}
+
+/** Splits the samples where `field` is missing, or where no page was open. */
+function listSegments(history, field) {
+  const segments = [[]];
+  history.forEach((sample, index) => {
+    const gapMs = sample.time_ms - (history[index - 1] ?? sample).time_ms;
+    if (sample[field] == null || gapMs > MAX_SAMPLE_GAP_MS) segments.push([]);
+    if (sample[field] != null) segments.at(-1).push(sample);
+  });
+  return segments.filter((segment) => segment.length > 1);
+}
+
+function drawPlot(name, { history, time_ms: nowMs }, formatValue, seriesList) {
+  const plot = getElement(`${name}-plot`);
+  const [left, right, top, bottom] = [52, plot.clientWidth, 6, plot.clientHeight - 18];
+  const seconds = Math.max(MIN_PLOT_SECONDS, Math.ceil((nowMs - (history[0]?.time_ms ?? nowMs)) / 1000));
+  const values = seriesList.flatMap(([field]) => history.map((sample) => sample[field] ?? 0));
+  const maximum = roundUpAxis(Math.max(1, ...values));
+  const getX = (sample) => right - ((right - left) * (nowMs - sample.time_ms)) / (1000 * seconds);
+  const getY = (value) => bottom - ((bottom - top) * value) / maximum;
+  const shapes = [0, maximum / 2, maximum].flatMap((value) => [
+    createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
+    createShape("text", { x: left - 8, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
+  ]);
+  shapes.push(createShape("text", { x: left, y: bottom + 16 }, `${seconds} s ago`));
+  shapes.push(createShape("text", { x: right, y: bottom + 16, "text-anchor": "end" }, "now"));
+  for (const [field, , color] of seriesList) {
+    for (const segment of listSegments(history, field)) {
+      const points = segment.map((sample) => `${getX(sample)},${getY(sample[field])}`).join(" ");
+      const area = `${getX(segment[0])},${bottom} ${points} ${getX(segment.at(-1))},${bottom}`;
+      shapes.push(createShape("polygon", { class: color, points: area }));
+      shapes.push(createShape("polyline", { class: color, points }));
+    }
+  }
+  plot.replaceChildren(...shapes);
+  const figures = seriesList.map(([field, label, color]) => {
+    const value = history.at(-1)?.[field];
+    return createFigure(value == null ? "–" : formatValue(value), label, color);
+  });
+  getElement(`${name}-figures`).replaceChildren(...figures);
+}
+
+function drawKeyMap({ regions }, { cells, busiest, hot_entries_per_s: hotRate }) {
+  const hotCount = cells.reduce((sum, cell) => sum + cell.hot, 0);
+  getElement("map-scale").textContent =
+    `${formatCount(regions.total)} regions in key order, up to ${formatCount(cells[0]?.regions ?? 1)} per cell`;
+  getElement("region-figures").replaceChildren(
+    createFigure(formatCount(hotCount), `hot (${hotRate}+ entries/s)`, "orange"),
+    createFigure(formatCount(Math.max(0, regions.active - hotCount)), "awake", "blue"),
+    createFigure(formatCount(regions.hibernated), "hibernated", ""),
+    regions.under_replicated ? createFigure(formatCount(regions.under_replicated), "under-replicated", "red") : "",
+  );
+  const keyMap = getElement("key-map");
+  while (keyMap.children.length > cells.length) keyMap.lastChild.remove();
+  cells.forEach((cell, index) => {
+    const element = keyMap.children[index] ?? keyMap.appendChild(createElement("div", ""));
+    element.className = cell.hot ? "hot" : cell.awake ? "awake" : "";
+    // A cell is brighter the more of its regions are awake.
+    element.style.opacity = cell.awake && !cell.hot ? 0.45 + (0.55 * cell.awake) / cell.regions : 1;
+    element.onpointerenter = () =>
+      getElement("cell-details").replaceChildren(
+        createElement("code", "", formatRange({ start: cell.start, end: cells[index + 1]?.start })),
+        ` regions: ${formatCount(cell.regions)}, hot: ${cell.hot}, awake: ${cell.awake - cell.hot}`,
+      );
+  });
+  const rows = busiest.map(({ start, region, entries_per_s: rate }) =>
+    [createElement("code", "", start || "first key"), region, formatCount(rate)]);
+  fillTable(getElement("busiest"), ["Start key", "Region", "Rate"], rows, "No region is awake.");
+}
+
+function describeNode(node, placementLeader) {
+  const color = { up: "green", down: "red" }[node.state] ?? "orange";
+  const name = createElement("span", "", `${node.role} ${node.id}`);
+  name.title = node.address;
+  const state = node.id === placementLeader && node.state === "up" ? "leader" : node.state;
+  const figures = node.role === "store" && node.state !== "down"
+    ? [...[node.replicas, node.leaders].map(formatCount), formatDuration(node.lag_ms)]
+    : ["", "", ""];
+  return [name, createBadge(state.replaceAll("_", " "), color), ...figures];
+}
+
+function drawZones({ nodes, placement_leader: placementLeader }) {
+  const container = getElement("zones");
+  const zones = [...new Set(nodes.map((node) => node.zone))].sort();
+  while (container.children.length > zones.length) container.lastChild.remove();
+  zones.forEach((zone, index) => {
+    // The sections are reused, which keeps their scroll positions.
+    const section = container.children[index] ?? container.appendChild(createElement("section", ""));
+    const zoneNodes = nodes.filter((node) => node.zone === zone);
+    zoneNodes.sort((left, right) => (left.state === "up") - (right.state === "up") || left.id - right.id);
+    const rows = zoneNodes.map((node) => describeNode(node, placementLeader));
+    const upCount = zoneNodes.filter((node) => node.state !== "down").length;
+    section.replaceChildren(
+      createElement("h2", "", zone, createElement("span", "muted", `${upCount} of ${zoneNodes.length} nodes up`)),
+      fillTable(createElement("table", ""), ["Node", "State", "Replicas", "Leaders", "Lag"], rows),
+    );
+  });
+}
+
+function drawFeeds(feeds) {
+  const rows = feeds.map((feed) => {
+    const keys = feed.range_count ? formatRange(feed.ranges[0]) : "all keys";
+    return [
+      feed.name,
+      createElement("code", "", feed.range_count > 1 ? `${keys} and ${feed.range_count - 1} more` : keys),
+      feed.shards,
+      formatDuration(feed.lag_ms),
+      feed.failed_shards ? createBadge(`${feed.failed_shards} failed`, "red") : createBadge("active", "green"),
+    ];
+  });
+  const header = ["Name", "Keys", "Shards", "Age of the oldest acknowledgement", "State"];
+  fillTable(getElement("feeds"), header, rows, "None. Create one with torpor feed create NAME.");
+}
+
+function showVerdict(text, color, notice) {
+  Object.assign(getElement("verdict"), { textContent: text, className: `badge ${color}` });
+  Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
+}
+
+function drawVerdict({ confirmed, blocking_region: blocking, nodes }) {
+  const notice = [
+    blocking && `Region ${blocking.region} ${formatRange(blocking.range)} holds the resolved timestamp back: ${BLOCKERS[blocking.blocker]}.`,
+    !confirmed && "This is the nodes' last known state. No majority has confirmed it.",
+  ].filter(Boolean).join(" ");
+  if (!confirmed) showVerdict("Unconfirmed", "red", notice);
+  else if (blocking || nodes.some((node) => node.state !== "up")) showVerdict("Degraded", "orange", notice);
+  else showVerdict("Healthy", "green", notice);
+}
+
+function drawPage(status) {
+  getElement("identity").textContent = `Cluster ${status.cluster.id} · served by node ${status.served_by}`;
+  drawVerdict(status.cluster);
+  drawPlot("lag", status, formatDuration, [["lag_ms", "", "green"]]);
+  drawPlot("throughput", status, compactFormat.format, [["reads_per_s", "reads", "blue"], ["commits_per_s", "commits", "orange"]]);
+  drawPlot("latency", status, formatDuration, [["read_p99_ms", "reads", "blue"], ["commit_p99_ms", "commits", "orange"]]);
+  drawKeyMap(status.cluster, status.key_map);
+  drawZones(status.cluster);
+  drawFeeds(status.feeds);
+}
+
+async function refreshPage() {
+  try {
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (!response.ok) throw new Error(await response.text());
+    drawPage(await response.json());
+    document.body.classList.remove("stale");
+  } catch (error) {
+    showVerdict("No data", "red", `This node gives no status: ${error.message}`);
+    document.body.classList.add("stale");
+  }
+}
+
+for (;;) {
+  if (!document.hidden) await refreshPage();
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+}

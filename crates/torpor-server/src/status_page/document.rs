@@ -1,0 +1,64 @@
+//! The nodes and feeds in `/status.json`.
+
+use serde_json::{Value, json};
+use torpor_proto::KeyRange;
+use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::placement::NodeStatus;
+use torpor_routing::ClusterOverview;
+
+const MAX_SHOWN_KEY_BYTES: usize = 96;
+
+pub fn describe_key(key: &[u8]) -> String {
+    let shown = torpor_proto::keys::escape_bytes(&key[..key.len().min(MAX_SHOWN_KEY_BYTES)]);
+    if key.len() > MAX_SHOWN_KEY_BYTES { shown + "…" } else { shown }
+}
+
+fn describe_range(range: &KeyRange) -> Value {
+    json!({ "start": describe_key(&range.start), "end": describe_key(&range.end) })
+}
+
+pub fn describe_cluster(overview: &ClusterOverview) -> Value {
+    let status = &overview.status;
+    let blocking_region = overview.blocking_region.as_ref().map(|region| {
+        json!({
+            "region": region.descriptor.id.0,
+            "range": describe_range(&region.descriptor.range),
+            "blocker": region.blocker.to_string(),
+        })
+    });
+    json!({
+        "id": status.cluster.to_string(),
+        "confirmed": overview.is_confirmed(),
+        "placement_leader": status.placement_leader.map(|leader| leader.0),
+        "regions": status.regions,
+        "blocking_region": blocking_region,
+        "nodes": Vec::from_iter(status.nodes.iter().map(describe_node)),
+    })
+}
+
+fn describe_node(node: &NodeStatus) -> Value {
+    let report = node.report.unwrap_or_default();
+    json!({
+        "id": node.info.id.0,
+        "role": node.info.role.to_string(),
+        "zone": node.info.zone,
+        "address": node.info.addresses.client,
+        "state": node.describe_state(),
+        "replicas": report.replica_count,
+        "leaders": report.leader_count,
+        "awake": report.awake_replica_count,
+        "lag_ms": report.resolved_lag_ms,
+    })
+}
+
+pub fn describe_feed(feed: &NamedFeed, unix_ms: u64) -> Value {
+    let oldest_ts = feed.shards.iter().map(|shard| shard.acknowledged.timestamp).min();
+    json!({
+        "name": feed.name,
+        "ranges": Vec::from_iter(feed.definition.ranges.iter().take(1).map(describe_range)),
+        "range_count": feed.definition.ranges.len(),
+        "shards": feed.shards.len(),
+        "failed_shards": feed.shards.iter().filter(|shard| shard.failed_ts.is_some()).count(),
+        "lag_ms": oldest_ts.map(|timestamp| unix_ms.saturating_sub(timestamp.physical_ms())),
+    })
+}

@@ -1,0 +1,144 @@
+//! The read-only status page: three files that are built into the binary, and `/status.json`.
+//!
+//! A node asks the cluster only while a page is open, and at most about once a second however many
+//! are. The cost follows the number of stores and of awake regions, and not the region count.
+
+mod activity;
+mod document;
+mod key_map;
+mod network;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderName, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use futures::future::{join_all, join3};
+use tokio::sync::Mutex;
+use torpor_proto::inspection::{Inspection, RegionSpan, StoreActivity};
+use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse};
+use torpor_proto::{Error, NodeId, request};
+use torpor_routing::Router;
+
+use self::activity::ActivityHistory;
+use self::network::PeerNetwork;
+use crate::clock;
+use crate::process::Process;
+
+const CACHE_DURATION: Duration = Duration::from_millis(800);
+const OVERVIEW_TIMEOUT: Duration = Duration::from_secs(3);
+const DETAIL_TIMEOUT: Duration = Duration::from_millis(700);
+/// Even if a key did become markup, it could neither run a script nor load anything.
+const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
+    connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+struct StatusPage {
+    process: Arc<Process>,
+    state: Mutex<PageState>,
+}
+
+#[derive(Default)]
+struct PageState {
+    router: Option<Router<PeerNetwork>>,
+    cached_reply: Option<(Instant, Result<Bytes, Error>)>,
+    history: ActivityHistory,
+    /// These two are kept while the placement service is down.
+    spans: Vec<RegionSpan>,
+    feeds: Vec<NamedFeed>,
+}
+
+pub fn create_routes(process: Arc<Process>) -> axum::Router<Arc<Process>> {
+    let page = Arc::new(StatusPage { process, state: Mutex::default() });
+    let serve_file =
+        |content_type, body: &'static str| get(async move || (list_headers(content_type), body));
+    axum::Router::new()
+        .route("/", serve_file("text/html; charset=utf-8", include_str!("assets/index.html")))
+        .route("/status.css", serve_file("text/css", include_str!("assets/status.css")))
+        .route("/status.js", serve_file("text/javascript", include_str!("assets/status.js")))
+        .route("/status.json", get(async move || page.get_document().await))
+}
+
+fn list_headers(content_type: &'static str) -> [(HeaderName, &'static str); 4] {
+    [
+        (header::CONTENT_TYPE, content_type),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ]
+}
+
+impl StatusPage {
+    async fn get_document(&self) -> Response {
+        let mut state = self.state.lock().await;
+        let (time, reply) = match state.cached_reply.take() {
+            Some(cached) if cached.0.elapsed() < CACHE_DURATION => cached,
+            _ => {
+                let reply = state.build_document(&self.process).await;
+                (Instant::now(), reply)
+            }
+        };
+        state.cached_reply = Some((time, reply.clone()));
+        match reply {
+            Ok(document) => (list_headers("application/json"), document).into_response(),
+            Err(error) => {
+                let headers = list_headers("text/plain; charset=utf-8");
+                (StatusCode::SERVICE_UNAVAILABLE, headers, error.to_string()).into_response()
+            }
+        }
+    }
+}
+
+impl PageState {
+    async fn build_document(&mut self, process: &Arc<Process>) -> Result<Bytes, Error> {
+        let node = process.get_core().and(process.get_node());
+        let node = node.map_err(|phase| Error::Unavailable(phase.to_string()))?;
+        let topology = node.topology.get_topology();
+        let router = self.router.get_or_insert_with(|| {
+            let zone = process.get_identity().zone;
+            Router::new(PeerNetwork(process.clone()), Some(zone), topology.clone())
+        });
+        router.merge_topology(&topology);
+        let overview = router.get_overview(OVERVIEW_TIMEOUT).await?;
+        let (activities, spans, feeds) = join3(
+            collect_activities(router, &overview.status),
+            router.call_placement(PlacementRequest::GetRegionSpans, DETAIL_TIMEOUT),
+            router.list_feeds(DETAIL_TIMEOUT),
+        )
+        .await;
+        if let Ok(PlacementResponse::RegionSpans(spans)) = spans {
+            self.spans = spans;
+        }
+        if let Ok(feeds) = feeds {
+            self.feeds = feeds;
+        }
+        let unix_ms = clock::get_unix_ms();
+        let leaders = self.history.add_sample(unix_ms, &overview.status, activities);
+        let document = serde_json::json!({
+            "time_ms": unix_ms,
+            "served_by": node.membership.node.0,
+            "cluster": document::describe_cluster(&overview),
+            "history": self.history.list_samples(),
+            "key_map": key_map::describe_key_map(&self.spans, leaders),
+            "feeds": Vec::from_iter(self.feeds.iter().map(|it| document::describe_feed(it, unix_ms))),
+        });
+        Ok(document.to_string().into())
+    }
+}
+
+async fn collect_activities(
+    router: &Router<PeerNetwork>,
+    status: &ClusterStatus,
+) -> Vec<(NodeId, StoreActivity)> {
+    let deadline = clock::get_time() + DETAIL_TIMEOUT;
+    let stores = status.nodes.iter().filter(|node| node.is_up && node.report.is_some());
+    let calls = stores.map(|store| async move {
+        match router.inspect_store(store.info.id, Inspection::GetActivity, deadline).await? {
+            request::Response::Activity(activity) => Some((store.info.id, *activity)),
+            _ => None,
+        }
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}

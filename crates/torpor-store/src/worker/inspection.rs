@@ -1,0 +1,63 @@
+//! What a worker tells an operator: its slowest replica, and its awake leaders.
+
+use std::cmp::Reverse;
+
+use torpor_proto::RegionId;
+use torpor_proto::inspection::{AwakeLeader, SlowestReplica};
+use torpor_proto::region::RegionDescriptor;
+
+use super::Worker;
+
+/// The replicas in doubt that one round examines.
+const DOUBT_SAMPLE_SIZE: usize = 256;
+/// The regions that represent a session's watermark. About a third of them follow the neighbor.
+const SESSION_SAMPLE_SIZE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct SlowestSearch {
+    previous_region: Option<RegionId>,
+    next_doubt: RegionId,
+}
+
+impl Worker {
+    /// Once a round, at a cost that does not follow the number of hibernated replicas.
+    ///
+    /// A hibernated replica either reads a watermark of an answering neighbor, so a few regions of
+    /// the slowest session represent it, or it is in doubt. Each round examines the next few of
+    /// those, and keeps the previous result, so the search converges on one that has stalled.
+    pub(super) fn find_slowest_replica(&mut self) -> Option<(SlowestReplica, RegionDescriptor)> {
+        let (context, search) = (&self.context, &mut self.slowest_search);
+        let mut doubts = context.doubts.list_regions_from(search.next_doubt);
+        let slowest = (context.awake_regions.iter().copied())
+            .chain(search.previous_region)
+            .chain(
+                context.sessions.list_slowest_regions(&context.liveness).take(SESSION_SAMPLE_SIZE),
+            )
+            .chain(doubts.by_ref().take(DOUBT_SAMPLE_SIZE))
+            .filter_map(|region| self.replicas.get(&region))
+            .filter(|replica| replica.is_serving())
+            .min_by_key(|replica| replica.get_resolved_ts(&context.sessions));
+        search.next_doubt = doubts.next().unwrap_or_default();
+        search.previous_region = slowest.map(|replica| replica.get_region_id());
+        slowest.map(|replica| {
+            let status = replica.get_status(context);
+            let region = replica.get_region_id();
+            let slowest =
+                SlowestReplica { resolved_ts: status.resolved_ts, region, blocker: status.blocker };
+            (slowest, replica.state.descriptor.clone())
+        })
+    }
+
+    /// Lists up to `limit` awake leaders, the most recently written first.
+    pub fn list_awake_leaders(&self, limit: usize) -> Vec<AwakeLeader> {
+        let replicas = self.context.awake_regions.iter().filter_map(|id| self.replicas.get(id));
+        let mut leaders = Vec::from_iter(replicas.filter(|replica| replica.is_leader()));
+        leaders.sort_by_cached_key(|it| Reverse(it.get_awake().map(|awake| awake.last_active_at)));
+        let leaders = leaders.iter().take(limit).map(|replica| AwakeLeader {
+            region: replica.get_region_id(),
+            start_key: replica.state.descriptor.range.start.clone(),
+            applied_index: replica.get_applied().index,
+        });
+        leaders.collect()
+    }
+}

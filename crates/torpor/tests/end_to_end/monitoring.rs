@@ -1,0 +1,165 @@
+//! Metrics, logs, and what `status`, `region` and the status page say about a damaged cluster.
+
+use std::collections::BTreeSet;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::harness::{TestCluster, build_command, limit_time, wait_until};
+
+const MONITORING_FILES: [&str; 3] = [
+    include_str!("../../../../deploy/monitoring/alerts.yml"),
+    include_str!("../../../../deploy/monitoring/dashboard.json"),
+    include_str!("../../../../docs/monitoring.md"),
+];
+/// Only a node with TLS has it.
+const CERTIFICATE_METRIC: &str = "torpor_certificate_expiry_time_seconds";
+
+async fn fetch_body(cluster: &TestCluster, node: &str, path: &str) -> String {
+    let address = &cluster.local.get_node(node).unwrap().http_address;
+    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    limit_time(socket.read_to_string(&mut response)).await.unwrap();
+    response.split_once("\r\n\r\n").unwrap().1.into()
+}
+
+async fn fetch_metric(cluster: &TestCluster, node: &str, series: &str) -> f64 {
+    let page = fetch_body(cluster, node, "/metrics").await;
+    let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+    value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()
+}
+
+/// Returns null while the node has no status to give.
+async fn fetch_document(cluster: &TestCluster, node: &str) -> Value {
+    serde_json::from_str(&fetch_body(cluster, node, "/status.json").await).unwrap_or_default()
+}
+
+fn list_metric_names(text: &str) -> impl Iterator<Item = &str> {
+    let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+    let is_metric = |word: &&str| word.starts_with("torpor_") || word.starts_with("process_");
+    words.filter(is_metric).filter(|word| !word.ends_with('_'))
+}
+
+async fn wait_for_blocker(cluster: &TestCluster, blocker: &str) -> Value {
+    let mut status = Value::Null;
+    wait_until(&format!("status names {blocker}"), async || {
+        status = cluster.run_json_object("status").await;
+        status["blocking_region"]["blocker"] == blocker
+    })
+    .await;
+    status
+}
+
+#[tokio::test]
+async fn every_metric_in_the_alerts_dashboard_and_manual_exists() {
+    let cluster = TestCluster::start().await;
+    let pages = fetch_body(&cluster, "store-1", "/metrics").await
+        + &fetch_body(&cluster, "placement-1", "/metrics").await;
+    let exported: BTreeSet<_> = list_metric_names(&pages).chain([CERTIFICATE_METRIC]).collect();
+    for text in MONITORING_FILES {
+        let names: BTreeSet<_> = list_metric_names(text).collect();
+        assert!(names.len() > 10, "{names:?}");
+        assert_eq!(Vec::from_iter(names.difference(&exported)), Vec::<&&str>::new());
+    }
+    assert!(!pages.contains("region=\""), "a metric has a per-region label");
+}
+
+#[tokio::test]
+async fn each_kind_of_request_is_measured() {
+    let cluster = TestCluster::start().await;
+    cluster.put("a", "1").await;
+    cluster.run("get a").await.assert_success();
+    let mutations = json!([{ "put": "a", "value": "2" }, { "put": "d", "value": "2" }]);
+    cluster.run_txn(json!({ "mutations": mutations })).await.assert_success();
+    for kind in ["read", "commit", "cross_region_commit"] {
+        let series = format!("torpor_request_duration_seconds_count{{kind=\"{kind}\"}}");
+        let mut count = 0.0;
+        for store in ["store-1", "store-2", "store-3"] {
+            count += fetch_metric(&cluster, store, &series).await;
+        }
+        assert!(count >= 1.0, "{series} is {count}");
+    }
+    wait_until("both roles serve the map of 4 regions", async || {
+        let documents = [
+            fetch_document(&cluster, "store-1").await,
+            fetch_document(&cluster, "placement-1").await,
+        ];
+        documents.iter().all(|it| it["key_map"]["cells"][3]["start"] == "d")
+    })
+    .await;
+    assert_eq!(fetch_metric(&cluster, "placement-1", "torpor_regions").await, 4.0);
+}
+
+#[tokio::test]
+async fn hibernated_region_without_a_majority_is_named_until_it_recovers() {
+    let mut cluster = TestCluster::start().await;
+    wait_until("every region hibernates", async || {
+        cluster.run_json_object("status").await["regions"]["hibernated"] == 4
+    })
+    .await;
+    cluster.local.kill_node("store-2").await.unwrap();
+    cluster.local.kill_node("store-3").await.unwrap();
+
+    let status = wait_for_blocker(&cluster, "no_majority").await;
+    assert_eq!(status["confirmed"], false);
+    assert_eq!(status["blocking_region"]["store_id"], cluster.get_node_id("store-1"));
+    let region = cluster.run_json_object("region c").await;
+    assert_eq!((&region["confirmed"], &region["blocker"]), (&json!(false), &json!("no_majority")));
+    let log_path = cluster.local.get_node("store-1").unwrap().get_log_path();
+    wait_until("the lag is logged and exported", async || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        log.contains("neighbors are suspected")
+            && log.contains("a resolved timestamp is late")
+            && fetch_metric(&cluster, "store-1", "torpor_resolved_lag_seconds").await > 3.0
+    })
+    .await;
+
+    cluster.local.start_node("store-2").unwrap();
+    wait_until("no region is late", async || {
+        let status = cluster.run_json_object("status").await;
+        status["confirmed"] == true && status["blocking_region"].is_null()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn stores_answer_while_the_whole_placement_service_is_down() {
+    let cluster = TestCluster::start().await;
+    for member in ["placement-1", "placement-2", "placement-3"] {
+        cluster.local.kill_node(member).await.unwrap();
+    }
+    let status = wait_for_blocker(&cluster, "timestamp_service").await;
+    assert_eq!(status["confirmed"], false);
+    assert_eq!(status["regions"]["total"], 4);
+    assert_eq!(status["regions"]["under_replicated"], Value::Null);
+    assert_eq!(status["placement"][0]["state"], "down");
+    assert!(cluster.run("status").await.assert_success().contains("unconfirmed"));
+
+    wait_until("region names the timestamp service", async || {
+        let region = cluster.run_json_object("region c5").await;
+        assert_eq!((&region["start"], &region["confirmed"]), (&json!("c"), &json!(false)));
+        region["blocker"] == "timestamp_service"
+    })
+    .await;
+    wait_until("the page names the timestamp service", async || {
+        let document = fetch_document(&cluster, "store-1").await;
+        document["cluster"]["blocking_region"]["blocker"] == "timestamp_service"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn log_is_json_on_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = build_command(["placement", "--log-format=json", "--zone=a"]);
+    command.args(["listen", "peer-listen", "http-listen"].map(|it| format!("--{it}=127.0.0.1:0")));
+    command.arg("--data-dir").arg(directory.path().join("node"));
+    let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let line = limit_time(lines.next_line()).await.unwrap().unwrap();
+    let event: Value = serde_json::from_str(&line).expect(&line);
+    assert_eq!(event["level"], "INFO");
+    assert!(event["message"].as_str().unwrap().contains("torpor init"), "{event}");
+}

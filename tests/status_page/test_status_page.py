@@ -1,0 +1,92 @@
+"""The status page of a real cluster, in headless Chromium."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+BINARY = Path(__file__).resolve().parents[2] / "target/release/torpor"
+MARKUP_KEY = "<img src=x onerror=\"document.title='injected'\"></code><script>alert(1)</script>"
+expect.set_options(timeout=60_000)
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.data_directory = directory / "cluster"
+        split_keys_file = directory / "split-keys"
+        split_keys_file.write_text(f"{MARKUP_KEY}\nb\nc\n")
+        self.environment = dict(os.environ)
+        options = ["--detach", "--base-port=0", "--memory=64MB", "--split-keys", split_keys_file]
+        self.startup_output = self.run_cluster_command("up", *options)
+        self.manifest = json.loads((self.data_directory / "cluster.json").read_text())
+        self.environment["TORPOR_ENDPOINTS"] = ",".join(self.manifest["endpoints"])
+
+    def run_command(self, *arguments):
+        return subprocess.check_output([BINARY, *arguments], env=self.environment, text=True)
+
+    def run_cluster_command(self, *arguments):
+        return self.run_command("cluster", *arguments, "--data-dir", self.data_directory)
+
+    def get_url(self, name):
+        (node,) = (node for node in self.manifest["nodes"] if node["name"] == name)
+        return f"http://{node['http_address']}/"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    yield cluster
+    cluster.run_cluster_command("down")
+
+
+@pytest.fixture
+def page():
+    executable_path = shutil.which("chromium")
+    assert executable_path, "chromium is not on PATH"
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable_path).new_page()
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+def test_page_shows_the_cluster_and_loads_nothing_from_outside(cluster, page):
+    url = cluster.get_url("placement-1")
+    assert f"Status page: {url}" in cluster.startup_output
+    requests = []
+    page.on("request", lambda request: requests.append(request))
+    page.goto(url)
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+    expect(page.locator("#zones section")).to_have_count(3)
+    expect(page.locator("#key-map div")).to_have_count(4)
+    expect(page.locator("#lag-plot polyline")).not_to_have_count(0)
+    assert all(request.url.startswith(url) and request.method == "GET" for request in requests)
+
+    cluster.run_cluster_command("kill", "placement-1")
+    expect(page.locator("#verdict")).to_have_text("No data")
+
+
+def test_key_that_looks_like_html_stays_text(cluster, page):
+    cluster.run_command("feed", "create", "billing", "--prefix", MARKUP_KEY)
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("#feeds")).to_contain_text(MARKUP_KEY)
+    page.locator("#key-map div").nth(1).hover()
+    expect(page.locator("#cell-details")).to_contain_text(MARKUP_KEY)
+    cluster.run_command("put", MARKUP_KEY, "value")
+    expect(page.locator("#busiest")).to_contain_text(MARKUP_KEY)
+    assert page.locator("body img, body script").count() == 0
+    assert page.title() == "Torpor"
+
+
+def test_page_names_the_region_without_a_majority(cluster, page):
+    page.goto(cluster.get_url("store-1"))
+    for name in ["store-2", "store-3"]:
+        cluster.run_cluster_command("kill", name)
+    expect(page.locator("#notice")).to_contain_text("a majority of its replicas is unreachable")
+    expect(page.locator("#verdict")).to_have_text("Unconfirmed")
+    expect(page.locator("#zones .red")).to_have_count(2)
