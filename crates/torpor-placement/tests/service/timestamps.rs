@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use torpor_placement::{Counter, Input, MEMBER_IDS, Tuning};
-use torpor_proto::placement::ToPlacement;
+use torpor_proto::placement::{FromPlacement, MAX_BATCH_LENGTH, ToPlacement};
 use torpor_proto::request::Response;
 use torpor_proto::{ErrorCode, NodeId, Timestamp};
 
@@ -129,6 +129,34 @@ fn successor_starts_above_a_bound_that_it_did_not_know_to_be_committed() {
         MEMBER_IDS.into_iter().for_each(|member| cluster.get_node(member).clock_offset_ms = 0);
         assert!(get_timestamp(&mut cluster, follower) > before);
     }
+}
+
+#[test]
+fn leader_that_cannot_renew_its_bound_stops_at_it() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let [_, follower, _] = cluster.get_roles();
+    let mut newest = get_timestamp(&mut cluster, follower);
+    let usual_latency = cluster.get_node(follower).sync_latency;
+    for member in MEMBER_IDS {
+        let node = cluster.get_node(member);
+        (node.clock_offset_ms, node.sync_latency) = (-HOUR_MS, Duration::from_secs(3600));
+    }
+    // These batches would pass any bound that is 250 ms ahead.
+    for _ in 0..5000 {
+        let count = MAX_BATCH_LENGTH;
+        let sequence = cluster.send_batch(follower, |id| ToPlacement::Timestamps { id, count });
+        match cluster.wait_for_answer(sequence, 100) {
+            Some(FromPlacement::Timestamps { first, .. }) => newest = first,
+            _ => break,
+        }
+    }
+    MEMBER_IDS.into_iter().for_each(|member| cluster.crash_member(member));
+    for member in MEMBER_IDS {
+        cluster.get_node(member).sync_latency = usual_latency;
+        cluster.restart_member(member);
+    }
+    cluster.run_for_ms(3000);
+    assert!(get_timestamp(&mut cluster, follower) > newest);
 }
 
 #[test]

@@ -110,6 +110,10 @@ fn learner_confirms_no_round_of_a_deposed_leader() {
         script.start_move(REGION, followers[0]);
         script.advance(SECOND);
         assert_eq!(script.get_move_phase(learner), Some(MovePhase::Learning));
+        // A leader reads two accepting links, so one voter's acceptance must end with its session.
+        script.hold_messages(leader, followers[0], filters::CHECKS);
+        script.restart_node(followers[0]);
+        script.advance(200 * MILLISECOND);
         script.cut_links([leader, learner], followers);
         script.advance(FAILOVER_TIMEOUT);
         let commit_ts = script.put_value("new");

@@ -1,5 +1,5 @@
 //! The schedules in which one rule of the design is all that keeps a promise. Random seeds rarely reach
-//! them. `make mutation-test` shows that each fails without its rule.
+//! them. `make mutation-test` runs them without each rule.
 
 mod changes;
 mod leadership;
