@@ -71,7 +71,7 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
     let mut config = create_snapshot_config();
     config.checkpoint_interval = 3600 * SECOND;
     // Hibernation would log the commit index.
-    config.store_tuning.hibernation_delay = 3600 * SECOND;
+    config.store_tuning.hibernation_delay = 4500 * MILLISECOND;
     run_script_with_config(config, |script| {
         let (leader, [follower, other]) = script.get_roles();
         let cut = script.make_snapshot_necessary(follower);
