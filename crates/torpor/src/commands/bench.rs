@@ -30,6 +30,9 @@ pub struct Args {
     /// The length of the load, without the preload [default: 30s; 10s for each capacity step]
     #[arg(long, value_parser = parse_period)]
     duration: Option<Duration>,
+    /// First run the load for this long without measuring it, to fill the caches of routes and rows
+    #[arg(long, value_name = "DURATION", value_parser = parse_period, conflicts_with = "find_capacity")]
+    warm_up: Option<Duration>,
     /// Keep this many operations in flight, instead of offering a rate
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["rate", "find_capacity"])]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_IN_FLIGHT_COUNT)))]
@@ -73,6 +76,7 @@ enum Driver {
 struct Plan {
     load: Load,
     rate: f64,
+    warm_up: Option<Duration>,
     duration: Option<Duration>,
     is_capacity_search: bool,
 }
@@ -153,7 +157,13 @@ pub async fn run(args: Args) -> Result<()> {
     {
         crate::allocator::restart_with_huge_pages();
     }
-    let plan = Plan { load, rate, duration: args.duration, is_capacity_search: args.find_capacity };
+    let plan = Plan {
+        load,
+        rate,
+        warm_up: args.warm_up,
+        duration: args.duration,
+        is_capacity_search: args.find_capacity,
+    };
     let is_json = args.client.json;
     match args.driver {
         Driver::Client => {
@@ -197,6 +207,9 @@ async fn run_plan<S: Store>(
     }
     let report = run_with_progress(false, async |on_progress| {
         let mut session = Session::<S>::start(cluster, options, on_progress).await?;
+        if let Some(warm_up) = plan.warm_up {
+            session.run_load(plan.load, warm_up).await?;
+        }
         let measurements =
             session.run_load(plan.load, plan.duration.unwrap_or(DEFAULT_DURATION)).await?;
         session.finish(measurements).await
