@@ -201,6 +201,10 @@ impl Worker {
     fn discard_replica(&mut self, offer: &Offer) {
         let region = offer.state.descriptor.id;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
+        // The log has overtaken the pull, and an older state says nothing about a merge in progress.
+        if offer.applied.index <= replica.get_applied().index {
+            return self.abandon_pull(region);
+        }
         // It may have reported the source as frozen, and must then keep that data for the merge.
         let is_undecided = offer.state.is_frozen()
             || offer.state.get_covered_range() != offer.state.descriptor.range;

@@ -26,7 +26,7 @@ use crate::io::Token;
 use crate::region::Lock;
 use crate::replica::{Activity, Replica};
 use crate::task::Job;
-use crate::worker::{Context, TicketHolder, Worker};
+use crate::worker::{Context, Replicas, TicketHolder, Worker};
 
 /// A read that has waited this many rounds is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
@@ -55,6 +55,14 @@ enum Awaiting {
     Confirmation,
     Apply,
     Decisions(Vec<Lock>),
+}
+
+impl PendingRead {
+    /// Returns the replica that serves this read, if it still holds all of the read's keys.
+    fn find_replica<'a>(&self, replicas: &'a Replicas) -> Option<&'a Replica> {
+        let replica = replicas.get(&self.region)?;
+        self.lookup.target.is_within(&replica.state.descriptor.range).then_some(replica)
+    }
 }
 
 impl Context {
@@ -168,11 +176,9 @@ impl Worker {
         let mut ids = mem::take(&mut self.context.reads.indexed);
         for id in ids.drain(..) {
             let Some(read) = self.context.reads.reads.remove(&id) else { continue };
-            match self.replicas.get(&read.region) {
-                Some(replica) if read.lookup.target.is_within(&replica.state.descriptor.range) => {
-                    replica.run_indexed_read(id, read, &mut self.context);
-                }
-                _ => self.context.reply(read.token, Err(Error::StaleRoute(read.region))),
+            match read.find_replica(&self.replicas) {
+                Some(replica) => replica.run_indexed_read(id, read, &mut self.context),
+                None => self.context.reply(read.token, Err(Error::StaleRoute(read.region))),
             }
         }
         self.context.reads.indexed = ids;
@@ -205,6 +211,10 @@ impl Worker {
         if locks.is_empty()
             && let Some(read) = context.reads.reads.remove(&id)
         {
+            // While the read waited, its keys may have left this store and been deleted from it.
+            if read.find_replica(&self.replicas).is_none() {
+                return context.reply(read.token, Err(Error::StaleRoute(read.region)));
+            }
             context.run_lookup(read.token, read.lookup);
         }
     }

@@ -199,3 +199,33 @@ fn delayed_snapshot_offer_does_not_bring_back_a_removed_replica() {
         assert_eq!(script.get_count("replicas_created"), created_count);
     });
 }
+
+#[test]
+fn read_that_waits_for_a_decision_does_not_outlive_its_replica() {
+    let mut config = create_config(6, 3);
+    config.checkpoint_interval = 20 * MILLISECOND;
+    run_script_with_config(config, |script| {
+        let (leader, [removed, _]) = script.get_roles();
+        let learner = script.find_spare_store(removed);
+        let acceptances = script.hold_messages(learner, leader, filters::APPEND_ACCEPTANCES);
+        script.start_move(REGION, removed);
+        script.advance(SECOND);
+        script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        let commit = script.start_commit(&[script.key.clone(), get_key(NEXT_REGION, 0)], "both");
+        script.expect_message(filters::COMMIT_DECISION_REQUESTS);
+
+        let decisions = script.hold_messages(NodeSet::MEMBERS, removed, filters::DECISION_REPLIES);
+        let read = script.start_read(removed, Fresh);
+        script.wait_for_count("read_lock_queries", SECOND);
+        script.repair(acceptances);
+        script.wait_for_count("replicas_removed", 200 * MILLISECOND);
+        // Two checkpoints finish, and the replica's data is deleted.
+        script.advance(100 * MILLISECOND);
+        assert!(!read.has_ended());
+        script.repair(decisions);
+
+        assert_eq!(script.wait_for_read(read), None);
+        script.repair_all();
+        script.wait_for_commit(commit);
+    });
+}
