@@ -129,3 +129,30 @@ have not been traced.
   has no cause for that.
 - **Not diagnosed** (P4). After a power loss of the whole cluster, no replica of one region campaigned
   for 9 s. A transfer to a store that was cut one way from the third stalled a region for 4.6 s.
+
+## Independent review of the changed checks
+
+A model that wrote none of these changes read each against its promise. It judged from the code, and did not
+replay the seeds that prompted them. None hides a wrong answer or lost data. Three narrow what is checked, as noted.
+
+| Change | Verdict |
+| --- | --- |
+| Check traffic | Corrects the test. Calm periods became stricter (1.2 against 2 per round), and the limit does not grow with the regions. The limit of 10 during faults is loose, and would miss a fivefold rise there |
+| Causes in P5 | Corrects the test: each new cause is an election that the design requires, or a message that was already due. Reads, a lost follower and the sender's isolation still are no cause. Weak spot: an impaired member excuses every message of the regions whose leader it cannot reach |
+| Bounded staleness | Corrects the test, and narrows the promise. The exception needs a wrong clock or disconnected members, and such a read is then checked as fresh, which is stricter about its data. `docs/guarantees.md` now states it |
+| Clocks in P4 | Corrects the test: one wrong and one absent clock have no majority, and the promise assumes two correct ones. It also excuses the decidable case in random seeds, which only `clock_of_a_dead_member_still_outvotes_a_wrong_one` covers |
+| Backlog in P4 | Corrects the test, and narrows it. The exception ends at the subscription's own start time, so it cannot excuse a live stall. But a consumer that advanced every 3 s and never caught up would pass P4 |
+| Keys outside a subscription | Corrects the test. The minimum and every subscribed span are still checked. A per-region line does print its region's whole range, so a consumer must clip it to its own keys |
+| Chunk size | A change of the workload, not of a checker. It removes an unrealistic setting, but also a real limit: a majority that needs a long snapshot breaks the 3 s. `docs/guarantees.md` now lists that under its known gaps |
+| `interrupted_backups_are_refused_and_resume_at_their_timestamp` | As strict as before. Both assertions remain. The first backup is not polled between the two steps, so it still holds the directory for the refusal and still meets the obstacle. The refusal is now tested without the obstacle as a second possible cause |
+| `sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot` | Corrects the set-up. Hibernation now logs the commit index, so the sender no longer restarted behind its offer. The script still asserts that situation, and then that no chunk is sent. The first delay of an hour broke the fixture, which expects a hibernated region; 4.5 s lies between the script's 3 s and the fixture's 5 s |
+
+The same review read the store's core, and found two bugs that random seeds had not:
+
+- **A read outlived its replica** (P2, *script*). A read that waited for a lock's decision was no task yet, so a
+  checkpoint did not wait for it. If the replica moved away and its data was deleted within those 500 ms, an existing
+  key read as absent.
+  The read now checks its replica again.
+- **A stale pull could discard a replica during a merge** (not reproduced). A pull outlives a catch-up through the log.
+  Its late chunk then discarded the replica on the strength of the old offer, which bypassed the rule that keeps a
+  prepared merge's data. An offer that is not ahead of the replica now discards nothing.
