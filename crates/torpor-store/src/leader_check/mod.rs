@@ -39,6 +39,10 @@ impl Worker {
     }
 
     pub(crate) fn close_session(&mut self, neighbor: NodeId) {
+        // A session that was never open has no claims or verdicts to discard.
+        if !self.context.sessions.is_open(neighbor) {
+            return;
+        }
         for region in self.context.sessions.list_shared_regions(neighbor) {
             self.with_replica(region, |replica, context| replica.end_session(neighbor, context));
         }

@@ -25,6 +25,8 @@ struct SessionView {
     is_open: bool,
     /// The claims of the regions from this one on may not have been sent in this session.
     first_unsent_region: Option<RegionId>,
+    /// The regions from this one on have not been checked for an election since the liveness changed.
+    first_unconsidered_region: Option<RegionId>,
     watermarks: Watermarks,
     outgoing: Deltas,
 }
@@ -114,14 +116,39 @@ impl SessionViews {
 
     /// Returns up to `limit` regions per session whose claims may not have been sent.
     pub(super) fn take_unsent_regions(&mut self, limit: usize) -> Vec<(NodeId, RegionId)> {
-        let mut unsent = Vec::new();
-        for (&neighbor, view) in &mut self.0 {
-            let Some(first) = view.first_unsent_region else { continue };
-            let mut regions = view.shared_regions.range(first..).copied();
-            unsent.extend(regions.by_ref().take(limit).map(|region| (neighbor, region)));
-            view.first_unsent_region = regions.next();
+        self.take_regions(limit, |view| &mut view.first_unsent_region)
+    }
+
+    pub fn reconsider_regions(&mut self, neighbor: NodeId) {
+        if let Some(view) = self.0.get_mut(&neighbor) {
+            view.first_unconsidered_region = view.shared_regions.first().copied();
         }
-        unsent
+    }
+
+    /// Returns up to `limit` regions per neighbor that may need an election, and whether more remain.
+    pub fn take_unconsidered_regions(&mut self, limit: usize) -> (Vec<(NodeId, RegionId)>, bool) {
+        let regions = self.take_regions(limit, |view| &mut view.first_unconsidered_region);
+        (regions, self.0.values().any(|view| view.first_unconsidered_region.is_some()))
+    }
+
+    /// Advances one cursor of each session over its shared regions.
+    fn take_regions(
+        &mut self,
+        limit: usize,
+        get_cursor: impl Fn(&mut SessionView) -> &mut Option<RegionId>,
+    ) -> Vec<(NodeId, RegionId)> {
+        let mut taken = Vec::new();
+        for (&neighbor, view) in &mut self.0 {
+            let Some(first) = *get_cursor(view) else { continue };
+            let mut regions = view.shared_regions.range(first..).copied();
+            taken.extend(regions.by_ref().take(limit).map(|region| (neighbor, region)));
+            *get_cursor(view) = regions.next();
+        }
+        taken
+    }
+
+    pub(super) fn is_open(&self, neighbor: NodeId) -> bool {
+        self.0.get(&neighbor).is_some_and(|view| view.is_open)
     }
 
     pub fn add_lagging_region(&mut self, neighbor: NodeId, region: RegionId) {

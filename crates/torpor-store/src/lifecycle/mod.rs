@@ -90,7 +90,6 @@ impl Worker {
         if replica.reported_epoch < replica.state.descriptor.epoch {
             replica.report_descriptor(context);
         }
-        context.doubts.add(replica.get_region_id(), context.now);
         self.replicas.insert(replica.get_region_id(), Box::new(replica));
     }
 

@@ -10,6 +10,9 @@ use super::Worker;
 use crate::election::Liveness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport};
 
+/// The most regions per neighbor that one round checks for an election.
+const MAX_CONSIDERED_REGIONS: usize = 32_768;
+
 /// What the awake replicas held at the previous round.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemoryUse {
@@ -32,9 +35,7 @@ impl Worker {
         for session in round.sessions {
             self.examine_session(session);
         }
-        if !Arc::ptr_eq(&previous_liveness, &self.context.liveness) {
-            self.consider_campaigns(&previous_liveness);
-        }
+        self.consider_campaigns(&previous_liveness);
         if let Some(collection_point) = round.collection_point {
             self.context.engine.raise_collection_point(collection_point);
         }
@@ -62,12 +63,19 @@ impl Worker {
         self.context.send_to_control(ControlEvent::RoundFinished(report));
     }
 
-    fn consider_campaigns(&mut self, previous_liveness: &Liveness) {
-        let liveness = Arc::clone(&self.context.liveness);
-        for neighbor in liveness.list_affected_neighbors(previous_liveness) {
-            for region in self.context.sessions.list_shared_regions(neighbor) {
-                self.with_replica(region, |replica, context| replica.consider_campaign(context));
+    /// Visits a bounded number of replicas, so that a large store's rounds stay on time.
+    fn consider_campaigns(&mut self, previous_liveness: &Arc<Liveness>) {
+        let context = &mut self.context;
+        if !Arc::ptr_eq(previous_liveness, &context.liveness) {
+            for neighbor in context.liveness.list_affected_neighbors(previous_liveness) {
+                context.sessions.reconsider_regions(neighbor);
             }
+        }
+        let (regions, has_more) =
+            context.sessions.take_unconsidered_regions(MAX_CONSIDERED_REGIONS);
+        context.needs_extra_round |= has_more;
+        for (_, region) in regions {
+            self.with_replica(region, |replica, context| replica.consider_campaign(context));
         }
     }
 
