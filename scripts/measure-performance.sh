@@ -1,0 +1,140 @@
+#!/usr/bin/env bash
+# Usage: scripts/measure-performance.sh PART...
+#
+# Runs measurements on temporary local clusters, and prints one line for each. It needs `jq`.
+#
+#   simple         The simple mix at saturation
+#   small-pages    The same without transparent huge pages
+#   remora         The Remora mix at 20,000 operations/s
+#   etcd           compare-with-etcd.sh, with its prerequisites
+#   many-regions   The Remora mix at four rates on 2,000,000 regions
+#   capacity       The capacity, a paused store at 70% of it, and an overload at 200%
+#   corners        corner, then interface=operations per second/p50 in ms; names are abbreviated
+#   pause-in-turn  One store and each placement member, paused one after another
+#
+# Latency and lag are in ms, and CPU time is in µs per operation. A failed step prints its exit code,
+# and the next one runs. TORPOR selects the binary. No step runs beyond TOTAL_TIMEOUT_S.
+set -uo pipefail
+
+script_directory=$(dirname "$0")
+export TORPOR=${TORPOR:-$script_directory/../target/release/torpor}
+total_timeout_s=${TOTAL_TIMEOUT_S:-3600}
+directory=$(mktemp -d)
+result=$directory/result.json
+trap 'stop_cluster; rm -rf "$directory"' EXIT
+
+# shellcheck disable=SC2016
+definitions='
+def format_number: if . == null then "null" elif . >= 100 then round else (. * 100 | round) / 100 end;
+def format_list: map(format_number | tostring) | join("/");
+def format_summary: "ops=\(.txn_per_s + .reads_per_s | round)"
+    + " read50/99=\([.read_p50_ms, .read_p99_ms] | format_list)"
+    + " txn50/99=\([.txn_p50_ms, .txn_p99_ms] | format_list)"
+    + " lag99/max=\([.resolved_lag_p99_ms, .resolved_lag_max_ms] | format_list)"
+    + " err=\(.errors) viol=\(.violations)"
+    + " server/client=\([.server_cpu_us_per_op, .client_cpu_us_per_op] | format_list)";
+def format_steps: " step_start=\([.steps[].start_s] | format_list)"
+    + " step_lag=\([.steps[].resolved_lag_max_ms] | format_list)";
+def format_timeline: " txn99_by_s=\([.timeline[].txn_p99_ms | ceil] | format_list)"
+    + " read99_by_s=\([.timeline[].read_p99_ms | ceil] | format_list)";
+'
+
+# Usage: run_step TIMEOUT_S COMMAND...; writes the command's standard output to $result.
+run_step() {
+    local remaining_s=$((total_timeout_s - SECONDS)) exit_code=0
+    : >"$result"
+    ((remaining_s > 0)) || { echo -n "[skipped] " && return 1; }
+    timeout --signal INT --kill-after 5 $(($1 < remaining_s ? $1 : remaining_s)) "${@:2}" \
+        >"$result" 2>"$directory/stderr" || exit_code=$?
+    ((exit_code == 0)) || echo -n "[exit $exit_code: $(tail -n 1 "$directory/stderr" | cut -c 1-100)] "
+    return $exit_code
+}
+
+# Usage: print_result LABEL JQ_FILTER
+print_result() {
+    echo "$1 $(jq -r "$definitions $2" "$result" 2>&1 | cut -c 1-500)"
+}
+
+start_cluster() {
+    run_step 90 "$TORPOR" cluster up --regions "$1" --data-dir "$directory/cluster" \
+        --base-port "${BASE_PORT:-24790}" --detach || return
+    endpoints=$(grep -oE '127\.0\.0\.1:[0-9]+' "$directory/cluster/cluster.json" | head -n 3 | paste -s -d ,)
+}
+
+stop_cluster() {
+    [[ -d $directory/cluster ]] || return 0
+    timeout 30 "$TORPOR" cluster down --data-dir "$directory/cluster" >/dev/null 2>&1
+    rm -rf "$directory/cluster"
+}
+
+# Usage: run_benchmark LABEL TIMEOUT_S OPTION...
+run_benchmark() {
+    run_step "$2" "$TORPOR" bench --endpoints "$endpoints" --json "${@:3}"
+    print_result "$1" format_summary
+}
+
+# Usage: measure_new_cluster REGION_COUNT LABEL TIMEOUT_S OPTION...
+measure_new_cluster() {
+    start_cluster "$1" && run_benchmark "${@:2}"
+    stop_cluster
+}
+
+# Usage: measure_pause LABEL JQ_FILTER OPTION...
+measure_pause() {
+    run_step 90 "$TORPOR" bench scenario failover --fault pause --temp-dir "$directory" "${@:3}"
+    print_result "$1" "format_summary + $2"
+}
+
+measure_capacity() {
+    local capacity rate store_count
+    measure_new_cluster 20000 at-capacity 100 --find-capacity --rate 15000 --duration 4s
+    print_result capacity '"\(.capacity_ops_per_s | round) " + (.steps
+        | map("\(.offered_rate | round)\(if .meets_service_level then "+" else "-" end)") | join(" "))'
+    capacity=$(jq '.capacity_ops_per_s // 0 | round' "$result" 2>/dev/null)
+    rate=$((${capacity:-0} > 0 ? capacity * 7 / 10 : 20000))
+    for store_count in 3 6; do
+        measure_pause "pause-$store_count-stores@$rate" 'format_steps + format_timeline' \
+            --stores $store_count --regions $((store_count * 20000 / 3)) --rate $rate
+    done
+    rate=$((${capacity:-0} > 0 ? capacity * 2 : rate * 20 / 7))
+    measure_new_cluster 20000 "overload@$rate" 50 --rate $rate --duration 8s --timeout 1s
+}
+
+measure_many_regions() {
+    local rate
+    start_cluster 2000000 && for rate in 50000 150000 300000 550000; do
+        run_benchmark "2M@$rate" 70 --rate $rate --warm-up 6s --duration 8s --threads 8 --timeout 3s
+    done
+    stop_cluster
+}
+
+measure_corners() {
+    run_step 130 "$TORPOR" bench scenario corners --duration 1s --temp-dir "$directory"
+    jq -rs "$definitions"'flatten | group_by(.corner)[]
+        | (.[0].corner | split("_") | map(.[:4]) | join("_")) + " "
+        + (map("\(.interface[:1])=\([.operations_per_s, .p50_ms] | format_list)") | join(" "))' "$result"
+}
+
+simple_options=(--workload simple --closed-loop 4096 --threads 6 --duration 8s)
+for part in "$@"; do
+    case $part in
+    simple) measure_new_cluster 1000 simple 50 "${simple_options[@]}" ;;
+    small-pages)
+        MALLOC_CONF=thp:default start_cluster 1000 && run_benchmark small-pages 50 "${simple_options[@]}"
+        stop_cluster
+        ;;
+    remora) measure_new_cluster 10000 remora 50 --rate 20000 --duration 5s ;;
+    etcd)
+        run_step 100 "$script_directory/compare-with-etcd.sh" 5s
+        sed 's/"//g; s/_per_s//g; s/_cpu_us_per_op//; s/errors/err/; s/violations/viol/' "$result"
+        ;;
+    many-regions) measure_many_regions ;;
+    capacity) measure_capacity ;;
+    corners) measure_corners ;;
+    pause-in-turn)
+        measure_pause pause-in-turn format_steps --stores 6 --regions 40000 --in-turn --recovery 3s \
+            --node store-1,placement-1,placement-2,placement-3
+        ;;
+    *) echo "unknown PART: $part" >&2 && exit 2 ;;
+    esac
+done
