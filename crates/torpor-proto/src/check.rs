@@ -39,6 +39,8 @@ pub struct CheckMessage {
     pub is_disk_full: bool,
     /// The neighbors that the sender suspects, in ascending order.
     pub suspects: Vec<NodeId>,
+    /// The receiver's suspects that are not neighbors of the sender, in ascending order.
+    pub unknown_suspects: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -96,6 +96,10 @@ impl RaftGroup {
         self.raft.state == StateRole::Leader
     }
 
+    pub fn is_pre_candidate(&self) -> bool {
+        self.raft.state == StateRole::PreCandidate
+    }
+
     pub fn get_leader(&self) -> Option<ReplicaId> {
         (self.raft.leader_id != INVALID_ID).then_some(ReplicaId(self.raft.leader_id as u32))
     }

@@ -2,6 +2,7 @@
 //! situation and its outcome, and then every checker judges its history.
 
 mod counterexamples;
+mod failover;
 mod feed;
 mod fixture;
 mod hibernation;

@@ -12,8 +12,11 @@ use torpor_proto::{MonotonicTime, NodeId};
 use crate::election::{Liveness, NeighborLiveness};
 use crate::{StoreConfig, Tuning};
 
-/// A neighbor whose sessions keep ending before they have carried all its claims does not answer.
-const MAX_UNSYNCHRONIZED_SESSIONS: u32 = 2;
+/// A neighbor whose sessions keep ending before they are established does not answer.
+const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
+/// A session is established when it has carried all of the neighbor's claims, and the neighbor has
+/// acknowledged a round that was sent this many intervals after the session began.
+const ESTABLISHMENT_ROUNDS: u32 = 2;
 
 struct Neighbor {
     /// It answers until this running time, unless it acknowledges a later round.
@@ -21,8 +24,10 @@ struct Neighbor {
     health: Health,
     is_disk_full: bool,
     suspects: Vec<NodeId>,
-    /// The sessions that began since the neighbor last sent all of its claims.
-    unsynchronized_session_count: u32,
+    unknown_suspects: Vec<NodeId>,
+    /// The sessions that began since the last established one.
+    unestablished_session_count: u32,
+    session_started_at: Duration,
 }
 
 pub(super) struct FailureDetector {
@@ -69,7 +74,9 @@ impl FailureDetector {
             health: Health::Healthy,
             is_disk_full: false,
             suspects: Vec::new(),
-            unsynchronized_session_count: 0,
+            unknown_suspects: Vec::new(),
+            unestablished_session_count: 0,
+            session_started_at: self.running_time,
         };
         self.neighbors.insert(id, neighbor);
     }
@@ -81,21 +88,37 @@ impl FailureDetector {
     /// Returns whether the neighbor's health or suspects changed.
     pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
         let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
-        neighbor.unsynchronized_session_count = match message.is_synchronized {
-            true => 0,
-            false => neighbor.unsynchronized_session_count + u32::from(message.sequence == 0),
-        };
+        if message.sequence == 0 {
+            neighbor.unestablished_session_count += 1;
+            neighbor.session_started_at = self.running_time;
+        }
         if let Some(acknowledged) = message.acknowledged
-            && neighbor.unsynchronized_session_count <= MAX_UNSYNCHRONIZED_SESSIONS
             && let Ok(index) =
                 self.sent_rounds.binary_search_by_key(&acknowledged.round, |(round, _)| *round)
         {
-            neighbor.answers_until = self.sent_rounds[index].1 + self.tuning.leader_timeout;
+            let sent_at = self.sent_rounds[index].1;
+            let min_duration = ESTABLISHMENT_ROUNDS * self.tuning.round_interval;
+            if message.is_synchronized && sent_at >= neighbor.session_started_at + min_duration {
+                neighbor.unestablished_session_count = 0;
+            }
+            if neighbor.unestablished_session_count <= MAX_UNESTABLISHED_SESSIONS {
+                neighbor.answers_until = sent_at + self.tuning.leader_timeout;
+            }
         }
         let is_changed = neighbor.health != message.health || neighbor.suspects != message.suspects;
         (neighbor.health, neighbor.suspects) = (message.health, message.suspects);
         neighbor.is_disk_full = message.is_disk_full;
+        neighbor.unknown_suspects = message.unknown_suspects;
         is_changed
+    }
+
+    /// Lists the stores that `accuser` suspects and with which this store has no session.
+    pub fn list_unknown_suspects(&self, accuser: NodeId) -> Vec<NodeId> {
+        let suspects = self.neighbors.get(&accuser).into_iter().flat_map(|it| &it.suspects);
+        suspects
+            .copied()
+            .filter(|id| *id != self.store && !self.neighbors.contains_key(id))
+            .collect()
     }
 
     /// A timestamp is only as fresh as its request, which took `latency`.
@@ -147,7 +170,7 @@ impl FailureDetector {
                 health: neighbor.health,
                 is_disk_full: neighbor.is_disk_full,
                 is_synchronized: is_synchronized(id),
-                suspects: neighbor.suspects.clone(),
+                suspects: [&neighbor.suspects[..], &neighbor.unknown_suspects].concat(),
             });
             (id, liveness)
         });

@@ -441,8 +441,9 @@ impl Control {
         };
         for (&neighbor, session) in &mut self.sessions {
             self.output.counters.increment(Counter::CheckMessages);
-            self.output
-                .send(neighbor, NodeMessage::Check(Box::new(session.take_message(&summary))));
+            let message =
+                session.take_message(&summary, self.detector.list_unknown_suspects(neighbor));
+            self.output.send(neighbor, NodeMessage::Check(Box::new(message)));
         }
         self.update_sessions(&running.neighbors);
         if summary.health == Health::Stopping && running.counts.leader_count == 0 {

@@ -148,7 +148,11 @@ impl Session {
     }
 
     /// Builds the round's message. Every worker must have reported.
-    pub fn take_message(&mut self, summary: &RoundSummary) -> CheckMessage {
+    pub fn take_message(
+        &mut self,
+        summary: &RoundSummary,
+        unknown_suspects: Vec<NodeId>,
+    ) -> CheckMessage {
         let stream = &mut self.stream;
         let deltas = mem::take(&mut stream.outgoing_deltas);
         let sequence = stream.next_sent_sequence;
@@ -168,6 +172,7 @@ impl Session {
             health: summary.health,
             is_disk_full: summary.is_disk_full,
             suspects: summary.suspects.clone(),
+            unknown_suspects,
         }
     }
 }

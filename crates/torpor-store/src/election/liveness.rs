@@ -12,6 +12,8 @@ pub(crate) struct NeighborLiveness {
     pub is_disk_full: bool,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
+    /// Includes this store's suspects with which the neighbor has no session. It then lacks its
+    /// replica of every region on all three stores, and only a campaign makes it pull one.
     pub suspects: Vec<NodeId>,
 }
 
@@ -73,7 +75,7 @@ impl Liveness {
         // An outage of the timestamp service makes every store suspect itself. Electing another
         // store that has no timestamps would gain nothing.
         let has_failed = |store| {
-            (self.is_stable || !self.is_answering(store))
+            (self.is_stable || !self.can_replicate_to(store))
                 && self.is_suspected_by_majority(region, store)
         };
         match claimant {
@@ -121,7 +123,7 @@ impl Liveness {
             self.is_suspected(store)
                 && (!previous.is_suspected(store)
                     || self.is_stable != previous.is_stable
-                    || self.is_answering(store) != previous.is_answering(store)
+                    || self.can_replicate_to(store) != previous.can_replicate_to(store)
                     || has_new_accuser())
         })
     }

@@ -7,6 +7,7 @@ mod queue;
 use std::time::Duration;
 
 use rand::Rng;
+use torpor_proto::ReplicaId;
 use torpor_proto::check::Health;
 use torpor_proto::raft::LogPosition;
 
@@ -108,11 +109,41 @@ impl Replica {
         }
     }
 
-    /// Returns whether Raft should see a pre-vote request from a candidate whose log ends at `last`.
-    pub(crate) fn admit_pre_vote(&mut self, last: LogPosition, context: &mut Context) -> bool {
+    /// A voter has just been created, and its vote may be the one that the region lacks.
+    pub(crate) fn expedite_campaign(&self, context: &mut Context) {
+        if self.needs_election(context) {
+            context.campaigns.schedule(self.get_region_id(), context.now);
+        }
+    }
+
+    /// Two pre-candidates with equal logs would grant each other's request and then split the vote.
+    /// Only the one with the lower ID withholds its pre-vote, so they cannot block each other.
+    fn has_precedence_over(
+        &self,
+        candidate: ReplicaId,
+        last: LogPosition,
+        context: &Context,
+    ) -> bool {
+        self.id < candidate
+            && context.liveness.health == Health::Healthy
+            && self.get_awake().is_some_and(|awake| {
+                awake.group.is_pre_candidate() && awake.group.get_last_position() == last
+            })
+    }
+
+    /// Returns whether Raft should see a pre-vote request from `candidate`, whose log ends at `last`.
+    pub(crate) fn admit_pre_vote(
+        &mut self,
+        candidate: ReplicaId,
+        last: LogPosition,
+        context: &mut Context,
+    ) -> bool {
         let leader =
             if self.is_leader() { Some(context.config.store) } else { self.get_claimant() };
-        if leader.is_some_and(|store| !context.liveness.is_suspected(store)) {
+        // A leader whose peers have all been replaced gets no verdict that would depose it.
+        let is_superseded =
+            last.term > self.get_claim().map_or(self.get_term(), |claim| claim.term);
+        if !is_superseded && leader.is_some_and(|store| !context.liveness.is_suspected(store)) {
             context.counters.increment(Counter::PreVotesIgnored);
             return false;
         }
@@ -121,7 +152,7 @@ impl Replica {
             return false;
         }
         if self.is_leader() || context.campaigns.is_in_progress(self.get_region_id()) {
-            return true;
+            return !self.has_precedence_over(candidate, last, context);
         }
         let term = self.get_term();
         let awake = self.wake(context);

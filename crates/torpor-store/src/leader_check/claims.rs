@@ -78,8 +78,9 @@ impl Replica {
         let region = self.get_region_id();
         let Some(claim) = claim.filter(|claim| claim.recipient == self.id) else {
             if self.get_claimant() == Some(from) {
-                self.set_claim(None, context);
+                // In this order the former leader has no rank, so it adds no delay.
                 self.postpone_campaign(context.config.tuning.election_duration, context);
+                self.set_claim(None, context);
             }
             return;
         };

@@ -179,6 +179,13 @@ impl SessionViews {
         }
     }
 
+    /// Has no effect if `store` is not a neighbor.
+    pub fn restart_probation(&mut self, store: NodeId, probation: Duration) {
+        if let Some(view) = self.0.get_mut(&store) {
+            view.probation = probation;
+        }
+    }
+
     pub fn is_trusted(&self, neighbor: NodeId) -> bool {
         self.0.get(&neighbor).is_some_and(|view| view.probation.is_zero())
     }

@@ -17,6 +17,7 @@ use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, c
 use torpor_raft::{HardState, RaftGroup};
 
 use crate::Counter;
+use crate::election::Liveness;
 use crate::engine::WriteBatch;
 use crate::feed::RecentWrites;
 use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
@@ -30,6 +31,8 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 16;
 /// majority without this replica, and it doubles for a slow link.
 const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// The most offers that one worker keeps until their ranges are vacant.
+const MAX_BLOCKED_OFFERS: usize = 256;
 
 pub(crate) struct Offer {
     pub source: Peer,
@@ -38,6 +41,16 @@ pub(crate) struct Offer {
     pub leader_term: Option<Term>,
     pub applied: LogPosition,
     pub state: RegionState,
+}
+
+impl Offer {
+    /// Returns whether the recipient is a voter and another voter's store is suspected.
+    fn is_needed_for_majority(&self, liveness: &Liveness) -> bool {
+        let descriptor = &self.state.descriptor;
+        let mut other_voters = descriptor.voters.iter().filter(|it| it.replica != self.recipient);
+        descriptor.has_voter(self.recipient)
+            && other_voters.any(|voter| liveness.is_suspected(voter.store))
+    }
 }
 
 struct Pull {
@@ -52,6 +65,18 @@ struct Pull {
     timeout_doublings: u32,
 }
 
+impl Pull {
+    /// A creation that has received nothing has nothing to lose by a change of its source.
+    fn should_change_source(&self, offer: &Offer, liveness: &Liveness) -> bool {
+        self.since.is_none()
+            && self.cursor.is_empty()
+            && self.offer.recipient == offer.recipient
+            && self.offer.source != offer.source
+            && liveness.can_replicate_to(offer.source.store)
+            && (self.timeout_doublings > 0 || !liveness.can_replicate_to(self.offer.source.store))
+    }
+}
+
 struct ChunkRequest {
     id: QueryId,
     sent_at: MonotonicTime,
@@ -62,6 +87,8 @@ struct ChunkRequest {
 pub(crate) struct Pulls {
     pulls: BTreeMap<RegionId, Pull>,
     waiting: VecDeque<RegionId>,
+    /// Offers that wait for a vacant range, each with the time at which it is dropped.
+    blocked_offers: BTreeMap<RegionId, (Offer, MonotonicTime)>,
     in_flight_count: usize,
     /// The bytes received beyond the rate limit. No chunk is requested while it is positive.
     byte_debt: i64,
@@ -152,6 +179,9 @@ impl Worker {
             return;
         }
         if let Some(pull) = self.context.pulls.pulls.get(&region) {
+            if pull.should_change_source(&offer, liveness) {
+                return self.change_source(offer);
+            }
             let is_current = pull.since.is_none() || pull.offer.leader_term >= offer.leader_term;
             if is_current && pull.offer.recipient >= offer.recipient {
                 return;
@@ -159,7 +189,7 @@ impl Worker {
             self.abandon_pull(region);
         }
         let Some(replica) = self.replicas.get_mut(&region) else {
-            return self.start_creation(offer);
+            return self.start_creation(offer, self.get_offer_expiry());
         };
         let Some(term) = offer.leader_term.filter(|term| *term >= replica.get_term()) else {
             return;
@@ -178,11 +208,28 @@ impl Worker {
         }
     }
 
-    fn start_creation(&mut self, offer: Offer) {
+    /// Keeps the timeout, so that two slow sources cannot replace each other for ever.
+    fn change_source(&mut self, offer: Offer) {
+        let region = offer.state.descriptor.id;
+        let timeout_doublings = self.context.pulls.pulls[&region].timeout_doublings;
+        self.abandon_pull(region);
+        self.start_creation(offer, self.get_offer_expiry());
+        if let Some(pull) = self.context.pulls.pulls.get_mut(&region) {
+            pull.timeout_doublings = timeout_doublings;
+        }
+    }
+
+    /// By then a source that still runs has repeated its offer.
+    fn get_offer_expiry(&self) -> MonotonicTime {
+        self.context.now + 2 * self.context.config.tuning.leader_timeout
+    }
+
+    /// If the range is not vacant, it tries again in every round until `expiry`.
+    fn start_creation(&mut self, offer: Offer, expiry: MonotonicTime) {
         let (context, descriptor) = (&mut self.context, &offer.state.descriptor);
         let tombstone = self.tombstones.get(&descriptor.id);
         if tombstone.is_some_and(|tombstone| !tombstone.admits(offer.recipient, offer.applied))
-            || context.liveness.is_disk_full
+            || (context.liveness.is_disk_full && !offer.is_needed_for_majority(&context.liveness))
         {
             return;
         }
@@ -195,6 +242,23 @@ impl Worker {
         }
         context.counters.increment(Counter::SnapshotsBlocked);
         context.needs_vacancy = true;
+        if context.pulls.blocked_offers.len() < MAX_BLOCKED_OFFERS {
+            context.pulls.blocked_offers.insert(descriptor.id, (offer, expiry));
+        }
+    }
+
+    /// To the protocol, a retried offer is a delayed message.
+    fn retry_blocked_offers(&mut self) {
+        for (region, (offer, expiry)) in std::mem::take(&mut self.context.pulls.blocked_offers) {
+            let is_missing =
+                !self.replicas.contains_key(&region) && !self.context.pulls.contains(region);
+            if is_missing
+                && self.context.now < expiry
+                && self.context.liveness.can_replicate_to(offer.source.store)
+            {
+                self.start_creation(offer, expiry);
+            }
+        }
     }
 
     /// Drops a replica that `offer` cannot update in place. A later offer creates it again.
@@ -373,5 +437,6 @@ impl Worker {
         for region in abandoned {
             self.abandon_pull(region);
         }
+        self.retry_blocked_offers();
     }
 }

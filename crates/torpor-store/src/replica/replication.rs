@@ -30,7 +30,7 @@ impl Awake {
 impl Replica {
     pub fn handle_raft_message(&mut self, from: Peer, message: RaftMessage, context: &mut Context) {
         if let RaftBody::PreVoteRequest { last } = message.body
-            && !self.admit_pre_vote(last, context)
+            && !self.admit_pre_vote(from.replica, last, context)
         {
             return;
         }
@@ -50,6 +50,7 @@ impl Replica {
         if self.get_links().iter().any(|link| link.peer == from) {
             self.update_group(context, |group| group.retransmit(from.replica));
         }
+        self.expedite_campaign(context);
     }
 
     /// Wakes the replica and runs `update`. Every input that can change the group's term or role goes
@@ -97,6 +98,11 @@ impl Replica {
         context.campaigns.cancel(self.get_region_id());
         context.needs_extra_round = true;
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
+        // The preferred leader may have lost the region to a fault that the checks do not show.
+        let preferred_store = self.state.descriptor.voters[0].store;
+        context
+            .sessions
+            .restart_probation(preferred_store, context.config.tuning.leader_return_delay);
         self.take_leader_role(LogIndex(0), context);
     }
 
