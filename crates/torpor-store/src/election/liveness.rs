@@ -87,6 +87,14 @@ impl Liveness {
         }
     }
 
+    /// Returns whether another voter of `region` suspects the third, so that they form no majority.
+    pub fn is_local_voter_needed(&self, region: &RegionDescriptor) -> bool {
+        let others =
+            || region.voters.iter().map(|voter| voter.store).filter(|it| *it != self.store);
+        let mut views = others().filter_map(|store| self.find_answering(store));
+        views.any(|view| others().any(|store| view.suspects.contains(&store)))
+    }
+
     /// Counts the answering voters, other than `claimant`, that may campaign before this store.
     /// Healthy stores rank first, and among them the preferred leader. A hash breaks ties, which
     /// spreads a failed store's regions evenly.

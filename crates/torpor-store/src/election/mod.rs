@@ -29,7 +29,13 @@ impl Replica {
         context.liveness.needs_election(descriptor, claimant)
     }
 
+    /// Zero for a voter after a failed election, or else a candidate on a slow link could restart
+    /// this replica's timer with every term.
     fn get_rank_delay(&self, context: &Context) -> Duration {
+        let has_voted_for_other = self.get_hard_state().vote.is_some_and(|vote| vote != self.id);
+        if has_voted_for_other && self.get_term().0 > self.get_applied().term.0 + 1 {
+            return Duration::ZERO;
+        }
         let rank = context.liveness.get_rank(&self.state.descriptor, self.get_claimant());
         rank * context.config.tuning.election_duration
     }
@@ -75,7 +81,8 @@ impl Replica {
         let retry_delay = self.get_election_timeout(context);
         context.campaigns.schedule(region, context.now + retry_delay);
         let is_abstaining =
-            self.get_awake().is_some_and(|awake| context.now < awake.abstains_until);
+            self.get_awake().is_some_and(|awake| context.now < awake.abstains_until)
+                && !context.liveness.is_local_voter_needed(&self.state.descriptor);
         if is_abstaining || context.liveness.health == Health::DiskStalled {
             return;
         }
@@ -117,18 +124,20 @@ impl Replica {
     }
 
     /// Two pre-candidates with equal logs would grant each other's request and then split the vote.
-    /// Only the one with the lower ID withholds its pre-vote, so they cannot block each other.
-    fn has_precedence_over(
-        &self,
+    /// The one with the lower ID withholds its pre-vote, once per term: its own request may be lost.
+    fn withhold_pre_vote(
+        &mut self,
         candidate: ReplicaId,
         last: LogPosition,
         context: &Context,
     ) -> bool {
+        let Activity::Awake(awake) = &mut self.activity else { return false };
+        let term = awake.group.get_term();
         self.id < candidate
             && context.liveness.health == Health::Healthy
-            && self.get_awake().is_some_and(|awake| {
-                awake.group.is_pre_candidate() && awake.group.get_last_position() == last
-            })
+            && awake.group.is_pre_candidate()
+            && awake.group.get_last_position() == last
+            && std::mem::replace(&mut awake.withheld_term, term) != term
     }
 
     /// Returns whether Raft should see a pre-vote request from `candidate`, whose log ends at `last`.
@@ -152,7 +161,7 @@ impl Replica {
             return false;
         }
         if self.is_leader() || context.campaigns.is_in_progress(self.get_region_id()) {
-            return !self.has_precedence_over(candidate, last, context);
+            return !self.withhold_pre_vote(candidate, last, context);
         }
         let term = self.get_term();
         let awake = self.wake(context);

@@ -15,7 +15,7 @@ use crate::internal::{Deltas, SessionReport, Watermarks};
 struct SessionView {
     /// The worker's regions that have a replica on the neighbor.
     shared_regions: BTreeSet<RegionId>,
-    /// Hibernated leaders whose follower on the neighbor lacks entries.
+    /// Hibernated leaders whose follower on the neighbor lacks entries or their claim.
     lagging_regions: BTreeSet<RegionId>,
     /// Hibernated leaders whose preferred store is the neighbor.
     displaced_regions: BTreeSet<RegionId>,

@@ -95,6 +95,7 @@ impl Replica {
             previous_round_applied_index: applied_index,
             commit_progress: (applied_index, context.running_time),
             postponed_term: Term(0),
+            withheld_term: Term(0),
             abstains_until: context.now,
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
@@ -145,7 +146,8 @@ impl Replica {
     fn hibernate(&mut self, context: &mut Context) {
         let (region, applied) = (self.get_region_id(), self.get_applied());
         for link in self.get_links() {
-            if link.matched_index < applied.index {
+            // Only an awake leader repeats a claim that the follower has ignored.
+            if link.matched_index < applied.index || !link.is_accepting {
                 context.sessions.add_lagging_region(link.peer.store, region);
             }
             if link.peer == self.state.descriptor.voters[0] {

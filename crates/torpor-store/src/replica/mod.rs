@@ -80,6 +80,8 @@ pub(crate) struct Awake {
     pub commit_progress: (LogIndex, Duration),
     /// The term in which another replica's pre-vote has postponed this one's campaign.
     pub postponed_term: Term,
+    /// The term in which this replica has withheld its pre-vote from a simultaneous candidate.
+    pub withheld_term: Term,
     /// It does not campaign before this time.
     pub abstains_until: MonotonicTime,
     pub barriers: Barriers,
