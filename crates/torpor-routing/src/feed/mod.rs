@@ -35,6 +35,7 @@ pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
 pub use self::status::FeedStatus;
 use crate::route_page::{Position, RoutePage};
+use crate::router::Hedging;
 use crate::{CallError, Network, Router};
 
 const ROUTE_PAGE_LENGTH: u32 = 8192;
@@ -320,7 +321,9 @@ impl<N: Network> Feed<N> {
             let load = async move {
                 let request = PlacementRequest::GetRoutes { range, limit: ROUTE_PAGE_LENGTH };
                 let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
-                let mut result = router.fetch_routes(request, Position::At(&start), deadline).await;
+                let mut result = router
+                    .fetch_routes(request, Position::At(&start), Hedging::Enabled, deadline)
+                    .await;
                 if let Ok(page) = &mut result {
                     router.sort_by_distance(&mut page.routes);
                 }

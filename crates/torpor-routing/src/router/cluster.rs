@@ -182,11 +182,20 @@ impl<N: Network> Router<N> {
     }
 
     /// Returns whether `store` answers on the direct path. Any reply counts, so the request names a
-    /// region that does not exist.
+    /// region that does not exist. The result is recorded, so that a silent store is not chosen as
+    /// a proxy or a relay.
     pub(crate) async fn probe_store(&self, store: NodeId, deadline: MonotonicTime) -> bool {
         let operation = RegionOperation::GetReplicaStatus;
         let request = Request::Region(RegionRequest { region: RegionId(0), operation });
-        self.get_network().call(store, request, deadline).await.is_ok()
+        let (network, health) = (self.get_network(), self.shared.nodes.get_health(store));
+        let send_time = network.now();
+        let is_answered = network.call(store, request, deadline).await.is_ok();
+        if is_answered {
+            health.record_contact(network.now());
+        } else {
+            health.record_failure(Path { node: store, proxy: None }, send_time, network.now());
+        }
+        is_answered
     }
 
     /// Learns the nodes of `update`, which may be stale.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId};
 
-use super::{MAX_ROUTE_LOADS, Retry, Router};
+use super::{Hedging, MAX_ROUTE_LOADS, Retry, Router};
 use crate::Network;
 use crate::network::{expect_response, run_until};
 use crate::route_page::{Position, Route, RoutePage};
@@ -57,11 +57,12 @@ impl<N: Network> Router<N> {
         &self,
         request: PlacementRequest,
         position: Position<'_>,
+        hedging: Hedging,
         deadline: MonotonicTime,
     ) -> Result<RoutePage, Error> {
         let mut retry = Retry::new(deadline);
         let page = loop {
-            let response = self.call_member(&request, &mut retry).await?;
+            let response = self.read_placement(&request, hedging, &mut retry).await?;
             let descriptors = expect_response!(response, PlacementResponse::Regions)?;
             match RoutePage::from_descriptors(&descriptors) {
                 Ok(page) if page.find_index(position).is_some() => break page,
@@ -72,7 +73,9 @@ impl<N: Network> Router<N> {
         };
         let mut stores = page.routes.iter().flat_map(|route| route.stores);
         if stores.any(|store| !self.shared.nodes.contains_node(store)) {
-            self.refresh_topology(deadline - self.get_network().now()).await?;
+            let (request, mut retry) = (PlacementRequest::GetTopology, Retry::new(deadline));
+            let response = self.read_placement(&request, hedging, &mut retry).await?;
+            self.merge_topology(&expect_response!(response, PlacementResponse::Topology)?);
         }
         Ok(page)
     }
@@ -134,7 +137,7 @@ impl<N: Network> Router<N> {
                 PlacementRequest::GetLastRoutes { range, limit }
             }
         };
-        let page = self.fetch_routes(request, position, deadline).await?;
+        let page = self.fetch_routes(request, position, Hedging::Disabled, deadline).await?;
         self.shared.routes.write().insert_page(page);
         Ok(())
     }

@@ -272,6 +272,21 @@ fn consumer_cut_from_the_placement_service_loads_its_routes_through_a_store() {
 }
 
 #[test]
+fn routes_are_loaded_through_the_only_reachable_store() {
+    for seed in 0..20 {
+        run_test(seed, 1, async move |cluster| {
+            let mut consumer = Consumer::subscribe(&cluster, FeedOptions::default()).await;
+            consumer.read_events(SECOND).await;
+            cluster.lock().faults.cut_from_client.extend([1, 2, 3, 5, 6, 7, 8, 9].map(NodeId));
+            cluster.lock().faults.killed.extend([1, 2, 3].map(NodeId));
+            cluster.lock().model.evacuate_first_stores();
+            let lag = consumer.read_events(5 * SECOND).await;
+            assert!(lag < 3 * SECOND, "seed {seed}: {lag:?}");
+        });
+    }
+}
+
+#[test]
 fn stalled_region_holds_back_no_other_in_per_region_delivery() {
     run_test(0, REGION_COUNT, async |cluster| {
         start_writer(&cluster);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use torpor_proto::{NodeId, Timestamp};
 
 use super::state::{RouteSample, Slot, SpanId, Tick};
-use super::{Frontier, PREFERRED_SLOT};
+use super::{Frontier, MAX_PROGRESS_LAG, PREFERRED_SLOT};
 use crate::route_page::REPLICA_COUNT;
 
 /// 500 ms without progress is a stall.
@@ -26,6 +26,11 @@ const RESUBSCRIBE_TICKS: u32 = 8;
 /// While none of its regions has moved, one route of a store that is down is checked each second.
 const ROUTE_SAMPLE_TICKS: u32 = 40;
 const ROUTE_SAMPLE_GROWTH: usize = 8;
+/// A span that has not advanced for 750 ms, although it is hedged, has its route checked.
+const ROUTE_CHECK_STALL_TICKS: u32 = 30;
+/// At most `MAX_STALL_ROUTE_CHECKS` such checks start every 250 ms.
+const STALL_ROUTE_CHECK_INTERVAL_TICKS: u32 = 10;
+const MAX_STALL_ROUTE_CHECKS: usize = 24;
 /// The preferred replica takes over when it is at most this far behind. The stores' rounds are not
 /// aligned, so it may never be ahead.
 const MAX_TAKEOVER_LAG: Duration = Duration::from_millis(300);
@@ -46,6 +51,9 @@ impl Frontier {
         }
         self.recent_ceilings.push_back(ceiling);
         self.hedge_stalled_groups();
+        if self.tick.count_since(Tick::default()).is_multiple_of(STALL_ROUTE_CHECK_INTERVAL_TICKS) {
+            self.check_stalled_routes();
+        }
         for id in self.stall_timers.remove(&self.tick).into_iter().flatten() {
             // The ID can have been reused, which causes at most an early check.
             if self.spans.get(id).is_some_and(|span| span.has_stall_timer) {
@@ -98,16 +106,39 @@ impl Frontier {
             return;
         }
         let mut spans = queued.range(previous.cursor..).chain(queued.range(..previous.cursor));
-        self.route_checks.extend(spans.by_ref().take(1 + ROUTE_SAMPLE_GROWTH * left_count));
+        self.route_checks.ids.extend(spans.by_ref().take(1 + ROUTE_SAMPLE_GROWTH * left_count));
         let cursor = spans.next().copied().unwrap_or_default();
         let sample = RouteSample { tick, queued_count: queued.len(), cursor };
         self.get_stream_mut(store).route_sample = sample;
     }
 
-    /// Subscribes a new span at its preferred replica, or at all of them if that one is down.
+    /// A replica that missed a move or a split stalls without calling the route stale, and it can be
+    /// the only one that the consumer reaches. So the routes of stalled spans are checked in turn.
+    fn check_stalled_routes(&mut self) {
+        let mut stalled_spans = Vec::new();
+        while stalled_spans.len() < MAX_STALL_ROUTE_CHECKS
+            && let Some(id) = self.hedged_spans.pop_next()
+        {
+            if self.is_stalled(id) {
+                stalled_spans.push(id);
+            }
+        }
+        for id in stalled_spans {
+            self.hedged_spans.ids.insert(id);
+            if self.tick.count_since(self.get_progress_tick(id)) >= ROUTE_CHECK_STALL_TICKS {
+                self.route_checks.ids.insert(id);
+            }
+        }
+    }
+
+    /// Subscribes a new span at its preferred replica, or at all of them if that one is down or the
+    /// span replaces one that lagged. Otherwise each change of a region would restart its timer.
     pub(super) fn subscribe_span(&mut self, id: SpanId) {
         self.queue_slot(id, PREFERRED_SLOT);
-        if self.streams[&self.spans[id].get_route().stores[PREFERRED_SLOT]].is_down {
+        let span = &self.spans[id];
+        let is_lagging = span.own_ts > self.start_ts
+            && span.own_ts < self.newest_ts.saturating_sub(MAX_PROGRESS_LAG);
+        if is_lagging || self.streams[&span.get_route().stores[PREFERRED_SLOT]].is_down {
             self.hedge_span(id);
         }
     }
@@ -121,7 +152,7 @@ impl Frontier {
             self.hedge_span(id);
         }
         self.set_slot(id, slot_index, Slot::Empty);
-        self.route_checks.insert(id);
+        self.route_checks.ids.insert(id);
         self.dropped_slots.push_back((self.tick.add_ticks(RESUBSCRIBE_TICKS), id, slot_index));
     }
 
@@ -155,6 +186,7 @@ impl Frontier {
 
     pub(super) fn hedge_span(&mut self, id: SpanId) {
         (0..REPLICA_COUNT).for_each(|slot_index| self.queue_slot(id, slot_index));
+        self.hedged_spans.ids.insert(id);
     }
 
     pub(super) fn record_progress(&mut self, id: SpanId) {
@@ -192,8 +224,11 @@ impl Frontier {
     }
 
     fn is_stalled(&self, id: SpanId) -> bool {
-        let group_tick = self.find_followed_group(id).map(|group| group.progress_tick);
-        self.is_overdue(group_tick.unwrap_or(self.spans[id].progress_tick))
+        self.is_overdue(self.get_progress_tick(id))
+    }
+
+    fn get_progress_tick(&self, id: SpanId) -> Tick {
+        self.find_followed_group(id).map_or(self.spans[id].progress_tick, |it| it.progress_tick)
     }
 
     fn is_overdue(&self, progress_tick: Tick) -> bool {

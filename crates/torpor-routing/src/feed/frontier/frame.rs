@@ -1,17 +1,12 @@
 //! Applies a store's frame to the frontier.
 
-use std::time::Duration;
-
 use torpor_proto::feed::{FeedBatch, FeedFrame, GroupId};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp};
 
-use super::Frontier;
 use super::failover::Advance;
 use super::state::{Group, Slot, SpanId};
+use super::{Frontier, MAX_PROGRESS_LAG};
 use crate::FeedEvent;
-
-/// A replica that advances, but stays this far behind the newest timestamp, makes no progress.
-const MAX_PROGRESS_LAG: Duration = Duration::from_secs(1);
 
 /// The frame that is being applied.
 #[derive(Clone, Copy)]

@@ -18,14 +18,14 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::feed::{FeedPoll, GroupId, RegionSubscription};
 use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
 
-use self::state::{Floor, Group, Slot, SpanId, SpanTable, Stream, Tick, TimestampCounts};
+use self::state::{Floor, Group, Slot, SpanId, SpanRing, SpanTable, Stream, Tick, TimestampCounts};
 use super::{Delivery, FeedEvent};
 
 /// The frontier's only clock is the number of calls to `handle_tick`, one in this interval.
@@ -34,10 +34,13 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_CHANGES_PER_POLL: usize = 16_384;
 /// The slot of the nearest replica. It stays subscribed, so that the span can return to it.
 const PREFERRED_SLOT: usize = 0;
+/// A replica that advances, but stays this far behind the newest timestamp, makes no progress.
+const MAX_PROGRESS_LAG: Duration = Duration::from_secs(1);
 
 pub(super) struct Frontier {
     /// Sorted and disjoint.
     ranges: Vec<KeyRange>,
+    start_ts: Timestamp,
     delivery: Delivery,
     spans: SpanTable,
     /// By start key.
@@ -55,8 +58,10 @@ pub(super) struct Frontier {
     dropped_slots: VecDeque<(Tick, SpanId, usize)>,
     /// The span's resolved timestamp when each slot was last refused as too old.
     too_old_slots: FxHashMap<(SpanId, usize), Timestamp>,
-    /// The spans whose routes a store has called stale.
-    route_checks: BTreeSet<SpanId>,
+    /// The spans whose routes may be stale.
+    route_checks: SpanRing,
+    /// The hedged spans, until they are seen to advance.
+    hedged_spans: SpanRing,
     /// The ceilings of the latest ticks, the oldest first.
     recent_ceilings: VecDeque<Timestamp>,
     /// The next unused group number of the emitted events.
@@ -74,6 +79,7 @@ impl Frontier {
     ) -> Self {
         let mut frontier = Self {
             ranges: ranges.clone(),
+            start_ts,
             delivery,
             spans: SpanTable::default(),
             gaps: BTreeMap::new(),
@@ -85,7 +91,8 @@ impl Frontier {
             stall_timers: BTreeMap::new(),
             dropped_slots: VecDeque::new(),
             too_old_slots: FxHashMap::default(),
-            route_checks: BTreeSet::new(),
+            route_checks: SpanRing::default(),
+            hedged_spans: SpanRing::default(),
             recent_ceilings: VecDeque::new(),
             next_group_number: 1,
             new_stores: Vec::new(),

@@ -17,7 +17,7 @@ impl Frontier {
         if let Some(gap) = self.gaps.values().find(|gap| !loading.contains(&gap.range.start)) {
             return Some(gap.range.clone());
         }
-        let ranges = std::iter::from_fn(|| self.route_checks.pop_first());
+        let ranges = std::iter::from_fn(|| self.route_checks.pop_next());
         ranges.map(|id| self.spans[id].get_range()).find(|range| !loading.contains(&range.start))
     }
 
@@ -99,7 +99,8 @@ impl Frontier {
     fn replace_span_with_gaps(&mut self, id: SpanId) {
         // This also moves the span's keys to a group of its own, which never advances again.
         (0..REPLICA_COUNT).for_each(|slot_index| self.set_slot(id, slot_index, Slot::Empty));
-        self.route_checks.remove(&id);
+        self.route_checks.ids.remove(&id);
+        self.hedged_spans.ids.remove(&id);
         let span = self.spans.remove_span(id);
         self.holders.remove(span.own_ts);
         let floors = self.floors.remove(&id).unwrap_or_else(|| {

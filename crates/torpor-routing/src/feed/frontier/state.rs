@@ -295,6 +295,21 @@ impl Stream {
     }
 }
 
+/// A set of spans that is served round-robin, so that one which returns often starves no other.
+#[derive(Default)]
+pub(super) struct SpanRing {
+    pub ids: BTreeSet<SpanId>,
+    cursor: SpanId,
+}
+
+impl SpanRing {
+    pub fn pop_next(&mut self) -> Option<SpanId> {
+        let id = *self.ids.range(self.cursor..).next().or(self.ids.first())?;
+        self.cursor = SpanId(id.0.wrapping_add(1));
+        self.ids.take(&id)
+    }
+}
+
 /// A multiset of timestamps.
 #[derive(Default)]
 pub(super) struct TimestampCounts(BTreeMap<Timestamp, usize>);

@@ -1,5 +1,8 @@
 //! Sequences of frames that a store rarely produces, on one region with replicas at stores 1 to 3.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId, SubscriptionId};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{Epoch, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
@@ -14,13 +17,26 @@ const STORE: NodeId = NodeId(1);
 /// Returns a frontier at timestamp 10 whose region is subscribed at `STORE`.
 fn create_frontier() -> Frontier {
     let (range, start_ts) = (KeyRange::default(), Timestamp(10));
-    let mut frontier = Frontier::new(vec![range.clone()], start_ts, start_ts, Delivery::Ordered);
-    let voters = (1..=3).map(|id| Peer { replica: ReplicaId(id), store: NodeId(id) }).collect();
-    let descriptor =
-        RegionDescriptor { id: REGION, epoch: Epoch(1), range, voters, replica_move: None };
-    assert!(frontier.insert_page(RoutePage::from_descriptors(&[descriptor]).unwrap()));
+    let mut frontier = Frontier::new(vec![range], start_ts, start_ts, Delivery::Ordered);
+    insert_route(&mut frontier, Epoch(1));
     assert_eq!(build_poll(&mut frontier).added.len(), 1);
     frontier
+}
+
+fn insert_route(frontier: &mut Frontier, epoch: Epoch) {
+    let voters = (1..=3).map(|id| Peer { replica: ReplicaId(id), store: NodeId(id) }).collect();
+    let range = KeyRange::default();
+    let descriptor = RegionDescriptor { id: REGION, epoch, range, voters, replica_move: None };
+    assert!(frontier.insert_page(RoutePage::from_descriptors(&[descriptor]).unwrap()));
+}
+
+/// Runs `tick_count` ticks, and returns the number of route loads that they request.
+fn count_route_requests(frontier: &mut Frontier, tick_count: usize) -> usize {
+    let requests = (0..tick_count).filter_map(|_| {
+        frontier.handle_tick(Timestamp::MAX);
+        frontier.take_route_request(&BTreeSet::new())
+    });
+    requests.count()
 }
 
 fn build_poll(frontier: &mut Frontier) -> FeedPoll {
@@ -77,4 +93,26 @@ fn group_whose_timestamp_decreases_does_not_lower_its_members() {
     assert_eq!(apply_groups(&mut frontier, Some(1), &[(1, 20)]), 20);
     assert_eq!(apply_groups(&mut frontier, None, &[(1, 15)]), 20);
     assert_eq!(apply_groups(&mut frontier, None, &[(1, 25)]), 25);
+}
+
+#[test]
+fn route_of_a_stalled_region_is_checked_until_it_advances() {
+    let mut frontier = create_frontier();
+    apply_groups(&mut frontier, Some(1), &[(1, 20)]);
+    assert_eq!(count_route_requests(&mut frontier, 29), 0);
+    assert_eq!(count_route_requests(&mut frontier, 40), 4);
+    apply_groups(&mut frontier, None, &[(1, 30)]);
+    assert_eq!(count_route_requests(&mut frontier, 29), 0);
+}
+
+#[test]
+fn new_route_is_subscribed_at_every_replica_only_if_its_keys_lag() {
+    for (lag_ms, expected_store_count) in [(900, 1), (1100, 3)] {
+        let mut frontier = create_frontier();
+        let newest_ts = Timestamp(20).saturating_add(Duration::from_millis(lag_ms));
+        apply_groups(&mut frontier, Some(1), &[(1, 20), (2, newest_ts.0)]);
+        insert_route(&mut frontier, Epoch(2));
+        let streams = frontier.streams.values().filter(|stream| !stream.queued.is_empty());
+        assert_eq!(streams.count(), expected_store_count);
+    }
 }

@@ -1,0 +1,89 @@
+//! Reads from the placement service on several paths at once, for a caller with a latency bound.
+//!
+//! Sequential tries are too slow for that: a store can answer promptly and yet be cut from every
+//! member, and its timeout grows with each try.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, pending, select};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
+use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{Error, MonotonicTime, NodeId};
+
+use super::nodes::Distance;
+use super::{Retry, Router};
+use crate::Network;
+
+/// An unanswered read is sent to one more node in each such interval.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_HEDGE_STORES: usize = 5;
+
+/// Whether a slow request is also sent on other paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hedging {
+    Disabled,
+    Enabled,
+}
+
+impl<N: Network> Router<N> {
+    /// Sends `request`, which must have no effect, and returns the first response.
+    pub(super) async fn read_placement(
+        &self,
+        request: &PlacementRequest,
+        hedging: Hedging,
+        retry: &mut Retry,
+    ) -> Result<PlacementResponse, Error> {
+        let deadline = retry.deadline;
+        let primary = pin!(self.call_member(request, retry));
+        if hedging == Hedging::Disabled {
+            return primary.await;
+        }
+        match select(primary, Box::pin(self.send_hedges(request, deadline))).await {
+            Either::Left((result, _)) => result,
+            Either::Right((response, _)) => Ok(response),
+        }
+    }
+
+    /// Stays pending if no hedge succeeds, so that the primary request reports the error.
+    async fn send_hedges(
+        &self,
+        request: &PlacementRequest,
+        deadline: MonotonicTime,
+    ) -> PlacementResponse {
+        let network = self.get_network();
+        network.sleep_until(network.now() + HEDGE_INTERVAL).await;
+        let start_time = network.now();
+        let hedges = self.list_hedge_nodes().into_iter().zip(0..).map(|(node, index)| async move {
+            network.sleep_until(start_time + HEDGE_INTERVAL * index).await;
+            match network.call(node, Request::Placement(Box::new(request.clone())), deadline).await
+            {
+                Ok(Ok(Response::Placement(response))) => Some(*response),
+                Ok(_) | Err(_) => None,
+            }
+        });
+        match FuturesUnordered::from_iter(hedges).filter_map(future::ready).next().await {
+            Some(response) => response,
+            None => pending().await,
+        }
+    }
+
+    /// Lists the members and a few stores that relay, alternately, with the suspected ones last.
+    /// A relaying store does not hedge, so no request travels in a cycle.
+    fn list_hedge_nodes(&self) -> Vec<NodeId> {
+        let (nodes, random) = (&self.shared.nodes, self.get_network().get_random());
+        let is_suspected = |node: NodeId| nodes.get_health(node).direct.is_suspected();
+        let mut stores = nodes.list_nodes(NodeRole::Store, random);
+        stores.retain(|store| nodes.get_distance(*store) != Distance::SameProcess);
+        // The health of a node changes concurrently, so each key is computed once.
+        stores.sort_by_cached_key(|store| is_suspected(*store));
+        stores.truncate(MAX_HEDGE_STORES);
+        let members = nodes.list_nodes(NodeRole::Placement, random);
+        let mut ranked =
+            Vec::from_iter(members.into_iter().enumerate().chain(stores.into_iter().enumerate()));
+        ranked.sort_by_cached_key(|(rank, node)| (is_suspected(*node), *rank));
+        ranked.into_iter().map(|(_, node)| node).collect()
+    }
+}
