@@ -1,4 +1,6 @@
-//! Delivers the replicas' reports to the directory, one batch at a time and until it answers.
+//! Delivers the replicas' reports to the directory, until it answers.
+//!
+//! Batches can overtake each other, which is harmless: the directory keeps the highest epoch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +14,9 @@ use super::placement_client::PlacementClient;
 use crate::StoreConfig;
 use crate::internal::{ReportAnswer, WorkerEvent};
 
-const MAX_BATCH_REPORTS: usize = 512;
+const MAX_REPORTS_IN_FLIGHT: usize = 512;
+/// More than one, so that a split's child does not wait for the answer to its parent's report.
+const MAX_BATCHES_IN_FLIGHT: usize = 4;
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
 struct Batch {
@@ -25,7 +29,7 @@ struct Batch {
 pub(super) struct Reporter {
     /// The newest report of each region, so there are no more than replicas.
     queue: BTreeMap<RegionId, RegionReport>,
-    batch: Option<Batch>,
+    batches: Vec<Batch>,
 }
 
 impl Reporter {
@@ -45,12 +49,14 @@ impl Reporter {
         placement: &mut PlacementClient,
         output: &mut Output,
     ) {
-        if self.batch.is_none() && !self.queue.is_empty() {
-            let reports = std::iter::from_fn(|| self.queue.pop_first()).take(MAX_BATCH_REPORTS);
+        let capacity = MAX_REPORTS_IN_FLIGHT
+            - self.batches.iter().map(|batch| batch.reports.len()).sum::<usize>();
+        if self.batches.len() < MAX_BATCHES_IN_FLIGHT && capacity > 0 && !self.queue.is_empty() {
+            let reports = std::iter::from_fn(|| self.queue.pop_first()).take(capacity);
             let reports = reports.map(|(_, report)| report).collect();
-            self.batch = Some(Batch { id: placement.take_batch_id(), reports, retry_at: now });
+            self.batches.push(Batch { id: placement.take_batch_id(), reports, retry_at: now });
         }
-        if let Some(batch) = self.batch.as_mut().filter(|batch| now >= batch.retry_at) {
+        for batch in self.batches.iter_mut().filter(|batch| now >= batch.retry_at) {
             batch.retry_at = now + RETRY_INTERVAL;
             let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
             output.send(placement.get_current_member(), NodeMessage::ToPlacement(message));
@@ -64,7 +70,8 @@ impl Reporter {
         config: &StoreConfig,
         output: &mut Output,
     ) {
-        let Some(batch) = self.batch.take_if(|batch| batch.id == id) else { return };
+        let Some(index) = self.batches.iter().position(|batch| batch.id == id) else { return };
+        let batch = self.batches.remove(index);
         let mut answers = BTreeMap::<usize, Vec<_>>::new();
         for (report, is_removed) in batch.reports.into_iter().zip(is_removed) {
             let (region, epoch) = (report.descriptor.id, report.descriptor.epoch);
