@@ -109,6 +109,22 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
+        self.call_candidates(&self.list_candidates(request), request, retry).await
+    }
+
+    /// Sends `request` to the first of `candidates` that answers. A store among them relays it.
+    pub(super) async fn call_candidates(
+        &self,
+        candidates: &[NodeId],
+        request: &PlacementRequest,
+        retry: &mut Retry,
+    ) -> Result<PlacementResponse, Error> {
+        let build_request = || Request::Placement(Box::new(request.clone()));
+        let response = self.call_any_node(candidates, retry, build_request).await?;
+        expect_response!(response, Response::Placement).map(|response| *response)
+    }
+
+    pub(super) fn list_candidates(&self, request: &PlacementRequest) -> Vec<NodeId> {
         // A member that is cut from its leader serves the same stale routes at every try, and it
         // can be the only one that this client reaches. So route requests start at a random node.
         let needs_variety = matches!(
@@ -130,9 +146,7 @@ impl<N: Network> Router<N> {
             let is_store_first = random.is_some_and(|random| random >> 63 == 0);
             candidates.insert(candidates.len().min(usize::from(!is_store_first)), store);
         }
-        let build_request = || Request::Placement(Box::new(request.clone()));
-        let response = self.call_any_node(&candidates, retry, build_request).await?;
-        expect_response!(response, Response::Placement).map(|response| *response)
+        candidates
     }
 
     /// Makes one try to reload the topology, unless another request has done so recently.

@@ -36,11 +36,17 @@ impl<N: Network> Router<N> {
         hedging: Hedging,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        let deadline = retry.deadline;
-        let primary = pin!(self.call_member(request, retry));
         if hedging == Hedging::Disabled {
-            return primary.await;
+            return self.call_member(request, retry).await;
         }
+        // A stale answer ends the read too, so the first node varies. The store that answered last
+        // can be one that reaches only a stale member.
+        let mut candidates = self.list_candidates(request);
+        if self.get_network().get_random().is_multiple_of(2) {
+            candidates.splice(..0, self.list_relay_stores().into_iter().take(1));
+        }
+        let deadline = retry.deadline;
+        let primary = pin!(self.call_candidates(&candidates, request, retry));
         match select(primary, Box::pin(self.send_hedges(request, deadline))).await {
             Either::Left((result, _)) => result,
             Either::Right((response, _)) => Ok(response),
@@ -75,15 +81,22 @@ impl<N: Network> Router<N> {
     fn list_hedge_nodes(&self) -> Vec<NodeId> {
         let (nodes, random) = (&self.shared.nodes, self.get_network().get_random());
         let is_suspected = |node: NodeId| nodes.get_health(node).direct.is_suspected();
-        let mut stores = nodes.list_nodes(NodeRole::Store, random);
-        stores.retain(|store| nodes.get_distance(*store) != Distance::SameProcess);
-        // The health of a node changes concurrently, so each key is computed once.
-        stores.sort_by_cached_key(|store| is_suspected(*store));
-        stores.truncate(MAX_HEDGE_STORES);
+        let stores = self.list_relay_stores();
         let members = nodes.list_nodes(NodeRole::Placement, random);
         let mut ranked =
             Vec::from_iter(members.into_iter().enumerate().chain(stores.into_iter().enumerate()));
         ranked.sort_by_cached_key(|(rank, node)| (is_suspected(*node), *rank));
         ranked.into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Lists a few other stores, from a random one on, preferring those that are not suspected.
+    fn list_relay_stores(&self) -> Vec<NodeId> {
+        let nodes = &self.shared.nodes;
+        let mut stores = nodes.list_nodes(NodeRole::Store, self.get_network().get_random());
+        stores.retain(|store| nodes.get_distance(*store) != Distance::SameProcess);
+        // The health of a node changes concurrently, so each key is computed once.
+        stores.sort_by_cached_key(|store| nodes.get_health(*store).direct.is_suspected());
+        stores.truncate(MAX_HEDGE_STORES);
+        stores
     }
 }

@@ -19,6 +19,10 @@ const SLOTS_PER_STALL_TICK: usize = 32_768;
 const MAX_GROUP_STALL_TICKS: u32 = 80;
 /// While its store's frames are full, a span waits up to 5 s for its turn.
 const BACKLOG_STALL_TICKS: u32 = 200;
+/// Full frames can also mean a slow disk. So a span that is less than `MAX_LIVE_LAG` behind, and
+/// thus not reading history, waits only 1.5 s.
+const LIVE_BACKLOG_STALL_TICKS: u32 = 60;
+const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
 /// A store has had 250 ms to use a ceiling that is this old.
 const CEILING_TICKS: usize = 10;
 /// A dropped slot is subscribed again after 200 ms.
@@ -274,7 +278,9 @@ impl Frontier {
         }
         let has_backlog =
             streams.any(|stream| stream.backlog_tick.is_some_and(|tick| !self.is_overdue(tick)));
-        if has_backlog && self.tick.count_since(span.progress_tick) < BACKLOG_STALL_TICKS {
+        let is_live = span.own_ts >= self.newest_ts.saturating_sub(MAX_LIVE_LAG);
+        let backlog_ticks = if is_live { LIVE_BACKLOG_STALL_TICKS } else { BACKLOG_STALL_TICKS };
+        if has_backlog && self.tick.count_since(span.progress_tick) < backlog_ticks {
             return self.set_stall_timer(id, STALL_TICKS);
         }
         if !span.is_own_group_published {

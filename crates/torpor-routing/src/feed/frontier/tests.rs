@@ -116,3 +116,18 @@ fn new_route_is_subscribed_at_every_replica_only_if_its_keys_lag() {
         assert_eq!(streams.count(), expected_store_count);
     }
 }
+
+#[test]
+fn region_behind_full_frames_is_hedged_sooner_unless_it_reads_history() {
+    for (lag_seconds, expected_tick_count) in [(1, 60), (10, 200)] {
+        let mut frontier = create_frontier();
+        frontier.newest_ts = Timestamp(10).saturating_add(Duration::from_secs(lag_seconds));
+        let hedge_tick_count = (1..=300).find(|_| {
+            let frame = FeedFrame { has_more: true, ..FeedFrame::default() };
+            frontier.apply_frame(STORE, frame, Timestamp::MAX).unwrap();
+            frontier.handle_tick(Timestamp::MAX);
+            frontier.streams.len() == 3
+        });
+        assert_eq!(hedge_tick_count, Some(expected_tick_count));
+    }
+}
