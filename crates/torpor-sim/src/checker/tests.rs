@@ -8,7 +8,9 @@ use torpor_proto::{KeyRange, RegionId, Term};
 
 use super::recovery::{audit_cluster, check_recovery};
 use super::{Audit, Property, check_history};
+use crate::connectivity::Connectivity;
 use crate::history::{FeedRecord, History, TrafficKind, TrafficRecord};
+use crate::time::VirtualTime;
 use crate::{Cluster, ClusterConfig, ConsumerOptions, Coverage, Fault, Links, get_key};
 
 /// Runs two writes to one key, each followed by a read and an idle phase. Returns the properties
@@ -147,4 +149,32 @@ fn unrepaired_partition_violates_recovery() {
     let leader = cluster.get_leader(RegionId(1));
     cluster.inject(Fault::CutLinks(Links::around(leader)));
     assert_eq!(check_recovery(&mut cluster).unwrap_err().property, Property::Recovery);
+}
+
+#[test]
+fn message_of_an_isolated_store_violates_silence_unless_leadership_is_about_to_return() {
+    for (is_displaced, isolation_ms, expected) in [
+        (true, 500, &[][..]),
+        (true, 1100, &[Property::Silence]),
+        (false, 500, &[Property::Silence]),
+    ] {
+        let violated = find_violated_properties(|history, audit| {
+            let region = RegionId(2);
+            let store = history.regions.get_newest(region).voters[usize::from(is_displaced)].store;
+            let time = audit.time - Duration::from_secs(1);
+            let mut insert_record = |time, kind| {
+                let index = history.traffic.partition_point(|record| record.time <= time);
+                history.traffic.insert(index, TrafficRecord { time, region, store, kind });
+            };
+            insert_record(VirtualTime(1_000_000), TrafficKind::LeaderMessage(Term(2)));
+            insert_record(time, TrafficKind::OtherMessage);
+            let serving = history.timeline.get_throughout(time, time).running;
+            let isolation = Fault::CutLinks(Links::around(store));
+            history.timeline.record_change(
+                time - Duration::from_millis(isolation_ms),
+                Connectivity::new(serving, std::iter::once(&isolation)),
+            );
+        });
+        assert_eq!(violated, expected);
+    }
 }
