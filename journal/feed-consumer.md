@@ -45,6 +45,41 @@ may never be ahead. A replica that is catching up sends duplicates in the meanti
   machine load and in other commits, so this is weak evidence, and the lag under such overload still
   exceeds 3 s. At the designed 20,000 regions per store the stall timeout is unchanged.
 
+## Stalls that the simulator found
+
+In 20,000 simulated seeds about 0.3% broke the 3 s bound on a resolved timestamp. Of the 24 that were
+triaged for the consumer, most lay in elections and snapshots. These causes were the consumer's:
+
+| Cause | Seed | Change |
+| --- | --- | --- |
+| The only reachable replica of the known route had missed a move, so it stalled without calling the route stale. Routes were sampled once a second | 6365, 16404 | A region that is stalled for 750 ms has its route checked, at most 96 a second |
+| The store that relayed route loads answered polls, but was cut from the members. It counted as slow, so its timeout grew to seconds | 4584, 5491 | A load is hedged every 150 ms. Checks are served in turn, since those of a cut-off replica recur every 200 ms |
+| Failed polls never reached the router's health table, so silent stores were chosen as proxies | 2265, 16404 | Probes are recorded |
+| The store that answered last reached only a stale member, whose answer won every time | 2705 | Half of the loads start at a random store. This makes the stall less likely, and does not rule it out |
+| Each split or merge restarted the stall timer at a replica with a slow disk | 16552 | The successor of a lagging region is hedged at once |
+| That replica's full frames then postponed hedging for 5 s | 16552 | 1.5 s, unless the region reads history |
+| A child's report waited a whole round trip of a slow placement leader behind its parent's | 8588 | Four batches in flight, with the same total of 512 reports |
+
+The changes were measured in two steps, and not one by one, on seeds 0 to 2,999. A change shifts the
+schedule, so a seed that passes afterwards is weak evidence, and the failure counts are too small to compare.
+
+| Code | Failing seeds | Stalls above 2 s | Above 2.5 s |
+| --- | --- | --- | --- |
+| Before | 9 | not counted | not counted |
+| Rows 1, 2, 3 and 5 | 10 | 414 in 52 seeds | 150 in 20 seeds |
+| All rows, and a leader that repeats an ignored claim | 6 | 280 in 40 seeds | 95 in 16 seeds |
+
+Six of the eight silence failures were the checker's. It allowed no message from an isolated store, but a
+return of leadership fell due 0 to 460 ms after the isolation began, before the store could know. It now
+allows that one cause, for 1 s. The other two were a hibernated leader that never repeated an ignored claim.
+
+Still open:
+
+- A consumer that is cut from every node that it knows cannot find a store that joined later (seed 2265).
+- Routes come only from the directory, so a placement leader that takes a second for each commit still
+  delays a chain of splits. A store could return its own descriptor with `StaleRoute`.
+- A member that is cut from its leader does not say that its routes may be stale.
+
 ## Tests
 
 The seeded test splits, merges and moves regions under faults, and checks every event against a model.
