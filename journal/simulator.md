@@ -77,6 +77,39 @@ With fixed regions, no seed gave a wrong answer.
 20. Leadership returned at once to a preferred leader that had just stepped down for bug 2 (*script*).
 21. A snapshot pull from a store with a hung disk was never abandoned, and blocked other offers.
 
+### Stalls in elections and missing replicas
+
+These come from about 35 traces of a run of 20,000 seeds. The fixes were measured only together.
+
+22. A store that had discarded its only shared replica closed its session with the leader, so it never
+    suspected it, and the third voter found no majority of accusers. A check now returns the receiver's
+    suspects that the sender does not know. The cause was inferred from the code and the silent traces.
+23. A full disk refused a voter that the majority needed (*script*).
+24. A snapshot that waited for a deletion also waited up to 1 s for the next offer, and the candidate then
+    waited for its timer. The offer is now retried every round, and a new voter restarts the campaign.
+25. A creation kept a slow source although a healthy one offered.
+26. Under 60% inbound loss, enough short sessions completed for a leader to count as answering.
+27. Leadership returned after 1.2 s to a leader whose appends were held (*script*), and a leader that had
+    just withdrawn still ranked first.
+28. A follower without timestamps did not replace a leader with a hung disk (*script*).
+29. Two simultaneous candidates granted each other's pre-votes, and split the vote. The first fix let the
+    lower ID withhold every pre-vote. Three scripts that hold one voter's requests then elected nobody, so
+    it now withholds once per term.
+30. A candidate on a slow link restarted the healthy voter's timer, rank delay included, with every term.
+31. A leader that had stepped down abstained although only it could win.
+32. A replica that had missed several moves ignored every pre-vote, probably because it still took itself
+    for the leader. A log that ends in a later term now overrides that.
+33. A leader hibernated while a paused follower did not hold its claim, and never repeated it. That follower
+    campaigned for ever (P5).
+
+| Seeds 0 to 2,999 | Failed | Seeds with a stall above 1.5 s | Above 2 s | Above 2.5 s |
+| --- | --- | --- | --- | --- |
+| Before | 12 | 254 | 57 | 18 |
+| After | 6 | 207 | 32 | 13 |
+
+Seeds 3,000 to 5,999 had 6 failures afterwards. Of the 12 remaining failures, 9 were of P4 and 3 of P5. That
+was before the fixes to the consumer's stalls.
+
 ## Checks and settings that were wrong
 
 - **Check traffic.** A flat limit of two checks per round failed on the extra rounds after elections and
@@ -118,11 +151,14 @@ have not been traced.
   key and time out after 3 s, so few commit until the load has drained. A wounded attempt also keeps
   its position in other regions' queues, since nobody tells its coordinator.
 - **A missing replica that the majority needs** (P4). A store that missed a split must first delete the
-  range, which takes a checkpoint, and a full disk refuses the replica altogether.
+  range, which takes a checkpoint. And a discarded replica refuses every snapshot below the offer that made
+  it discard. If that leader fails, a follower that has applied less cannot create it again. One trace fits
+  this; lowering the floor needs an argument about merges.
+- **Flapping sessions without a leader** (P4; one trace). A campaign's timer is dropped if it fires while a
+  session is being synchronized, so a link that reorders can delay the first election after a restart by 3 s.
 - **Routes after a split** (P4). The consumer needs the directory, and a slow placement leader delays
   the reports.
-- **Chains of elections** (P4). A third replica with a slow link or disk, or two split votes, use up
-  the 3 s.
+- **Chains of elections** (P4). A third replica with a slow link or disk can still use up the 3 s.
 - **A slow placement service** (P4). With timestamps 400 ms late no store counts as stable, so a leader
   without any timestamps is not replaced.
 - **Answers to held messages** (P5). A replica answers an old leader's released messages. The checker
