@@ -29,9 +29,10 @@ CHANNEL_OPTIONS = [
     ("grpc.keepalive_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
-# The statuses of fenced, too_old, invalid_argument and permission_denied. Any other is retried.
+# The statuses of fenced, gap, too_old, invalid_argument and permission_denied. Any other is retried.
 FINAL_STATUS_CODES = {
     grpc.StatusCode.FAILED_PRECONDITION,
+    grpc.StatusCode.DATA_LOSS,
     grpc.StatusCode.OUT_OF_RANGE,
     grpc.StatusCode.INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED,

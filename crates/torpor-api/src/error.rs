@@ -18,6 +18,7 @@ pub fn to_status(error: Error) -> Status {
         ErrorCode::Overloaded | ErrorCode::DiskFull => Code::ResourceExhausted,
         ErrorCode::Fenced => Code::FailedPrecondition,
         ErrorCode::PermissionDenied => Code::PermissionDenied,
+        ErrorCode::Gap => Code::DataLoss,
         ErrorCode::TooOld => Code::OutOfRange,
         ErrorCode::TooLarge | ErrorCode::InvalidArgument => Code::InvalidArgument,
     };

@@ -52,6 +52,7 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         has_initial_scan: request.initial_scan,
         has_old_values: request.old_values,
         skipped_origins: request.skip_origins,
+        accepted_gaps: request.accept_gaps.into_iter().map(Timestamp).collect(),
         named: Some(named).filter(|named| !named.name.is_empty()),
     };
     let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };
@@ -133,6 +134,10 @@ impl Converter {
                         complete: checkpoint.scan_key.is_none(),
                     }));
                 }
+                FeedEvent::Gap { gap, is_accepted } => {
+                    output.push(Event::Gap(v1::Gap { accepted: is_accepted, ..(*gap).into() }));
+                }
+                FeedEvent::RescanPage(rows) => output.extend(rows.into_iter().map(convert_row)),
                 _ if delivery == v1::Delivery::PerRegion => self.regions.apply(&event),
                 FeedEvent::Region { region, range, group } => {
                     let range = Some(range.into());

@@ -3,6 +3,7 @@
 mod admin;
 mod cluster;
 pub mod direct;
+mod disaster;
 pub mod error;
 pub mod feed;
 pub mod feed_delivery;

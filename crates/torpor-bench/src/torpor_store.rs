@@ -144,6 +144,8 @@ impl Store for TorporStore {
                 FeedEvent::Resolved(resolved_ts) => Some(FeedItem::Resolved(resolved_ts)),
                 FeedEvent::Region { .. }
                 | FeedEvent::GroupResolved { .. }
+                | FeedEvent::Gap { .. }
+                | FeedEvent::RescanPage(_)
                 | FeedEvent::ScanPage { .. } => None,
             })
         }))

@@ -100,7 +100,7 @@ async fn poll_stores(
 fn count_bytes(event: &FeedEvent) -> usize {
     let content_bytes = match event {
         FeedEvent::Txn(write) => write.count_bytes(),
-        FeedEvent::ScanPage { rows, .. } => {
+        FeedEvent::ScanPage { rows, .. } | FeedEvent::RescanPage(rows) => {
             rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len()).sum()
         }
         _ => 0,

@@ -2,7 +2,10 @@
 
 use futures::{Stream, TryStreamExt};
 
-use crate::{Client, ClusterChange, ClusterSettings, Error, NodeId, NodeList, Progress, Setting};
+use crate::{
+    Client, ClusterChange, ClusterSettings, Error, LostRegion, NodeId, NodeList, Progress,
+    RecoveryReport, Setting,
+};
 
 impl Client {
     pub async fn list_nodes(&self) -> Result<NodeList, Error> {
@@ -27,6 +30,18 @@ impl Client {
         change: ClusterChange,
     ) -> impl Stream<Item = Result<Progress, Error>> + Send + use<> {
         self.get_router().follow_change(change, self.timeout)
+    }
+
+    /// Lists the regions that have two or more voters on the `lost` stores, and what a recovery may
+    /// lose in each. It changes nothing.
+    pub async fn plan_recovery(&self, lost: &[NodeId]) -> Result<Vec<LostRegion>, Error> {
+        self.get_router().plan_recovery(lost, self.timeout).await
+    }
+
+    /// Removes the `lost` stores permanently, and rebuilds those regions from their last replicas.
+    /// **It can lose acknowledged writes.** The timeout applies to each step.
+    pub async fn recover_regions(&self, lost: &[NodeId]) -> Result<RecoveryReport, Error> {
+        self.get_router().recover_regions(lost, self.timeout).await
     }
 
     /// Returns once `change` is complete, however long that takes.

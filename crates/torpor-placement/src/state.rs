@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::disaster::Gap;
 use torpor_proto::named_feed::FeedUpdate;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::AttemptId;
@@ -54,6 +55,7 @@ pub(crate) enum Chunk {
     /// These follow the split keys, which they refer to.
     Regions(Vec<(PageId, Page)>),
     Feeds(FeedTable),
+    Gap(Gap),
 }
 
 pub(crate) struct State {
@@ -124,6 +126,7 @@ impl State {
         chunks.extend(key_chunks.into_iter().map(Chunk::SplitKeys));
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
+        chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
         chunks.push_back(Chunk::Feeds(self.feeds.clone()));
         Image(chunks)
     }
@@ -143,6 +146,7 @@ impl State {
                 self.directory = Directory::from_header(directory);
             }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
+            Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {

@@ -18,6 +18,9 @@ pub enum Error {
     Overloaded(String),
     #[error("{0}")]
     TooOld(String),
+    /// A feed has reached the gap of a disaster recovery, and has not accepted it.
+    #[error("{0}")]
+    Gap(String),
     #[error("{0}")]
     TooLarge(String),
     #[error("{0}")]
@@ -51,6 +54,7 @@ pub enum ErrorCode {
     Unavailable,
     Overloaded,
     TooOld,
+    Gap,
     TooLarge,
     InvalidArgument,
     DiskFull,
@@ -71,6 +75,7 @@ impl Error {
             Self::Fenced(_) => ErrorCode::Fenced,
             Self::PermissionDenied(_) => ErrorCode::PermissionDenied,
             Self::TooOld(_) => ErrorCode::TooOld,
+            Self::Gap(_) => ErrorCode::Gap,
             Self::TooLarge(_) => ErrorCode::TooLarge,
             Self::InvalidArgument(_) => ErrorCode::InvalidArgument,
         }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disaster::{Gap, LostRegions, RecoveryStep};
 use crate::placement::{NodeInfo, StoreReport};
 use crate::region::RegionDescriptor;
-use crate::{Key, NodeId};
+use crate::{Key, KeyRange, NodeId};
 
 /// Every request is idempotent and answered at once by the leader. A client follows a change by
 /// repeating its request until the [`Progress`] is complete, which also resumes it after a failover.
@@ -35,6 +36,10 @@ pub enum OperatorRequest {
     UpdateSettings(Vec<Setting>),
     /// Gives a complete `Progress` with the key's region, from the leader's directory.
     Locate(Key),
+    /// One step of the recovery from the permanent loss of these stores.
+    Recover { lost: Vec<NodeId>, step: RecoveryStep },
+    /// Gives `Gaps`, narrowed to these sorted, disjoint ranges. Any feed may ask about its own.
+    ListGaps(Vec<KeyRange>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +49,8 @@ pub enum OperatorResponse {
     /// The reasons not to stop the nodes. Without any, every Raft group keeps its majority.
     StopCheck(Vec<String>),
     Settings(ClusterSettings),
+    LostRegions(LostRegions),
+    Gaps(Vec<Gap>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

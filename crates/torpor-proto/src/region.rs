@@ -100,6 +100,9 @@ pub enum RegionAction {
     CancelMove,
     /// Makes this voter the first, and so transfers leadership to it.
     PreferLeader(NodeId),
+    /// For the only surviving voter, which need not lead: it takes `descriptor` without a majority.
+    /// The gap that ends at `gap_ts` has been recorded.
+    Recover { descriptor: Box<RegionDescriptor>, gap_ts: Timestamp },
 }
 
 /// One replica's local state. No majority has confirmed it.

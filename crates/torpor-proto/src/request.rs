@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::disaster::Survivor;
 use crate::feed::{FeedFrame, FeedPoll};
 use crate::inspection::{Inspection, SlowestReplica, StoreActivity};
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
@@ -74,6 +75,8 @@ pub enum RegionOperation {
     /// Concerns the whole store, whatever the region: estimates the bytes of the versions above each
     /// of these ascending timestamps. Gives `Response::HistoryBytes`.
     MeasureHistory(Vec<Timestamp>),
+    /// At any replica, without waking it. Gives `Response::Survivor`.
+    DescribeSurvivor,
 }
 
 impl RegionOperation {
@@ -97,6 +100,7 @@ pub enum Response {
     Report(Box<StoreReport>),
     Slowest(Option<Box<(SlowestReplica, RegionDescriptor)>>),
     Activity(Box<StoreActivity>),
+    Survivor(Box<Survivor>),
 }
 
 pub type Reply = Result<Response, Error>;

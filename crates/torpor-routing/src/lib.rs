@@ -19,6 +19,7 @@ pub use gateway::{Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Freshness, GetResult,
-    MultiGetResult, ReadOptions, RegionInfo, Router, Scan, ScanPage, ScanRow,
+    LostRegion, MultiGetResult, ReadOptions, RecoveryReport, RegionInfo, Router, Scan, ScanPage,
+    ScanRow,
 };
 pub use transaction::Transaction;

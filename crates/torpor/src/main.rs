@@ -49,6 +49,8 @@ enum Command {
     Backup(commands::backup::Args),
     /// Restore a backup into a new, empty cluster
     Restore(commands::restore::Args),
+    /// Recover the regions that have lost their majority permanently, at the cost of recent writes
+    Recover(commands::recover::Args),
     /// Summarize the cluster's nodes and regions
     Status(commands::status::Args),
     /// Describe the region that holds a key
@@ -94,6 +96,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Export(args) => block_on(commands::export::run(args)),
         Command::Backup(args) => block_on(commands::backup::run(args)),
         Command::Restore(args) => block_on(commands::restore::run(args)),
+        Command::Recover(args) => block_on(commands::recover::run(args)),
         Command::Status(args) => block_on_current_thread(commands::status::run(args)),
         Command::Region(args) => block_on_current_thread(commands::region::run(args)),
         Command::Node(args) => block_on_current_thread(commands::node::run(args)),

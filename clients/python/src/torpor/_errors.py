@@ -51,6 +51,12 @@ class TooOldError(TorporError):
     code = "too_old"
 
 
+class GapError(TorporError):
+    """The feed has reached writes that a disaster recovery may have lost."""
+
+    code = "gap"
+
+
 class FencedError(TorporError):
     """A later consumer, or a seek, has taken over the named feed's shard."""
 

@@ -144,6 +144,8 @@ def group_events(responses: Iterator[torpor_pb2.FeedResponse]) -> Iterator[FeedB
                     resolved = event.resolved
                     yield FeedBatch(rows, transactions, resolved.ts, resolved.checkpoint)
                     rows, transactions = [], []
+                case "gap":
+                    pass  # The stream ends with the error `gap`, which names it.
                 case kind:
                     raise TorporError(f"the feed has an event of the unexpected kind {kind}")
 

@@ -110,6 +110,9 @@ impl Consumer {
                         self.checkpoint = Some(feed.get_checkpoint(ts).to_string());
                         FeedEvent::Resolved(ts)
                     }
+                    api::FeedEvent::Gap { .. } | api::FeedEvent::RescanPage(_) => {
+                        bail!("no region was recovered")
+                    }
                     api::FeedEvent::ScanPage { .. } => bail!("the feed has no initial scan"),
                     api::FeedEvent::Region { range, group, .. } => {
                         FeedEvent::SpanGroup { span: decode_span(&range), group }
@@ -159,6 +162,7 @@ impl Consumer {
                     feed_event::Event::Region(v1::RegionMembership { range, group, .. }) => {
                         FeedEvent::SpanGroup { span: convert_range(range), group }
                     }
+                    feed_event::Event::Gap(_) => bail!("no region was recovered"),
                     feed_event::Event::GroupResolved(v1::GroupResolved { group, ts }) => {
                         FeedEvent::GroupResolved { group, ts: Timestamp(ts) }
                     }

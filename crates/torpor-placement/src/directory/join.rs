@@ -10,7 +10,7 @@ use super::membership::{Membership, Replacement};
 use super::{Directory, DirectoryCommand, NodeRecord, Step, StoreState};
 use crate::config::MemberConfig;
 
-const MAX_STORES: usize = 10_000;
+pub(super) const MAX_STORES: usize = 10_000;
 pub(super) const MAX_NAME_BYTES: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ mod update;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use torpor_proto::disaster::Gap;
 use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
@@ -95,6 +96,7 @@ pub(crate) enum DirectoryCommand {
     FixBoundary(Key),
     /// Valid in any state, and in any order.
     UpdateRegions(Vec<RegionUpdate>),
+    RecordGap(Gap),
 }
 
 /// Everything whose size follows the store count rather than the region count.
@@ -117,6 +119,8 @@ pub(crate) struct Directory {
     /// The highest ID that was created or reserved.
     pub last_region_id: RegionId,
     pub regions: RegionTable,
+    /// One for each disaster recovery. They are never dropped.
+    pub gaps: Arc<Vec<Gap>>,
 }
 
 impl Directory {
@@ -126,7 +130,7 @@ impl Directory {
         let mut regions = RegionTable::default();
         regions.totals = totals;
         layout.into_iter().for_each(|layout| regions.initial.set_layout(layout));
-        Self { nodes, membership, settings, last_region_id, regions }
+        Self { nodes, membership, settings, last_region_id, regions, gaps: Arc::default() }
     }
 
     pub fn get_header(&self) -> DirectoryHeader {
@@ -165,6 +169,7 @@ impl Directory {
             }
             DirectoryCommand::SetSettings(settings) => self.settings = settings,
             DirectoryCommand::ReserveRegionIds(last_id) => self.last_region_id = last_id,
+            DirectoryCommand::RecordGap(gap) => Arc::make_mut(&mut self.gaps).push(gap),
             DirectoryCommand::FixBoundary(key) => self.regions.fix_boundary(&key),
             DirectoryCommand::UpdateRegions(updates) => {
                 updates.iter().for_each(|update| self.regions.apply_update(update));
@@ -180,6 +185,12 @@ impl Directory {
     pub fn find_node(&self, id: NodeId) -> Option<&NodeRecord> {
         let index = self.nodes.binary_search_by_key(&id, |node| node.info.id).ok()?;
         Some(&self.nodes[index])
+    }
+
+    /// After a disaster recovery, removed stores that still run could form a region's old majority.
+    pub fn is_store_fenced(&self, id: NodeId) -> bool {
+        !self.gaps.is_empty()
+            && self.find_node(id).is_some_and(|it| it.state == StoreState::Removed)
     }
 
     pub fn get_last_node_id(&self) -> NodeId {

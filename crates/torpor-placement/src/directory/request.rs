@@ -44,6 +44,16 @@ impl DirectoryRequest {
             | OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)
             | OperatorRequest::Remove(_) => {}
+            OperatorRequest::Recover { lost, .. } => {
+                check_limit("lost store count", lost.len(), super::join::MAX_STORES)?;
+            }
+            OperatorRequest::ListGaps(ranges) => {
+                if !ranges.is_sorted_by(|left, right| !left.ends_after(&right.start)) {
+                    return Err(Error::InvalidArgument(
+                        "the ranges are not sorted and disjoint".into(),
+                    ));
+                }
+            }
         }
         Ok(Self::Operate(request))
     }

@@ -25,6 +25,7 @@ impl Member {
 
     pub(super) fn handle_store_message(&mut self, store: NodeId, message: ToPlacement) {
         let (id, request) = match message {
+            _ if self.state.directory.is_store_fenced(store) => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, report),
             ToPlacement::Regions { id, .. } if self.batcher.has_region_reports(store, id) => return,
             ToPlacement::Regions { id, reports }

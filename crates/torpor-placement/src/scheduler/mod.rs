@@ -6,6 +6,7 @@
 
 mod balance;
 mod conditions;
+mod disaster;
 mod evacuation;
 mod hot_regions;
 mod leaders;
@@ -184,6 +185,11 @@ impl Scheduler {
             OperatorRequest::Move { key, to } => self.plan_move(key, *to, context),
             OperatorRequest::TransferLeader { key, to } => self.plan_transfer(key, *to, context),
             OperatorRequest::Locate(key) => region_requests::locate_key(key, context),
+            OperatorRequest::Recover { lost, step } => self.plan_recovery(lost, step, context),
+            OperatorRequest::ListGaps(ranges) => {
+                let gaps = context.directory.gaps.iter().filter_map(|gap| gap.narrow(ranges));
+                Ok(make_response(OperatorResponse::Gaps(gaps.collect())))
+            }
             OperatorRequest::UpdateSettings(changes) => {
                 self.is_pass_needed |= !changes.is_empty();
                 node_requests::plan_settings(changes, context)

@@ -106,6 +106,11 @@ impl Operations {
         std::mem::take(&mut self.outbox)
     }
 
+    /// Sends a command that belongs to no operation.
+    pub fn send_once(&mut self, store: NodeId, command: RegionCommand) {
+        self.outbox.entry(store).or_default().push(command);
+    }
+
     /// `region` is available. So is the source of a merge.
     pub fn start(&mut self, region: &Region, action: RegionAction, context: &mut Context) {
         let counter = match &action {
@@ -121,6 +126,7 @@ impl Operations {
             RegionAction::Move { .. } => Counter::MovesOrdered,
             RegionAction::PreferLeader(_) => Counter::LeaderChangesOrdered,
             RegionAction::CancelMove => unreachable!("canceling is a part of a move's operation"),
+            RegionAction::Recover { .. } => unreachable!("its requester repeats a recovery"),
         };
         context.counters.add(counter, 1);
         self.insert(region.clone(), Some(action), context);

@@ -318,6 +318,7 @@ impl MockCluster {
             (RegionAction::Merge { source }, None) => {
                 return self.merge_regions(descriptor, *source);
             }
+            (RegionAction::Recover { .. }, None) => panic!("the mock has no disaster recovery"),
             (RegionAction::PreferLeader(leader), None) => {
                 let index =
                     descriptor.voters.iter().position(|voter| voter.store == leader).unwrap();

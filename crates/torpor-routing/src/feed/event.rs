@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::disaster::Gap;
 use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
@@ -27,6 +28,11 @@ pub enum FeedEvent {
     /// The next rows of the initial scan, in key order. These events precede all others, and the
     /// last one has a checkpoint without a `scan_key`.
     ScanPage { rows: Vec<Row>, checkpoint: Box<Checkpoint> },
+    /// A disaster recovery may have lost commits. Unless the gap is accepted, the feed ends here.
+    /// Otherwise the rows up to the next `Resolved` replace everything in the gap's spans.
+    Gap { gap: Box<Gap>, is_accepted: bool },
+    /// The next rows of an accepted gap's spans, as of its end, in key order.
+    RescanPage(Vec<Row>),
 }
 
 /// Each region's resolved timestamp, rebuilt from the events of per-region delivery.
@@ -63,7 +69,11 @@ impl RegionTable {
                 let entry = RegionEntry { region: *region, range: range.clone(), group: *group };
                 self.regions.insert(range.start.clone(), entry);
             }
-            FeedEvent::Txn(_) | FeedEvent::Resolved(_) | FeedEvent::ScanPage { .. } => {}
+            FeedEvent::Txn(_)
+            | FeedEvent::Resolved(_)
+            | FeedEvent::ScanPage { .. }
+            | FeedEvent::Gap { .. }
+            | FeedEvent::RescanPage(_) => {}
         }
     }
 

@@ -4,6 +4,7 @@ mod checkpoint;
 mod connection;
 mod event;
 mod frontier;
+mod gap_filter;
 mod initial_scan;
 mod named;
 mod options;
@@ -12,22 +13,25 @@ mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use torpor_proto::disaster::Gap;
 use torpor_proto::feed::FeedFilter;
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request, Response};
-use torpor_proto::{ClusterId, Error, Key, MonotonicTime, NodeId, Timestamp};
+use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::event::{FeedEvent, RegionTable};
 use self::frontier::{Frontier, TICK_INTERVAL};
+use self::gap_filter::GapFilter;
 use self::initial_scan::{Page, PageRequest};
 pub use self::named::CreateFeedOptions;
 use self::options::Subscription;
@@ -57,8 +61,9 @@ pub struct Feed<N> {
     router: Router<N>,
     cluster: ClusterId,
     start_ts: Timestamp,
-    /// The latest minimum that has been delivered.
+    /// The latest minimum that has been delivered, or passed to `gap_filter`.
     resolved_ts: Timestamp,
+    ranges: Arc<[KeyRange]>,
     filter: FeedFilter,
     /// The named feed, and this consumer's identity in it.
     session: Option<(String, ConsumerId)>,
@@ -67,6 +72,7 @@ pub struct Feed<N> {
     frontier: Frontier,
     /// Set for ordered delivery.
     order_buffer: Option<OrderBuffer>,
+    gap_filter: GapFilter,
     connections: BTreeMap<NodeId, Connection>,
     /// The start keys of the route loads in progress.
     route_loads: BTreeSet<Key>,
@@ -82,18 +88,20 @@ pub struct Feed<N> {
 enum Completion {
     /// Holds the time for which the tick was scheduled.
     Tick(MonotonicTime),
-    Routes(Key, Result<RoutePage, Error>),
+    Routes(Key, Result<(RoutePage, Vec<Gap>), Error>),
     Poll(NodeId, Result<Reply, CallError>),
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
     AddressRefresh,
     ScanPage(Result<Page, Error>),
+    RescanPage(Result<Page, Error>),
     Report(Result<(), Error>),
 }
 
 impl<N: Network> Feed<N> {
     fn new(router: Router<N>, subscription: Subscription) -> Self {
-        let Subscription { ranges, start, fresh_ts, delivery, filter, session } = subscription;
+        let Subscription { ranges, start, fresh_ts, delivery, filter, accepted_gaps, session } =
+            subscription;
         let (start_ts, now) = (start.timestamp, router.get_network().now());
         let is_ordered = delivery == Delivery::Ordered;
         let mut feed = Self {
@@ -101,11 +109,13 @@ impl<N: Network> Feed<N> {
             router,
             start_ts,
             resolved_ts: start_ts,
+            ranges: ranges.as_slice().into(),
             filter,
             session,
             is_scanning: false,
             frontier: Frontier::new(ranges, start_ts, fresh_ts, delivery),
             order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
+            gap_filter: GapFilter::new(delivery, accepted_gaps),
             connections: BTreeMap::new(),
             route_loads: BTreeSet::new(),
             is_loading_paused: false,
@@ -132,7 +142,7 @@ impl<N: Network> Feed<N> {
 
     /// Returns the latest [`FeedEvent::Resolved`], or the start timestamp.
     pub fn get_resolved_ts(&self) -> Timestamp {
-        self.resolved_ts
+        self.gap_filter.get_delivered_ts(self.resolved_ts)
     }
 
     /// Returns the checkpoint from which a feed continues above `timestamp`.
@@ -155,7 +165,11 @@ impl<N: Network> Feed<N> {
                 break;
             };
             self.error = self.handle_completion(completion).err();
+            let released_count = self.events.len();
             self.collect_events();
+            if self.gap_filter.is_active() {
+                self.filter_events(released_count);
+            }
         }
         if !self.events.is_empty() {
             return Poll::Ready(Ok(std::mem::take(&mut self.events)));
@@ -186,6 +200,14 @@ impl<N: Network> Feed<N> {
                 });
                 self.events.push(FeedEvent::ScanPage { rows, checkpoint });
             }
+            Completion::RescanPage(page) => {
+                let Page { rows, next_key } = page?;
+                self.events.push(FeedEvent::RescanPage(rows));
+                match next_key {
+                    Some(key) => self.continue_rescan(&key),
+                    None => self.gap_filter.finish_rescan(&mut self.events),
+                }
+            }
             // An unreachable placement service does not end the feed.
             Completion::Report(Err(error)) if !error.is_retryable() => return Err(error),
             Completion::Report(_) => {
@@ -194,7 +216,10 @@ impl<N: Network> Feed<N> {
             Completion::Routes(_, Err(error @ Error::PermissionDenied(_))) => return Err(error),
             Completion::Routes(start, result) => {
                 self.route_loads.remove(&start);
-                self.is_loading_paused |= !result.is_ok_and(|page| self.frontier.insert_page(page));
+                self.is_loading_paused |= !result.is_ok_and(|(page, gaps)| {
+                    self.gap_filter.add_gaps(gaps, self.resolved_ts);
+                    self.frontier.insert_page(page)
+                });
             }
             Completion::Poll(store, result) => return self.handle_poll_result(store, result),
             Completion::Probe(store, true) => {
@@ -269,6 +294,22 @@ impl<N: Network> Feed<N> {
         }
     }
 
+    /// Passes the events after the first `released_count` through the gap filter.
+    fn filter_events(&mut self, released_count: usize) {
+        self.gap_filter.hold_events(self.events.drain(released_count..));
+        match self.gap_filter.release_events(&mut self.events) {
+            Ok(true) => self.continue_rescan(&Key::new()),
+            Ok(false) => {}
+            Err(error) => self.error = Some(error),
+        }
+    }
+
+    fn continue_rescan(&mut self, scan_key: &Key) {
+        let rescan = self.gap_filter.get_rescan().expect("a rescan is in progress");
+        let request = PageRequest::new(&rescan.ranges, scan_key, self.filter.shard, rescan.read_ts);
+        self.calls.push(request.read_page(self.router.clone()).map(Completion::RescanPage).boxed());
+    }
+
     fn get_ceiling(&self) -> Timestamp {
         self.order_buffer.as_ref().map_or(Timestamp::MAX, OrderBuffer::get_ceiling)
     }
@@ -301,7 +342,7 @@ impl<N: Network> Feed<N> {
             return;
         }
         let (router, name) = (self.router.clone(), name.clone());
-        let checkpoint = self.get_checkpoint(self.resolved_ts);
+        let checkpoint = self.get_checkpoint(self.get_resolved_ts());
         self.calls.push(Box::pin(async move {
             Completion::Report(
                 router.report_feed_progress(&name, &checkpoint, REPORT_TIMEOUT).await,
@@ -316,17 +357,23 @@ impl<N: Network> Feed<N> {
             && let Some(range) = self.frontier.take_route_request(&self.route_loads)
         {
             let router = self.router.clone();
-            let start = range.start.clone();
+            let (start, ranges) = (range.start.clone(), self.ranges.clone());
             self.route_loads.insert(start.clone());
             let load = async move {
                 let request = PlacementRequest::GetRoutes { range, limit: ROUTE_PAGE_LENGTH };
                 let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
-                let mut result = router
-                    .fetch_routes(request, Position::At(&start), Hedging::Enabled, deadline)
-                    .await;
-                if let Ok(page) = &mut result {
+                let result = async {
+                    let position = Position::At(&start);
+                    let mut page =
+                        router.fetch_routes(request, position, Hedging::Enabled, deadline).await?;
                     router.sort_by_distance(&mut page.routes);
+                    // A gap is recorded before any route of its recovery exists.
+                    match page.routes.iter().any(|route| route.epoch.may_follow_recovery()) {
+                        true => Ok((page, router.list_gaps(&ranges, ROUTE_LOAD_TIMEOUT).await?)),
+                        false => Ok((page, Vec::new())),
+                    }
                 }
+                .await;
                 Completion::Routes(start, result)
             };
             self.calls.push(load.boxed());
@@ -336,6 +383,10 @@ impl<N: Network> Feed<N> {
     /// Keeps one poll in progress at each store that the frontier needs. They are independent, so
     /// a silent store delays no other.
     fn start_polls(&mut self) {
+        // A rescan holds the later events back, so polling would fill the memory.
+        if self.gap_filter.get_rescan().is_some() {
+            return;
+        }
         for store in self.frontier.drain_new_stores() {
             self.connections.entry(store).or_insert_with(|| Connection::new(store));
         }

@@ -30,6 +30,8 @@ pub struct FeedOptions {
     /// Consumes a shard of a named feed, and fences its previous consumer. The named feed defines
     /// the ranges and the initial scan, and its delivery is ordered.
     pub named: Option<NamedShard>,
+    /// The `to_ts` of each gap whose spans the feed rescans. It ends at any other gap.
+    pub accepted_gaps: Vec<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +69,7 @@ pub(super) struct Subscription {
     pub fresh_ts: Timestamp,
     pub delivery: Delivery,
     pub filter: FeedFilter,
+    pub accepted_gaps: Vec<Timestamp>,
     /// The named feed, and this consumer's identity in it.
     pub session: Option<(String, ConsumerId)>,
 }
@@ -106,6 +109,8 @@ impl FeedOptions {
             "a named feed defines its keys and its initial scan; give them when you create it"
         } else if self.named.is_some() && self.delivery != Delivery::Ordered {
             "a named feed has only ordered delivery"
+        } else if !self.accepted_gaps.is_empty() && self.delivery != Delivery::Ordered {
+            "only ordered delivery can accept a gap; resume per-region delivery after the gap"
         } else {
             return Ok(());
         };
@@ -122,7 +127,7 @@ impl<N: Network> Router<N> {
     ) -> Result<Feed<N>, Error> {
         options.validate()?;
         let deadline = self.compute_deadline(timeout);
-        let FeedOptions { delivery, has_old_values, skipped_origins, .. } = options;
+        let FeedOptions { delivery, has_old_values, skipped_origins, accepted_gaps, .. } = options;
         let ranges = normalize_ranges(options.ranges)?;
         let fresh_ts = self.get_timestamp(timeout).await?;
         let target = options.start.get_target(self.get_topology().cluster, fresh_ts)?;
@@ -131,8 +136,15 @@ impl<N: Network> Router<N> {
             start.scan_key = Some(Key::new());
         }
         let filter = FeedFilter { shard: Shard::ALL, skipped_origins, has_old_values };
-        let mut subscription =
-            Subscription { ranges, start, fresh_ts, delivery, filter, session: None };
+        let mut subscription = Subscription {
+            ranges,
+            start,
+            fresh_ts,
+            delivery,
+            filter,
+            accepted_gaps,
+            session: None,
+        };
         if let Some(named) = options.named {
             self.attach_consumer(named, target, &mut subscription, deadline).await?;
         }

@@ -74,8 +74,15 @@ impl<N: Network> Router<N> {
     ) -> Result<Vec<KeyRange>, Error> {
         let filter = FeedFilter { shard: Shard::NONE, ..FeedFilter::default() };
         let (start, delivery) = (fresh_ts.into(), Delivery::Ordered);
-        let subscription =
-            Subscription { ranges, start, fresh_ts, delivery, filter, session: None };
+        let subscription = Subscription {
+            ranges,
+            start,
+            fresh_ts,
+            delivery,
+            filter,
+            accepted_gaps: Vec::new(),
+            session: None,
+        };
         let mut feed = Feed::new(self.clone(), subscription);
         // The filter selects no transaction, so the first event is a resolved timestamp.
         match run_until(self.get_network(), deadline, feed.read_events()).await {

@@ -15,7 +15,7 @@ use super::Router;
 use crate::Network;
 use crate::network::expect_response;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A change to the cluster that takes several steps.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,7 +145,7 @@ impl<N: Network> Router<N> {
         expect_response!(self.call_operator(request, timeout).await?, OperatorResponse::Progress)
     }
 
-    async fn call_operator(
+    pub(super) async fn call_operator(
         &self,
         request: OperatorRequest,
         timeout: Duration,

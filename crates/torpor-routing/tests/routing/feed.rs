@@ -101,6 +101,7 @@ impl Consumer {
                 self.delivered.keys().for_each(|k| self.check_complete(k, *ts))
             }
             FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => self.check_regions(),
+            FeedEvent::Gap { .. } | FeedEvent::RescanPage(_) => panic!("no region was recovered"),
             FeedEvent::ScanPage { .. } => panic!("the feed has no initial scan"),
         }
     }

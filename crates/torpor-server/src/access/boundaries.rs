@@ -25,7 +25,7 @@ impl Caller {
             Event::RegionResolved(resolved) => &mut resolved.range,
             Event::Region(membership) => &mut membership.range,
             Event::Txn(_) | Event::Resolved(_) | Event::GroupResolved(_) => return,
-            Event::Row(_) | Event::ScanProgress(_) => return,
+            Event::Row(_) | Event::ScanProgress(_) | Event::Gap(_) => return,
         };
         *field = field.take().map(KeyRange::from).map(|mut range| {
             self.mask_region_range(&mut range);

@@ -6,6 +6,7 @@
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::Inspection;
 use torpor_proto::named_feed::{FeedRequest, FeedUpdate};
+use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::read::{ReadRequest, ReadTarget};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
@@ -60,6 +61,7 @@ impl Caller {
             RegionOperation::Commit(txn) => self.check_txn(txn),
             RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),
             RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
+            RegionOperation::DescribeSurvivor => self.check_role(Role::Admin),
             RegionOperation::Lock(_)
             | RegionOperation::Resolve { .. }
             | RegionOperation::RecordOutcome { .. } => self.check_role(Role::Node),
@@ -102,6 +104,7 @@ impl Caller {
                 })
             }
             PlacementRequest::Feed(request) => self.check_named_feed_request(request),
+            PlacementRequest::Operate(OperatorRequest::ListGaps(ranges)) => self.check_feed(ranges),
             PlacementRequest::StageSplitKeys { .. }
             | PlacementRequest::CreateRegions { .. }
             | PlacementRequest::GetRegionSpans

@@ -101,6 +101,18 @@ impl<N: Network> Admin for PublicService<N> {
         self.follow_change(request)
     }
 
+    async fn recover_regions(
+        &self,
+        request: Request<v1::RecoverRegionsRequest>,
+    ) -> GrpcResult<v1::RecoverRegionsResponse> {
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let lost = Vec::from_iter(request.lost_store_ids.into_iter().map(NodeId));
+        build_response(match request.confirm {
+            true => router.recover_regions(&lost, timeout).await.map(Into::into),
+            false => router.plan_recovery(&lost, timeout).await.map(Into::into),
+        })
+    }
+
     async fn update_settings(&self, request: Request<v1::Settings>) -> GrpcResult<v1::Settings> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         build_response(router.update_settings(request.into(), timeout).await.map(Into::into))

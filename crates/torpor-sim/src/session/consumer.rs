@@ -150,6 +150,7 @@ impl<'a> Subscription<'a> {
         let record = match event {
             FeedEvent::Txn(write) => FeedRecord::Write(write),
             FeedEvent::Resolved(resolved_ts) => FeedRecord::Resolved(resolved_ts),
+            FeedEvent::Gap { .. } | FeedEvent::RescanPage(_) => panic!("no region was recovered"),
             FeedEvent::ScanPage { .. } => panic!("the feed has no initial scan"),
             FeedEvent::Region { range, group, .. } => {
                 self.assign_group(&range, group);

@@ -6,6 +6,7 @@
 mod checkpoint;
 mod coverage;
 mod directory;
+mod disaster;
 mod snapshot;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
@@ -146,9 +147,10 @@ impl Worker {
         }
     }
 
-    fn replace_with_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
+    /// Takes a replica out of the worker. The caller takes over its hold on its covered range.
+    fn unload_replica(&mut self, region: RegionId) -> Option<Box<Replica>> {
         self.abandon_pull(region);
-        let Some(mut replica) = self.replicas.remove(&region) else { return };
+        let mut replica = self.replicas.remove(&region)?;
         let context = &mut self.context;
         if replica.is_leader() {
             replica.update_group(context, |group| group.step_down());
@@ -161,6 +163,12 @@ impl Worker {
         // Recovery must write the same data as this process did: a merge's target relies on it.
         let index = replica.get_applied().index;
         context.log.items.push(LogItem::Applied { region, index });
+        Some(replica)
+    }
+
+    fn replace_with_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
+        let Some(replica) = self.unload_replica(region) else { return };
+        let context = &mut self.context;
         context.log.items.push(LogItem::Tombstone { region, tombstone });
         context.release(&replica.state.get_covered_range());
         self.tombstones.insert(region, tombstone);

@@ -1,7 +1,7 @@
 //! Passes each input of a worker to the replica and the module that it concerns.
 
 use torpor_proto::message::{RegionBody, RegionMessage};
-use torpor_proto::region::Peer;
+use torpor_proto::region::{Peer, RegionAction};
 use torpor_proto::request::{RegionOperation, RegionRequest, Response};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
 
@@ -37,6 +37,10 @@ impl Worker {
             RegionOperation::GetReplicaStatus => {
                 let status = replica.get_status(context);
                 context.reply(token, Ok(Response::Replica(Box::new(status))));
+            }
+            RegionOperation::DescribeSurvivor => {
+                let survivor = replica.describe_survivor(context);
+                context.reply(token, Ok(Response::Survivor(Box::new(survivor))));
             }
             RegionOperation::Commit(txn) => replica.submit(token, Proposal::Commit(txn), context),
             RegionOperation::Lock(lock) => replica.submit(token, Proposal::Lock(lock), context),
@@ -82,11 +86,14 @@ impl Worker {
             WorkerEvent::Round(round) => self.run_round(round),
             WorkerEvent::Timestamps { first, count } => self.handle_timestamps(first, count),
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
-            WorkerEvent::Command(command) => {
-                self.with_replica(command.region, |replica, context| {
+            WorkerEvent::Command(command) => match command.action {
+                RegionAction::Recover { descriptor, gap_ts } => {
+                    self.replace_lost_voters(command.epoch, *descriptor, gap_ts);
+                }
+                _ => self.with_replica(command.region, |replica, context| {
                     replica.handle_command(*command, context)
-                });
-            }
+                }),
+            },
             WorkerEvent::ReportAnswers(answers) => {
                 answers.into_iter().for_each(|answer| self.handle_report_answer(answer));
             }

@@ -52,6 +52,9 @@ pub struct Args {
     /// Acknowledge each checkpoint once it is printed; a reader that fails then loses lines
     #[arg(long, requires = "name")]
     auto_ack: bool,
+    /// Pass the gap with this `to_ts` by a rescan of its spans; can be repeated
+    #[arg(long = "accept-gap", conflicts_with = "per_region", value_name = "TS")]
+    accepted_gaps: Vec<u64>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -82,6 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
         has_initial_scan: args.initial_scan,
         has_old_values: args.old_values,
         skipped_origins: args.skipped_origins,
+        accepted_gaps: args.accepted_gaps.into_iter().map(Timestamp).collect(),
         named: args.name.clone().map(|name| NamedShard { name, shard_index: args.shard }),
     };
     let client = args.client.connect().await?;
@@ -138,6 +142,7 @@ fn format_event(event: Event, has_old_values: bool) -> JsonObject {
             .add("ts", progress.ts.to_string())
             .add("checkpoint", progress.checkpoint)
             .add("complete", progress.complete),
+        Event::Gap(gap) => format_gap(gap),
         Event::Resolved(resolved) => start_line("resolved")
             .add("ts", resolved.ts.to_string())
             .add("checkpoint", resolved.checkpoint),
@@ -153,4 +158,16 @@ fn format_event(event: Event, has_old_values: bool) -> JsonObject {
             start_line("group_resolved").add("group", group.group).add("ts", group.ts.to_string())
         }
     }
+}
+
+pub(super) fn format_gap(gap: v1::Gap) -> JsonObject {
+    let spans = gap.spans.into_iter().map(|span| {
+        JsonObject::default().add_range(span.range).add("from_ts", span.from_ts.to_string())
+    });
+    JsonObject::default()
+        .add("type", "gap")
+        .add("from_ts", gap.from_ts.to_string())
+        .add("to_ts", gap.to_ts.to_string())
+        .add("accepted", gap.accepted)
+        .add_list("spans", spans)
 }

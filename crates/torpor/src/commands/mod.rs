@@ -18,6 +18,7 @@ pub mod node;
 pub mod operation_scenario;
 pub mod placement;
 pub mod put;
+pub mod recover;
 pub mod region;
 pub mod restore;
 pub mod scan;

@@ -8,6 +8,7 @@ mod bulk_support;
 mod cluster_commands;
 mod configuration;
 mod deployment_page;
+mod disaster_recovery;
 mod feed_command;
 mod feed_content;
 mod grpc;

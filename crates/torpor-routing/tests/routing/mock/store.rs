@@ -187,6 +187,7 @@ impl Model {
         let descriptor = self.find_replica(store, region).ok_or(Error::StaleRoute(region))?;
         let (range, leader) = (&descriptor.range, descriptor.voters[0].store);
         match operation {
+            RegionOperation::DescribeSurvivor => panic!("the mock has no disaster recovery"),
             RegionOperation::MeasureHistory(_) => panic!("the mock has no named feeds"),
             RegionOperation::Read(read) if read.target.is_within(range) => {
                 Ok(Response::Read(self.serve_read(store, read)))

@@ -1,0 +1,81 @@
+//! The recovery of regions that have lost their majority permanently, and the gaps that it leaves.
+
+use serde::{Deserialize, Serialize};
+
+use crate::region::RegionDescriptor;
+use crate::{Epoch, Key, KeyRange, Timestamp};
+
+/// A recovery adds this to a region's epoch, which supersedes every epoch that only the lost replicas
+/// had. Splits and merges only raise an epoch, so keys with a lower one have never been recovered.
+pub const RECOVERY_EPOCH_STEP: u32 = 1 << 24;
+
+impl Epoch {
+    pub fn may_follow_recovery(self) -> bool {
+        self.0 >= RECOVERY_EPOCH_STEP
+    }
+}
+
+/// Keys whose commits above `from_ts`, up to the end of their [`Gap`], may have been lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GapSpan {
+    pub range: KeyRange,
+    pub from_ts: Timestamp,
+}
+
+/// What one recovery may have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// Sorted, disjoint and not empty.
+    pub spans: Vec<GapSpan>,
+    /// Issued after the lost stores were removed, so it also identifies the gap.
+    pub to_ts: Timestamp,
+}
+
+impl Gap {
+    /// Returns the timestamp up to which every span is complete.
+    pub fn get_from_ts(&self) -> Timestamp {
+        self.spans.iter().map(|span| span.from_ts).fold(self.to_ts.previous(), Timestamp::min)
+    }
+
+    /// Returns the part of this gap in `ranges`, which are sorted and disjoint, if any.
+    pub fn narrow(&self, ranges: &[KeyRange]) -> Option<Self> {
+        let spans = Vec::from_iter(self.spans.iter().flat_map(|span| {
+            let first = ranges.partition_point(|range| !range.ends_after(&span.range.start));
+            let parts = ranges[first..].iter().map_while(|range| range.intersect(&span.range));
+            parts.map(|range| GapSpan { range, from_ts: span.from_ts })
+        }));
+        (!spans.is_empty()).then_some(Self { spans, to_ts: self.to_ts })
+    }
+}
+
+/// A replica's description of itself, for a recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivor {
+    pub descriptor: RegionDescriptor,
+    /// The replica has every commit at or below this timestamp.
+    pub complete_ts: Timestamp,
+    pub is_merging: bool,
+}
+
+/// One step of a recovery. Each is idempotent, and is refused unless the lost stores are down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// Gives `LostRegions`, from the region that holds this key on. It changes nothing.
+    ListRegions(Key),
+    /// Gives a complete `Progress`, as does `RecordGap`.
+    RemoveStores,
+    RecordGap(Gap),
+    /// Orders these survivors, whose ranges the gap covers, to replace the lost voters. Gives
+    /// `Progress` with the number of them that have neither done so nor changed otherwise.
+    ReplaceVoters {
+        gap_ts: Timestamp,
+        survivors: Vec<RegionDescriptor>,
+    },
+}
+
+/// A page of the regions that have at least two voters on the lost stores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRegions {
+    pub regions: Vec<RegionDescriptor>,
+    pub next_key: Option<Key>,
+}

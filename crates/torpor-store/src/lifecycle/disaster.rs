@@ -1,0 +1,69 @@
+//! The only surviving replica of a region replaces the voters that an operator has declared lost.
+
+use torpor_proto::disaster::Survivor;
+use torpor_proto::raft::LogPosition;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{Epoch, Term, Timestamp};
+use torpor_raft::HardState;
+
+use crate::region::RegionRecord;
+use crate::replica::Replica;
+use crate::worker::{Context, Worker};
+
+/// Far more terms than the lost replicas can have started without the survivor.
+const RECOVERY_TERM_STEP: u64 = 1 << 32;
+
+impl Replica {
+    pub(crate) fn describe_survivor(&self, context: &Context) -> Survivor {
+        // A restart resets the resolved timestamp, and the state then gives the better bound.
+        let complete_ts = self.get_resolved_ts(&context.sessions).max(self.state.get_complete_ts());
+        let descriptor = self.state.descriptor.clone();
+        Survivor { descriptor, complete_ts, is_merging: self.state.merge.is_some() }
+    }
+
+    /// Treats the whole log as committed, since this replica and a lost one may have acknowledged
+    /// any entry of it. Returns whether all of it is applied.
+    fn commit_whole_log(&mut self, context: &mut Context) -> bool {
+        self.update_group(context, |group| {
+            group.step_down();
+            let last = group.get_last_position();
+            group.observe_commit(last);
+            group.get_applied() == last
+        })
+    }
+}
+
+impl Worker {
+    /// The command is repeated, so it waits here for nothing. If applying the rest of the log ends
+    /// `epoch`, the recovery plans again from the new descriptor.
+    pub(crate) fn replace_lost_voters(
+        &mut self,
+        epoch: Epoch,
+        descriptor: RegionDescriptor,
+        gap_ts: Timestamp,
+    ) {
+        let region = descriptor.id;
+        let Some(replica) = self.replicas.get_mut(&region) else { return };
+        if replica.state.descriptor.epoch != epoch
+            || !descriptor.has_voter(replica.id)
+            || replica.state.merge.is_some()
+            || !replica.commit_whole_log(&mut self.context)
+        {
+            return;
+        }
+        let previous = self.unload_replica(region).expect("the replica was just found");
+        let term = Term(previous.get_term().0 + RECOVERY_TERM_STEP);
+        // One index further, so that replaying the log prefers this record to the previous one.
+        let applied = LogPosition { index: previous.get_applied().index.next(), term };
+        let Replica { id, mut state, resolved_ts, reported_epoch, .. } = *previous;
+        state.range_epoch = descriptor.epoch;
+        state.descriptor = descriptor;
+        // An interrupted snapshot can have left versions that the summary does not cover.
+        state.summary.newest_commit_ts = state.summary.newest_commit_ts.max(gap_ts);
+        let hard_state = HardState { term, vote: None };
+        let record = RegionRecord { replica: id, hard_state, applied, state, reported_epoch };
+        // The range is unchanged, so the new replica inherits the hold on it.
+        self.create_replica(record, None, false);
+        self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);
+    }
+}

@@ -1,0 +1,68 @@
+//! `torpor recover`: regions that have lost their majority permanently.
+
+use anyhow::{Result, ensure};
+use torpor_api::v1;
+use torpor_client::{LostRegion, NodeId};
+
+use super::feed::format_gap;
+use crate::client_args::ClientArgs;
+use crate::format::{JsonObject, describe_range, describe_timestamp};
+use crate::output::{print_json, print_line};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The IDs of the stores whose data is lost
+    #[arg(long, required = true, value_delimiter = ',', value_name = "ID")]
+    lost: Vec<u32>,
+    /// Remove the stores and accept the loss; without this, only print what may be lost
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (lost, is_json) = (Vec::from_iter(args.lost.into_iter().map(NodeId)), args.client.json);
+    let print_text = |text: &str| if is_json { Ok(()) } else { print_line(text) };
+    let client = args.client.connect().await?;
+    let regions = client.plan_recovery(&lost).await?;
+    if regions.is_empty() {
+        return print_text("No region has two voters on these stores, so nothing is lost.");
+    }
+    regions.into_iter().try_for_each(|region| print_region(region, is_json))?;
+    if !args.yes {
+        return print_text("Nothing has changed. Pass --yes to remove the stores and recover.");
+    }
+    let report = client.recover_regions(&lost).await?;
+    for gap in report.gaps {
+        let (span_count, gap_ts) = (gap.spans.len(), gap.to_ts);
+        match is_json {
+            true => print_json(&format_gap(gap.into()))?,
+            false => print_line(format_args!(
+                "Recovered {span_count} regions. Feeds over them stop until --accept-gap {gap_ts}."
+            ))?,
+        }
+    }
+    ensure!(
+        report.refused_regions.is_empty(),
+        "{} regions cannot be recovered; use `torpor restore` to restore a backup into a new cluster",
+        report.refused_regions.len()
+    );
+    Ok(())
+}
+
+fn print_region(region: LostRegion, is_json: bool) -> Result<()> {
+    let v1::LostRegion { region_id, range, complete_ts, refusal } = region.into();
+    if is_json {
+        let object = JsonObject::default().add("type", "region").add("region", region_id);
+        return print_json(&match refusal.is_empty() {
+            true => object.add_range(range).add_timestamp("complete_ts", complete_ts),
+            false => object.add_range(range).add("refusal", refusal),
+        });
+    }
+    let loss = match refusal.is_empty() {
+        true => format!("commits after {} may be lost", describe_timestamp(complete_ts)),
+        false => format!("needs `torpor restore`, because {refusal}"),
+    };
+    print_line(format_args!("Region {region_id}, {}: {loss}", describe_range(range)))
+}
