@@ -69,6 +69,8 @@ schedule, so a seed that passes afterwards is weak evidence, and the failure cou
 | Rows 1, 2, 3 and 5 | 10 | 414 in 52 seeds | 150 in 20 seeds |
 | All rows, and a leader that repeats an ignored claim | 6 | 280 in 40 seeds | 95 in 16 seeds |
 
+Together with the shorter failovers in the store, 4 of seeds 0 to 4,999 failed, all for the 3 s bound.
+
 Six of the eight silence failures were the checker's. It allowed no message from an isolated store, but a
 return of leadership fell due 0 to 460 ms after the isolation began, before the store could know. It now
 allows that one cause, for 1 s. The other two were a hibernated leader that never repeated an ignored claim.
