@@ -108,7 +108,7 @@ These come from about 35 traces of a run of 20,000 seeds. The fixes were measure
 | After | 6 | 207 | 32 | 13 |
 
 Seeds 3,000 to 5,999 had 6 failures afterwards. Of the 12 remaining failures, 9 were of P4 and 3 of P5. That
-was before the fixes to the consumer's stalls.
+was before the fixes to the consumer's stalls. With those, 3 of seeds 0 to 2,999 fail, all for P4.
 
 ## Checks and settings that were wrong
 
@@ -155,7 +155,10 @@ have not been traced.
   it discard. If that leader fails, a follower that has applied less cannot create it again. One trace fits
   this; lowering the floor needs an argument about merges.
 - **Flapping sessions without a leader** (P4; one trace). A campaign's timer is dropped if it fires while a
-  session is being synchronized, so a link that reorders can delay the first election after a restart by 3 s.
+  session is being synchronized, so a link that reorders can delay the first election after a restart by 3 to 9 s.
+  Retrying such a timer every round shortened one stall from 9 s to 3.03 s, but the same 3 of 3,000 seeds
+  failed. It was not kept, since it polls every leaderless replica while a large store synchronizes.
+- **No campaign with a one-way cut** (P4; one trace, not diagnosed). A region sent no message during its stall.
 - **Routes after a split** (P4). The consumer needs the directory, and a slow placement leader delays
   the reports.
 - **Chains of elections** (P4). A third replica with a slow link or disk can still use up the 3 s.
