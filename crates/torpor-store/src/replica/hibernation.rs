@@ -97,6 +97,7 @@ impl Replica {
             postponed_term: Term(0),
             withheld_term: Term(0),
             abstains_until: context.now,
+            deferred_transfer: None,
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
             apply_waiters: Vec::new(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use torpor_proto::check::ClaimIndexes;
 use torpor_proto::message::{RegionBody, RegionMessage};
-use torpor_proto::raft::LogPosition;
+use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor};
 use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::{Configuration, HardState, RaftGroup};
@@ -84,6 +84,8 @@ pub(crate) struct Awake {
     pub withheld_term: Term,
     /// It does not campaign before this time.
     pub abstains_until: MonotonicTime,
+    /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
+    pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     pub barriers: Barriers,
     pub recent_writes: RecentWrites,
     /// A follower's reads, each waiting until the leader's commit position is applied.

@@ -43,6 +43,12 @@ impl Replica {
         if self.find_replica(from.replica).is_none() {
             self.wake(context).unknown_peer = Some(from);
         }
+        if message.body == RaftBody::TimeoutNow {
+            let region = self.get_region_id();
+            let awake = self.wake(context);
+            awake.deferred_transfer = Some(Box::new((from.replica, message)));
+            return awake.touch(region, context);
+        }
         self.update_group(context, |group| group.handle_message(from.replica, message));
     }
 
@@ -152,6 +158,13 @@ impl Replica {
         }
         self.send_outgoing(context);
         self.apply_committed(context);
+        if let Activity::Awake(awake) = &mut self.activity
+            && awake.group.get_applied().index == awake.group.get_commit().index
+            && let Some(transfer) = awake.deferred_transfer.take()
+        {
+            let (from, message) = *transfer;
+            self.update_group(context, |group| group.handle_message(from, message));
+        }
         if let Activity::Awake(awake) = &mut self.activity
             && awake.group.has_output()
         {
