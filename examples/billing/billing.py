@@ -29,7 +29,7 @@ CHANNEL_OPTIONS = [
     ("grpc.keepalive_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
-# The statuses of fenced, gap, too_old, invalid_argument and permission_denied. Any other is retried.
+# The statuses of fenced, gap, too_old, invalid_argument and permission_denied. Others are retried.
 FINAL_STATUS_CODES = {
     grpc.StatusCode.FAILED_PRECONDITION,
     grpc.StatusCode.DATA_LOSS,
