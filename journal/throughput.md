@@ -42,6 +42,23 @@ with other builds (load average in brackets), so only large steps mean anything.
 - **Lazy sorting** aimed at `WriteBuffer::insert_batch`, 9.9% of the inclusive profile, and exact-size
   encoding at `realloc`, 3.6%. Neither was measured by itself.
 
+## The total against the baseline
+
+Commit 1582a17 against the tag `baseline`, alternately on a machine that ran nothing else, three runs each.
+
+| Server µs per operation (1,000 operations/s) | Baseline | Now |
+| --- | --- | --- |
+| Simple mix, 4,096 in flight | 88 (219), 87 (220), 90 (210) | 32.6 (546), 29.8 (599), 31.1 (561) |
+| The same without huge pages | | 33.7 (546), 32.6 (561), 33.9 (532) |
+| Remora mix at 20,000 a second | 455, 451, 463 | 434, 431, 445 |
+
+So the gain is 2.8 times at saturation, and 4% at a low rate, where wake-ups and syncs still dominate. Huge pages give
+3 to 9%. Transaction p99 at saturation was 44 to 46 ms and is 38 to 79 ms.
+
+`--find-capacity` reported 14,364 operations/s on 20,000 regions, but a new cluster then served twice that within the
+service level. Its first step, on a cold cluster, had failed for a cause that was not recorded, and the search never
+looks above a failed step.
+
 ## Failures
 
 - **Huge pages through a compiled-in `malloc_conf`** made every command take 50 ms, since jemalloc touched
