@@ -114,3 +114,8 @@ product once, and run against one scenario of the short form. All nine runs fail
 | Witnesses never object | `old-store-disk` | The store's own assertion |
 | Witnesses never object | `old-placement-disk` | `outage` |
 | The log's checksums are ignored | `damaged-data` | The store did not recover from a torn tail |
+
+## The full suite at commit eceada6
+
+One run with the default seed on an 8-core virtual machine: all eleven scenarios passed. The worst resolved lag was
+1,467 ms, with a zone cut off, and 1,267 ms with a leader cut from its peers.

@@ -147,6 +147,16 @@ With changing regions, 44 of 10,000 seeds fail: 40 for P4, 3 for P5 and 1 for re
 0.27 CPU-seconds per seed. The causes below come from traces of earlier runs; most of these 44 seeds
 have not been traced.
 
+At commit eceada6, 44 of the seeds 0 to 49,999 fail, none for safety, and none of them has been traced:
+
+| Checker | Seeds |
+| --- | --- |
+| P4 (33) | 105, 692, 1933, 2265, 4820, 10667, 11511, 14409, 15270, 15332, 16000, 18693, 19321, 23029, 23438, 23614, 23640, 24742, 27107, 27869, 29635, 31227, 36214, 36873, 37044, 37447, 40436, 46094, 47793, 48125, 48557, 49424, 49950 |
+| Recovery (9) | A write times out: 14919, 23139, 27136, 28203, 28260, 28299, 33913. A read at a store without the replica: 23325. A removed store stays a voter: 47564 |
+| P5 (2) | 35759, 39445 |
+
+One seed between 7300 and 7399 passes, but spends about 100 s in the P4 checker, which scans every region for each span.
+
 - **Lock convoy** (recovery; one of the 12 traced). Dozens of cross-region transactions queue on one
   key and time out after 3 s, so few commit until the load has drained. A wounded attempt also keeps
   its position in other regions' queues, since nobody tells its coordinator.
