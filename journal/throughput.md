@@ -79,3 +79,11 @@ mix costs more than twice the simple one. Its transactions write twice as many v
 regions every uniform read and warm write misses the cache on its replica, its route and its row. The next
 steps would be to ingest flushed buffers as files instead of passing them through a memtable, to prefetch the
 replicas of a batch, and to give each worker its own sockets.
+
+## A stopped store at high load
+
+The [figures](../docs/performance.md#failover) miss 1.5 s on three stores, and were not profiled. In the Remora run on
+three stores, transaction p99 per second was 930, 1,139, 21 and 15 ms during the stop, and 721, 1,860, 2,474 and
+9,896 ms after the resume, with 180 transactions that ended in a conflict. That fits the simulator's lock convoy on the
+hottest accounts, but no trace confirms it. The same scenario with 2,000,000 replicas per store, at 35,000
+operations/s, had not finished after 70 s and was interrupted, so it has no figure.
