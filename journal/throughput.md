@@ -86,4 +86,5 @@ The [figures](../docs/performance.md#failover) miss 1.5 s on three stores, and w
 three stores, transaction p99 per second was 930, 1,139, 21 and 15 ms during the stop, and 721, 1,860, 2,474 and
 9,896 ms after the resume, with 180 transactions that ended in a conflict. That fits the simulator's lock convoy on the
 hottest accounts, but no trace confirms it. The same scenario with 2,000,000 replicas per store, at 35,000
-operations/s, had not finished after 70 s and was interrupted, so it has no figure.
+operations/s, was interrupted after 70 s. A second run finished, with a lag of 13.3 s, 481,000 elections and
+1.7 million wake-ups.

@@ -60,5 +60,4 @@ bytes per replica when new and 830 after a restart, everything included.
 
 These misses are from a sweep on the shared machine. A second sweep on a quiet one changed only the times: the restart of
 every node took 26 s, and a consumer's start 4.0 s after the writes and 7.9 s after the restart. A replica took 1,230
-bytes after the writes and 1,123 after the restart, when the caches cannot hold those rows, so the caches are not the
-main cause.
+bytes after the writes and 1,123 after the restart.
