@@ -155,6 +155,10 @@ At commit eceada6, 44 of the seeds 0 to 49,999 fail, none for safety, and none o
 | Recovery (9) | A write times out: 14919, 23139, 27136, 28203, 28260, 28299, 33913. A read at a store without the replica: 23325. A removed store stays a voter: 47564 |
 | P5 (2) | 35759, 39445 |
 
+That run's P5 checker excused a return of leadership in the first second of its sender's isolation (commit 9694ca7). The
+exception loosened a failing check without a review, and is removed. Of the seeds 0 to 4,999, seed 4772 now fails P5,
+beside the same five for P4. The other seeds were not run again, so 44 is a lower bound. The store is not fixed.
+
 One seed between 7300 and 7399 passes, but spends about 100 s in the P4 checker, which scans every region for each span.
 
 - **Lock convoy** (recovery; one of the 12 traced). Dozens of cross-region transactions queue on one

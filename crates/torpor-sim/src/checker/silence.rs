@@ -28,8 +28,6 @@ const LOCK_LIFETIME: Duration = Duration::from_secs(12);
 const CHANGE_DURATION: Duration = Duration::from_secs(6);
 /// Leadership returns to no store that has been back for less than this.
 const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
-/// The longest that a store takes to notice its own isolation.
-const ISOLATION_DETECTION_DELAY: Duration = Duration::from_secs(1);
 /// Without faults, a store sends each neighbor one check per round interval, and at most this many
 /// more in `SETTLE_DURATION`.
 const MAX_CALM_EXTRA_CHECKS: usize = 8;
@@ -141,10 +139,8 @@ impl RegionActivity {
         {
             return true;
         }
-        if let Some(start) = self.find_isolation_while_hibernated(timeline, record) {
-            // A return of leadership can fall due before the sender can know of its isolation.
-            return now - start < ISOLATION_DETECTION_DELAY
-                && self.may_return_leadership(timeline, self.leader, now);
+        if self.is_woken_by_isolation(timeline, record) {
+            return false;
         }
         let recent = timeline.get_throughout(window_start, now);
         let replaced =
@@ -214,22 +210,19 @@ impl RegionActivity {
             && timeline.find_interval(last_activity, SETTLE_DURATION, now, is_connected).is_none()
     }
 
-    /// Returns since when the sender is isolated, if its replica was hibernated at that time.
-    fn find_isolation_while_hibernated(
-        &self,
-        timeline: &Timeline,
-        record: &TrafficRecord,
-    ) -> Option<VirtualTime> {
+    /// Returns whether the sender is isolated, and its replica was hibernated when that began.
+    fn is_woken_by_isolation(&self, timeline: &Timeline, record: &TrafficRecord) -> bool {
         let is_isolated_since =
             |start| timeline.get_throughout(start, record.time).absent.contains(record.store);
         let earlier_changes = timeline.get_change_times().rev().filter(|time| *time <= record.time);
-        let start = earlier_changes.take_while(|time| is_isolated_since(*time)).last()?;
+        let Some(start) = earlier_changes.take_while(|time| is_isolated_since(*time)).last() else {
+            return false;
+        };
         let quiet_since = start - SETTLE_DURATION;
         let before = timeline.get_throughout(quiet_since, start - Duration::from_micros(1));
-        let was_hibernated = self.last_write < quiet_since
+        self.last_write < quiet_since
             && self.last_messages.get(&record.store).is_none_or(|time| *time < quiet_since)
-            && before.is_clique(self.voters | NodeSet::MEMBERS);
-        was_hibernated.then_some(start)
+            && before.is_clique(self.voters | NodeSet::MEMBERS)
     }
 }
 

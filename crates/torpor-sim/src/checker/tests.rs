@@ -152,12 +152,8 @@ fn unrepaired_partition_violates_recovery() {
 }
 
 #[test]
-fn message_of_an_isolated_store_violates_silence_unless_leadership_is_about_to_return() {
-    for (is_displaced, isolation_ms, expected) in [
-        (true, 500, &[][..]),
-        (true, 1100, &[Property::Silence]),
-        (false, 500, &[Property::Silence]),
-    ] {
+fn message_of_an_isolated_store_violates_silence() {
+    for (is_displaced, isolation_ms) in [(true, 500), (true, 1100), (false, 500)] {
         let violated = find_violated_properties(|history, audit| {
             let region = RegionId(2);
             let store = history.regions.get_newest(region).voters[usize::from(is_displaced)].store;
@@ -175,6 +171,6 @@ fn message_of_an_isolated_store_violates_silence_unless_leadership_is_about_to_r
                 Connectivity::new(serving, std::iter::once(&isolation)),
             );
         });
-        assert_eq!(violated, expected);
+        assert_eq!(violated, [Property::Silence]);
     }
 }
