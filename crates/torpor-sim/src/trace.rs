@@ -72,6 +72,10 @@ impl Trace {
         self.filter.is_some()
     }
 
+    pub(crate) fn get_selected_region(&self) -> Option<RegionId> {
+        self.filter.as_ref()?.region
+    }
+
     pub(crate) fn record(
         &mut self,
         time: VirtualTime,

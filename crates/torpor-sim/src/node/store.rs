@@ -39,6 +39,8 @@ pub(super) struct StoreDriver {
     pub runtime_driver: RuntimeDriver,
     callers: Callers,
     checkpointer: Checkpointer,
+    /// The latest traced descriptions of the selected region and of the store's liveness.
+    traced_states: [String; 2],
 }
 
 enum Caller {
@@ -111,6 +113,7 @@ impl StoreDriver {
             runtime_driver,
             callers: Callers::default(),
             checkpointer: Checkpointer::start(context, config.worker_count),
+            traced_states: Default::default(),
             config,
         };
         driver.handle_conditions(context, Conditions::default());
@@ -272,6 +275,23 @@ impl StoreDriver {
             }
         }
         thread.set_timeout(context, worker.poll_timeout());
+        self.trace_state_changes(context);
+    }
+
+    fn trace_state_changes(&mut self, context: &mut Context<'_>) {
+        let Some(region) = context.environment.trace.get_selected_region() else { return };
+        let worker = self.get_worker(region);
+        let states =
+            [("replica", worker.describe_region(region)), ("liveness", worker.describe_liveness())];
+        for ((label, state), traced) in states.into_iter().zip(&mut self.traced_states) {
+            if state != *traced {
+                context.record_trace(
+                    || Topic::Regions(vec![region]),
+                    format_args!("{label}: {state}"),
+                );
+                *traced = state;
+            }
+        }
     }
 
     fn run_task(&mut self, context: &mut Context<'_>, worker_index: usize, task: Task) {

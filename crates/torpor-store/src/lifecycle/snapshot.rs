@@ -98,6 +98,10 @@ impl Pulls {
     pub fn contains(&self, region: RegionId) -> bool {
         self.pulls.contains_key(&region)
     }
+
+    pub fn is_blocked(&self, region: RegionId) -> bool {
+        self.blocked_offers.contains_key(&region)
+    }
 }
 
 pub(super) fn refuse_pull(pull: &SnapshotPull) -> RegionBody {

@@ -1,6 +1,7 @@
 //! A worker owns a share of the store's replicas.
 
 mod context;
+mod description;
 mod dispatch;
 mod inspection;
 mod log_writer;
