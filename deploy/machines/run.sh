@@ -9,6 +9,8 @@
 #   init [FLAG...]                   create the cluster; only the first load machine acts
 #   bench RUN_ID [FLAG...]           run this load machine's share of `torpor bench`
 #   client COMMAND [ARGUMENT...]     run a client command of `torpor` against the cluster
+#   sample                           print this machine's CPU, traffic and counters every second
+#   pause PROCESS_ID START SECONDS   stop a node with SIGSTOP at the Unix time START, then resume it
 #   endpoints                        print the value for --endpoints
 #
 # The nodes listen on ports 7400 to 7402 without TLS, so use it only on a private test network.
@@ -25,6 +27,14 @@ list_addresses() {
 
 list_endpoints() {
     list_addresses "$1" | head -n 9 | sed 's/$/:7400/' | paste -s -d ,
+}
+
+# Prints a store in another zone. The machines' choices are spread over those stores.
+choose_remote_store() {
+    awk -v zone="$zone" -v address="$address" '
+        $3 == address { line = NR }
+        $1 == "store" && $2 != zone { stores[count++] = $3 }
+        END { print stores[line % count] }' "$machines_file"
 }
 
 if ! read -r role zone _ < <(awk -v address="$address" '$3 == address' "$machines_file"); then
@@ -55,11 +65,20 @@ bench)
 client)
     TORPOR_ENDPOINTS=$(list_endpoints store) exec "$torpor" "$@"
     ;;
+sample)
+    exec "$(dirname "$0")/sample.py" "$address" "$(choose_remote_store)"
+    ;;
+pause)
+    sleep "$(awk -v start="$2" -v now="$(date +%s.%N)" 'BEGIN { print (start > now ? start - now : 0) }')"
+    kill -STOP "$1"
+    sleep "$3"
+    kill -CONT "$1"
+    ;;
 endpoints)
     list_endpoints store
     ;;
 *)
-    echo "unknown action $action; give start, init, bench, client or endpoints" >&2
+    echo "unknown action $action; give start, init, bench, client, sample, pause or endpoints" >&2
     exit 2
     ;;
 esac

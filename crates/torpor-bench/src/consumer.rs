@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use torpor_proto::{Error, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use crate::check::{Checker, FeedChecker};
 use crate::local_thread::LocalThread;
@@ -35,9 +35,10 @@ impl<S: Store> Consumer<S> {
         let connect = async move || Ok(S::connect(&config, &zone).await?);
         let thread = LocalThread::start("bench-feed".into(), connect).await?;
         let feed_checker = FeedChecker::new(checker.clone(), start_ts);
+        let range = checker.get_partition().build_key_range();
         let termination = thread
             .spawn(async move |client| {
-                consume_feed(&*client, start_ts, feed_checker, &recorder).await
+                consume_feed(&*client, range, start_ts, feed_checker, &recorder).await
             })
             .await;
         Ok(Self { _thread: thread, checker, termination })
@@ -85,11 +86,12 @@ pub async fn measure_max_lag(checker: &Checker, duration: Duration) -> Duration 
 
 async fn consume_feed(
     client: &impl Store,
+    range: KeyRange,
     start_ts: Timestamp,
     mut feed_checker: FeedChecker,
     recorder: &Mutex<Recorder>,
 ) -> Result<(), Error> {
-    let mut feed = pin!(client.subscribe(start_ts).await?);
+    let mut feed = pin!(client.subscribe(range, start_ts).await?);
     while let Some(item) = feed.try_next().await? {
         match item {
             FeedItem::Transaction(write) => {

@@ -10,7 +10,7 @@ use tonic_prost::ProstCodec;
 use torpor_client::ClientConfig;
 use torpor_proto::read::Row;
 use torpor_proto::txn::{CommittedWrite, Mutation, ReadSet};
-use torpor_proto::{Error, Key, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 use crate::store::{Cluster, FeedItem, Locality, ReadResult, Scan, Store};
 use crate::unary_store::{connect_channel, convert_status};
@@ -228,9 +228,12 @@ impl Store for EtcdStore {
 
     async fn subscribe(
         &self,
+        range: KeyRange,
         start_ts: Timestamp,
     ) -> Result<impl Stream<Item = Result<FeedItem, Error>>, Error> {
-        let (key, range_end) = (Key::from_static(&[0]), Key::from_static(&[0]));
+        // In etcd's protocol, a zero byte stands for an unbounded end.
+        let [key, range_end] = [range.start, range.end]
+            .map(|bound| if bound.is_empty() { Key::from_static(&[0]) } else { bound });
         let create =
             messages::WatchCreateRequest { key, range_end, start_revision: start_ts.next().0 };
         let requests = stream::iter([messages::WatchRequest { create: Some(create) }])

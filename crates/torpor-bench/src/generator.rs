@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
 
+use crate::key_partition::KeyPartition;
 use crate::key_space::{KeySpace, RowIndex};
 use crate::workload::{Drift, Workload};
 
@@ -25,6 +26,9 @@ pub enum Operation {
 
 pub struct Generator {
     key_space: Arc<KeySpace>,
+    /// Transactions write only the shipments of this partition.
+    partition: KeyPartition,
+    rate_factor: f64,
     drift: Option<Drift>,
     transaction_fraction: f64,
     warm_fraction: f64,
@@ -57,8 +61,44 @@ impl Generator {
             rows_in_range: create_zipf(key_space.rows_per_hot_range, transactions.row_skew)?,
             hot_rows: create_zipf(shipment_count + key_space.count_account_rows(), reads.skew)?,
             hot_shipments: create_zipf(shipment_count, reads.skew)?,
+            partition: KeyPartition::cover_all(key_space.clone()),
+            rate_factor: 1.0,
             key_space,
         })
+    }
+
+    /// Restricts the transactions to the shipments of `partition`, and scales their rate by its
+    /// share of them. The generators of all partitions together then produce the whole workload.
+    pub fn with_partition(self, workload: &Workload, partition: KeyPartition) -> Result<Self> {
+        if partition.is_whole() {
+            return Ok(self);
+        }
+        ensure!(self.drift.is_none(), "--partition-feed does not support a workload with drift");
+        let keys = &self.key_space;
+        let compute_share = |first_rank: u32, range_count: u32, skew: f64| {
+            let get_weight = |index: u32| f64::from(index + 1).powf(-skew);
+            let own = (0..range_count).filter(|index| partition.contains_rank(first_rank + index));
+            own.map(get_weight).sum::<f64>() / (0..range_count.max(1)).map(get_weight).sum::<f64>()
+        };
+        let skew = workload.transactions.range_skew;
+        let share = (1.0 - self.warm_fraction)
+            * compute_share(keys.account_range_count, keys.hot_shipment_range_count, skew)
+            + self.warm_fraction
+                * compute_share(keys.preloaded_range_count, keys.warm_range_count, 0.0);
+        ensure!(
+            share > 0.0,
+            "this process's partition has no written range; raise --ranges or lower --processes"
+        );
+        let transaction_rate =
+            self.transaction_fraction * share * f64::from(partition.count_partitions());
+        let rate_factor = transaction_rate + 1.0 - self.transaction_fraction;
+        let transaction_fraction = transaction_rate / rate_factor;
+        Ok(Self { partition, rate_factor, transaction_fraction, ..self })
+    }
+
+    /// Returns this process's rate, relative to an equal share of the run's.
+    pub fn get_rate_factor(&self) -> f64 {
+        self.rate_factor
     }
 
     /// Draws an operation that starts `elapsed` after the start of the load.
@@ -66,12 +106,11 @@ impl Generator {
         if !rng.random_bool(self.transaction_fraction) {
             return self.draw_read(elapsed, rng);
         }
-        let keys = &self.key_space;
-        let shipment = if rng.random_bool(self.warm_fraction) {
-            RowIndex(rng.random_range(keys.count_preloaded_rows()..keys.count_rows()))
-        } else {
-            let range_index = draw_index(&self.shipment_ranges, rng);
-            self.get_hot_row(range_index, draw_index(&self.rows_in_range, rng), elapsed)
+        let shipment = loop {
+            let shipment = self.draw_shipment(elapsed, rng);
+            if self.partition.contains_row(shipment) {
+                break shipment;
+            }
         };
         match rng.sample(&self.transaction_kinds) {
             0 => Operation::Put(shipment),
@@ -79,6 +118,15 @@ impl Generator {
             2 => Operation::ReadModifyWrite(shipment),
             _ => self.draw_transfer(shipment, rng),
         }
+    }
+
+    fn draw_shipment(&self, elapsed: Duration, rng: &mut SmallRng) -> RowIndex {
+        let keys = &self.key_space;
+        if rng.random_bool(self.warm_fraction) {
+            return RowIndex(rng.random_range(keys.count_preloaded_rows()..keys.count_rows()));
+        }
+        let range_index = draw_index(&self.shipment_ranges, rng);
+        self.get_hot_row(range_index, draw_index(&self.rows_in_range, rng), elapsed)
     }
 
     fn draw_transfer(&self, shipment: RowIndex, rng: &mut SmallRng) -> Operation {
@@ -182,6 +230,26 @@ mod tests {
         for (count, expected) in counts.into_iter().zip(expected_counts) {
             assert!(count.abs_diff(expected) < 5 * expected.isqrt(), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn partitions_together_keep_the_rate_of_the_hottest_range() {
+        let workload = Workload::default();
+        let (keys, operations) = draw_operations(&workload, Duration::ZERO);
+        let is_hottest = |operation: &Operation| matches!(operation, Operation::AppendEvent(row) if keys.get_rank(*row) == keys.account_range_count);
+        let (mut rng, mut partitioned) = (SmallRng::seed_from_u64(2), Vec::new());
+        for index in 0..5 {
+            let partition = KeyPartition::new(keys.clone(), index, 5);
+            let generator = Generator::new(&workload, keys.clone()).unwrap();
+            let generator = generator.with_partition(&workload, partition).unwrap();
+            let count = (operations.len() as f64 / 5.0 * generator.get_rate_factor()) as usize;
+            partitioned
+                .extend((0..count).map(|_| generator.draw_operation(Duration::ZERO, &mut rng)));
+        }
+        assert!(partitioned.len().abs_diff(operations.len()) <= 5);
+        let [count, expected] =
+            [partitioned, operations].map(|all| all.into_iter().filter(is_hottest).count());
+        assert!(count.abs_diff(expected) < 7 * expected.isqrt(), "{count}, {expected}");
     }
 
     #[test]

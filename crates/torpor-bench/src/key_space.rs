@@ -160,7 +160,8 @@ impl KeySpace {
     pub fn build_key(&self, target: Target) -> Key {
         let row = target.get_row();
         let suffix_bytes = if matches!(target, Target::Row(_)) { 8 } else { 21 };
-        let mut key = self.start_key(self.get_rank(row), &self.run_infix, suffix_bytes);
+        let range_index = self.get_range_index(self.get_rank(row));
+        let mut key = self.start_key(range_index, &self.run_infix, suffix_bytes);
         append_hex(&mut key, row.0.into(), 8);
         if let Target::Event(_, event) = target {
             key.push(b'/');
@@ -170,8 +171,21 @@ impl KeySpace {
         key.into()
     }
 
+    /// Returns the position of the range with `rank` in key order.
+    pub fn get_range_index(&self, rank: u32) -> u32 {
+        ((u64::from(rank) * self.stride + self.offset) % u64::from(self.range_count)) as u32
+    }
+
+    pub fn build_range_start(&self, range_index: u32) -> Key {
+        self.start_key(range_index, "", 0).into()
+    }
+
     pub fn build_cold_key(&self, rank: u32, index: u64) -> Key {
-        let mut key = self.start_key(rank, &self.cold_infix, 10);
+        self.build_cold_key_at(self.get_range_index(rank), index)
+    }
+
+    pub fn build_cold_key_at(&self, range_index: u32, index: u64) -> Key {
+        let mut key = self.start_key(range_index, &self.cold_infix, 10);
         append_hex(&mut key, index, 10);
         key.into()
     }
@@ -187,7 +201,7 @@ impl KeySpace {
 
     /// Returns the keys of this run in the range with `rank`.
     pub fn build_run_range(&self, rank: u32) -> KeyRange {
-        KeyRange::from_prefix(&self.start_key(rank, &self.run_infix, 0))
+        KeyRange::from_prefix(&self.start_key(self.get_range_index(rank), &self.run_infix, 0))
     }
 
     /// Inverts `build_key`. Returns `None` for a key of another run or application.
@@ -208,12 +222,11 @@ impl KeySpace {
     }
 
     /// The capacity is exact, because `Bytes` then adopts the vector without an allocation.
-    fn start_key(&self, rank: u32, infix: &str, suffix_bytes: usize) -> Vec<u8> {
-        let range = (u64::from(rank) * self.stride + self.offset) % u64::from(self.range_count);
+    fn start_key(&self, range_index: u32, infix: &str, suffix_bytes: usize) -> Vec<u8> {
         let mut key =
             Vec::with_capacity(self.prefix.len() + RANGE_DIGITS + infix.len() + suffix_bytes);
         key.extend_from_slice(self.prefix.as_bytes());
-        append_digits::<10>(&mut key, range, RANGE_DIGITS);
+        append_digits::<10>(&mut key, range_index.into(), RANGE_DIGITS);
         key.extend_from_slice(infix.as_bytes());
         key
     }

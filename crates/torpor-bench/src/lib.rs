@@ -10,6 +10,7 @@ mod digits;
 #[cfg(feature = "etcd")]
 mod etcd_store;
 mod generator;
+mod key_partition;
 mod key_space;
 mod load;
 mod local_thread;

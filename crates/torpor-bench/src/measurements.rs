@@ -138,6 +138,7 @@ impl Recorder {
 /// One period of load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measurements {
+    pub start_unix_ms: u64,
     /// From the start until the last operation was sent.
     pub duration: Duration,
     /// By `INTERVAL`. The last entry includes the operations that finished after `duration`.
@@ -155,14 +156,23 @@ impl Measurements {
     }
 
     /// Adds the measurements of a process that ran at the same time against the same cluster.
-    pub fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self, is_feed_partitioned: bool) {
         self.duration = self.duration.max(other.duration);
         self.client_cpu += other.client_cpu;
         self.timeline.resize_with(self.timeline.len().max(other.timeline.len()), Interval::default);
         for (interval, other_interval) in self.timeline.iter_mut().zip(&other.timeline) {
+            let lags = [&interval.resolved_lag, &other_interval.resolved_lag];
+            let highest_lag = lags
+                [usize::from(lags[1].get_quantile_ms(1.0) > lags[0].get_quantile_ms(1.0))]
+            .clone();
             interval.merge(other_interval);
-            // Every process's consumer receives the same events.
-            interval.counts.feed_events -= other_interval.counts.feed_events;
+            if is_feed_partitioned {
+                // The slowest partition holds back the whole feed.
+                interval.resolved_lag = highest_lag;
+            } else {
+                // Every process's consumer receives the same events.
+                interval.counts.feed_events -= other_interval.counts.feed_events;
+            }
         }
     }
 }

@@ -28,6 +28,8 @@ pub struct RunOptions {
     pub run_id: Option<String>,
     pub process_index: u16,
     pub process_count: u16,
+    /// Each process follows only its partition of the keys, and writes only the shipments there.
+    pub is_feed_partitioned: bool,
 }
 
 impl RunOptions {
@@ -43,6 +45,7 @@ impl RunOptions {
             run_id: None,
             process_index: 0,
             process_count: 1,
+            is_feed_partitioned: false,
         }
     }
 

@@ -19,7 +19,7 @@ use crate::value::Header;
 const MAX_BATCH_ROWS: usize = 250;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The rows that one shard has in flight.
-const PRELOAD_WINDOW_ROWS: usize = 1000;
+const PRELOAD_WINDOW_ROWS: usize = 8000;
 const READ_BACK_CONCURRENCY: usize = 128;
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(50);
 
@@ -53,8 +53,15 @@ impl PreloadKind {
     }
 }
 
+fn is_overload(error: &Error) -> bool {
+    matches!(error, Error::Overloaded(_))
+}
+
 impl<S: Store> Shard<S> {
     /// Writes this partition's ranges, and adds the rows that it wrote to `row_counter`.
+    ///
+    /// Cold ranges are written in key order, so that the engines' files hardly overlap and need
+    /// little compaction. Hot ranges are written in rank order.
     pub async fn preload(
         &self,
         kind: PreloadKind,
@@ -66,13 +73,13 @@ impl<S: Store> Shard<S> {
             .min(MAX_BATCH_ROWS)
             .min(rows_per_range as usize)
             .max(1);
-        let batches = partition.select(range_count).flat_map(|rank| {
+        let batches = partition.select(range_count).flat_map(|range| {
             let starts = (0..rows_per_range).step_by(batch_rows);
-            starts.map(move |start| (rank, start..rows_per_range.min(start + batch_rows as u64)))
+            starts.map(move |start| (range, start..rows_per_range.min(start + batch_rows as u64)))
         });
         let concurrency = (PRELOAD_WINDOW_ROWS / batch_rows).min(256);
-        let write_batch = async |(rank, offsets): (u32, Range<u64>)| {
-            self.write_batch(kind, rank, offsets.clone()).await?;
+        let write_batch = async |(range, offsets): (u32, Range<u64>)| {
+            self.write_batch(kind, range, offsets.clone()).await?;
             row_counter.fetch_add(offsets.end - offsets.start, Ordering::Relaxed);
             Ok::<_, Error>(())
         };
@@ -81,23 +88,25 @@ impl<S: Store> Shard<S> {
         result.await.context("the preload failed")
     }
 
+    /// `range` is the rank of a hot range, or the index of a cold one.
     async fn write_batch(
         &self,
         kind: PreloadKind,
-        rank: u32,
+        range: u32,
         offsets: Range<u64>,
     ) -> Result<(), Error> {
         let RunContext { key_space, encoder, checker, .. } = &*self.context;
-        let is_account = kind == PreloadKind::HotRows && rank < key_space.account_range_count;
+        let is_account = kind == PreloadKind::HotRows && range < key_space.account_range_count;
         let header =
             Header { balance: if is_account { INITIAL_BALANCE } else { 0 }, ..Header::default() };
         let mut hot_rows = Vec::new();
         let mutations: Vec<Mutation> = offsets
             .map(|offset| {
-                let target = (kind == PreloadKind::HotRows)
-                    .then(|| Target::Row(RowIndex(key_space.get_rows(rank).start + offset as u32)));
+                let target = (kind == PreloadKind::HotRows).then(|| {
+                    Target::Row(RowIndex(key_space.get_rows(range).start + offset as u32))
+                });
                 let key = target.map_or_else(
-                    || key_space.build_cold_key(rank, offset),
+                    || key_space.build_cold_key_at(range, offset),
                     |row| key_space.build_key(row),
                 );
                 let (value, checksum) =
@@ -106,9 +115,14 @@ impl<S: Store> Shard<S> {
                 Mutation::Put { key, value }
             })
             .collect();
-        // Any other error ends the run: a batch with an unknown outcome could commit during the load.
+        // Hot rows with an unknown outcome could commit during the load, so that ends the run. No
+        // check depends on the version of a cold row.
+        let is_repeatable = |error: &Error| match error {
+            Error::OutcomeUnknown(_) | Error::Unavailable(_) => kind == PreloadKind::ColdRows,
+            error => is_overload(error),
+        };
         let commit = async || self.clients[0].commit(mutations.clone(), ReadSet::default()).await;
-        let commit_ts = self.retry_while_overloaded(commit).await?;
+        let commit_ts = self.retry_call(is_repeatable, commit).await?;
         for (target, checksum) in hot_rows {
             checker.record_committed(target, commit_ts, checksum);
         }
@@ -120,12 +134,14 @@ impl<S: Store> Shard<S> {
     pub async fn read_back(&self, partition: Partition, start_ts: Timestamp) -> Result<u64> {
         let RunContext { key_space, checker, .. } = &*self.context;
         let rows = partition.select(key_space.count_rows()).map(RowIndex);
-        let written_rows = rows.filter(|row| checker.begin_read(*row).get_commit_ts() > start_ts);
+        let written_rows = rows.filter(|row| {
+            checker.is_followed(*row) && checker.begin_read(*row).get_commit_ts() > start_ts
+        });
         let read_row = async |index: usize, row: RowIndex| {
             let client = &self.clients[index % self.clients.len()];
-            self.retry_while_overloaded(async || self.get_row(client, row).await).await?;
+            self.retry_call(is_overload, async || self.get_row(client, row).await).await?;
             if checker.begin_read(row).has_events() {
-                self.retry_while_overloaded(async || self.scan_events(client, row).await).await?;
+                self.retry_call(is_overload, async || self.scan_events(client, row).await).await?;
             }
             Ok::<_, Error>(())
         };
@@ -136,14 +152,18 @@ impl<S: Store> Shard<S> {
         row_count.await.context("cannot read the written rows back")
     }
 
-    async fn retry_while_overloaded<T>(
+    /// Repeats `call` after a repeatable error, until twice the timeout of one call has passed.
+    async fn retry_call<T>(
         &self,
+        is_repeatable: impl Fn(&Error) -> bool,
         call: impl AsyncFn() -> Result<T, Error>,
     ) -> Result<T, Error> {
         let start_time = Instant::now();
         loop {
             match call().await {
-                Err(Error::Overloaded(_)) if start_time.elapsed() < self.context.timeout => {
+                Err(error)
+                    if is_repeatable(&error) && start_time.elapsed() < 2 * self.context.timeout =>
+                {
                     tokio::time::sleep(OVERLOAD_BACKOFF).await;
                 }
                 result => return result,

@@ -34,8 +34,8 @@ impl ProcessGroup {
         for other_index in 0..self.process_count {
             ensure!(
                 self.receive(client, "joined", other_index).await? == settings.as_bytes(),
-                "process {other_index} has another workload, --ranges, --preload or --processes than \
-                 process {process_index}; give all processes the same"
+                "process {other_index} has another workload, --ranges, --preload, --processes or \
+                 --partition-feed than process {process_index}; give all processes the same"
             );
         }
         Ok(())

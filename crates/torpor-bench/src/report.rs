@@ -96,6 +96,7 @@ pub struct Report {
     #[serde(flatten)]
     pub figures: Figures,
     pub violations: u64,
+    pub start_unix_ms: u64,
     pub duration_s: f64,
     pub ranges: u32,
     pub server_cpu_s: Option<f64>,
@@ -127,6 +128,7 @@ impl Report {
         Self {
             figures,
             violations: findings.count_violations(),
+            start_unix_ms: measurements.start_unix_ms,
             duration_s: duration.as_secs_f64(),
             ranges: range_count,
             server_cpu_s,

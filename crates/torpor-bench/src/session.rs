@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -18,6 +18,7 @@ use torpor_proto::Timestamp;
 use crate::check::{Checker, Findings, ViolationKind};
 use crate::consumer::{Consumer, LAG_SAMPLE_INTERVAL, compute_lag};
 use crate::generator::Generator;
+use crate::key_partition::KeyPartition;
 use crate::key_space::KeySpace;
 use crate::load::{Load, Schedule, run_schedule};
 use crate::local_thread::LocalThread;
@@ -83,9 +84,15 @@ impl<S: Store> Session<S> {
             options.create_run_tag(),
             options.preload_bytes,
         )?);
+        let partition = match options.is_feed_partitioned {
+            true => KeyPartition::new(key_space.clone(), *process_index, *process_count),
+            false => KeyPartition::cover_all(key_space.clone()),
+        };
+        let checker = Checker::new(key_space.clone(), *process_index, *thread_count);
+        let generator = Generator::new(workload, key_space.clone())?;
         let context = Arc::new(RunContext {
-            checker: Arc::new(Checker::new(key_space.clone(), *process_index, *thread_count)),
-            generator: Generator::new(workload, key_space.clone())?,
+            checker: Arc::new(checker.with_partition(partition.clone())),
+            generator: generator.with_partition(workload, partition)?,
             encoder: ValueEncoder::new(&workload.values, workload.seed),
             scan_limit: workload.reads.scan_limit,
             timeout: options.timeout,
@@ -113,13 +120,24 @@ impl<S: Store> Session<S> {
     }
 
     async fn prepare(&mut self) -> Result<()> {
-        let RunOptions { workload, process_count, .. } = &self.options;
+        let RunOptions { workload, process_count, is_feed_partitioned, .. } = &self.options;
         (self.on_progress)(Progress::Stage("Joining the run"));
-        let settings = format!("{workload:?} {:?} {process_count}", self.context.key_space);
+        let settings = format!(
+            "{workload:?} {:?} {process_count} {is_feed_partitioned}",
+            self.context.key_space
+        );
         self.group.join(&self.client, settings).await?;
         self.shards =
             try_join_all((0..self.options.thread_count).map(|index| self.start_shard(index)))
                 .await?;
+        if self.options.is_feed_partitioned {
+            (self.on_progress)(Progress::Stage("Loading the routes"));
+            self.run_on_shards(async |shard, _| {
+                Ok(try_join_all(shard.clients.iter().map(S::load_routes)).await?)
+            })
+            .await?;
+        }
+        (self.on_progress)(Progress::Stage("Preloading"));
         if !self.options.is_preload_reused {
             self.preload(PreloadKind::ColdRows).await?;
         }
@@ -220,13 +238,21 @@ impl<S: Store> Session<S> {
     /// Offers this process's share of `load` for `duration`, and waits for the last answers.
     pub async fn run_load(&self, load: Load, duration: Duration) -> Result<Measurements> {
         let (process_index, process_count) = self.options.get_process_position();
-        let load = load.divide(process_index, process_count);
-        // Only the first process reports the servers' CPU time.
-        let addresses = if process_index == 0 { &self.cluster.metrics_addresses[..] } else { &[] };
+        let load = match load.divide(process_index, process_count) {
+            Load::Open { rate } => {
+                Load::Open { rate: rate * self.context.generator.get_rate_factor() }
+            }
+            load => load,
+        };
+        // Only the first process reports the servers' CPU time. In a cluster that is large enough
+        // for a partitioned feed, the scrape would start that process later than the others.
+        let is_scraping = process_index == 0 && !self.options.is_feed_partitioned;
+        let addresses = if is_scraping { &self.cluster.metrics_addresses[..] } else { &[] };
         let credentials = self.cluster.metrics_credentials.clone();
         let metrics_before = ClusterMetrics::scrape(addresses, credentials.as_ref()).await;
         self.take_interval();
         let (start_time, cpu_before) = (Instant::now(), get_process_cpu());
+        let start_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let schedule = Schedule { load, burst: self.options.workload.burst, start_time, duration };
         let mut shards =
             pin!(self.run_on_shards(async move |shard, Partition { index, count }| {
@@ -244,6 +270,7 @@ impl<S: Store> Session<S> {
         };
         timeline.push(self.take_interval());
         Ok(Measurements {
+            start_unix_ms,
             duration: sending_durations
                 .into_iter()
                 .fold(INTERVAL * timeline.len() as u32 - INTERVAL, Duration::max),
@@ -301,7 +328,7 @@ impl<S: Store> Session<S> {
                     .with_context(|| {
                         format!("cannot decode the results of process {process_index}")
                     })?;
-                measurements.merge(&other_measurements);
+                measurements.merge(&other_measurements, self.options.is_feed_partitioned);
                 findings.merge(other_findings);
             }
         } else {
@@ -342,6 +369,9 @@ impl<S: Store> Session<S> {
     }
 
     async fn check_accounts(&self) -> Result<()> {
+        if self.options.process_index > 0 {
+            return Ok(());
+        }
         let key_space = &self.context.key_space;
         let read_ts = Some(self.client.get_timestamp().await?);
         let mut accounts = Vec::new();
@@ -358,7 +388,7 @@ impl<S: Store> Session<S> {
         Ok(())
     }
 
-    pub(crate) fn show_stage(&self, stage: &str) {
+    pub fn show_stage(&self, stage: &str) {
         (self.on_progress)(Progress::Stage(stage));
     }
 

@@ -43,7 +43,7 @@ pub struct Scan {
 
 pub enum FeedItem {
     Transaction(Arc<CommittedWrite>),
-    /// The minimum over the whole key space.
+    /// The minimum over the subscribed keys.
     Resolved(Timestamp),
 }
 
@@ -55,6 +55,11 @@ pub trait Store: Sized + 'static {
     type Config: Clone + Send + 'static;
 
     async fn connect(config: &Self::Config, zone: &str) -> Result<Self, Error>;
+
+    /// Fills the client's cache of routes, if it has one.
+    async fn load_routes(&self) -> Result<(), Error> {
+        Ok(())
+    }
 
     /// A fresh read at the nearest replica.
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error>;
@@ -73,9 +78,10 @@ pub trait Store: Sized + 'static {
     /// Returns a timestamp at or above every commit so far, and below every later one.
     async fn get_timestamp(&self) -> Result<Timestamp, Error>;
 
-    /// Returns all transactions above `start_ts`, whole and in commit order.
+    /// Returns all transactions above `start_ts`, whole within `range` and in commit order.
     async fn subscribe(
         &self,
+        range: KeyRange,
         start_ts: Timestamp,
     ) -> Result<impl Stream<Item = Result<FeedItem, Error>>, Error>;
 }

@@ -10,7 +10,7 @@ use torpor_client::{Client, ClientConfig};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::read::Row;
 use torpor_proto::txn::{Mutation, Outcome, ReadSet};
-use torpor_proto::{Error, Key, NodeId, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 use torpor_routing::{CommitRequest, FeedEvent, FeedOptions, FeedStart, Freshness, ReadOptions};
 
 use crate::store::{Cluster, FeedItem, Locality, ReadResult, Scan, Store};
@@ -84,6 +84,10 @@ impl Store for TorporStore {
         Ok(Self { client, timeout: config.timeout, zone: zone.into() })
     }
 
+    async fn load_routes(&self) -> Result<(), Error> {
+        self.client.get_router().load_routes(self.timeout).await
+    }
+
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {
         let result =
             self.client.get_router().get(key, ReadOptions::default(), self.timeout).await?;
@@ -135,9 +139,11 @@ impl Store for TorporStore {
 
     async fn subscribe(
         &self,
+        range: KeyRange,
         start_ts: Timestamp,
     ) -> Result<impl Stream<Item = Result<FeedItem, Error>>, Error> {
-        let options = FeedOptions { start: FeedStart::After(start_ts), ..FeedOptions::default() };
+        let (ranges, start) = (vec![range], FeedStart::After(start_ts));
+        let options = FeedOptions { ranges, start, ..FeedOptions::default() };
         Ok(self.client.subscribe(options).await?.try_filter_map(async |event| {
             Ok(match event {
                 FeedEvent::Txn(write) => Some(FeedItem::Transaction(write)),

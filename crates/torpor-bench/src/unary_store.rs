@@ -14,7 +14,7 @@ use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::placement::NodeRole;
 use torpor_proto::read::Row;
 use torpor_proto::txn::{Mutation, ReadSet};
-use torpor_proto::{Error, Key, NodeId, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 use torpor_tls::{Credentials, create_grpc_connector};
 
 use crate::TorporStore;
@@ -143,8 +143,9 @@ impl Store for UnaryStore {
 
     async fn subscribe(
         &self,
+        range: KeyRange,
         start_ts: Timestamp,
     ) -> Result<impl Stream<Item = Result<FeedItem, Error>>, Error> {
-        self.direct.subscribe(start_ts).await
+        self.direct.subscribe(range, start_ts).await
     }
 }

@@ -101,3 +101,34 @@ async fn first_process_reports_the_merged_results() {
     let error = run_process(0).await.unwrap_err();
     assert!(error.to_string().contains("choose another --run-id"), "{error}");
 }
+
+#[tokio::test]
+async fn processes_with_a_partitioned_feed_find_injected_bugs() {
+    for (fault, expected) in [
+        (Fault::None, None),
+        (Fault::StaleGets, Some(ViolationKind::StaleRead)),
+        (Fault::LostWrites, Some(ViolationKind::FeedMissing)),
+    ] {
+        let state = Arc::default();
+        let run_process = async |process_index: u16| {
+            let options = RunOptions {
+                run_id: Some("shared".into()),
+                process_index,
+                process_count: 2,
+                is_feed_partitioned: true,
+                ..create_options()
+            };
+            run_session(&state, options, LOAD, fault).await
+        };
+        let (merged, _) = tokio::try_join!(run_process(0), run_process(1)).unwrap();
+        match expected {
+            Some(kind) => assert!(merged.findings.violation_counts.contains_key(&kind), "{merged}"),
+            None => {
+                merged.ensure_correct().unwrap();
+                assert!(
+                    (merged.figures.transactions + merged.figures.reads).abs_diff(24_000) < 800
+                );
+            }
+        }
+    }
+}

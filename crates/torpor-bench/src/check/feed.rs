@@ -1,4 +1,4 @@
-//! Checks the ordered change feed of the whole key space.
+//! Checks the ordered change feed of a process's partition of the key space.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -55,7 +55,8 @@ impl FeedChecker {
                 balance_change += self.apply_row(row, &header, checksum, commit_ts);
             }
         }
-        if balance_change != 0 {
+        // A partition can hold only one side of a transfer.
+        if balance_change != 0 && self.checker.partition.is_whole() {
             let description =
                 format_args!("the transaction at {commit_ts} changes the sum by {balance_change}");
             self.checker.report(ViolationKind::AccountSum, description);

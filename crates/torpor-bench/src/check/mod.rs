@@ -32,6 +32,7 @@ pub use self::ledger::WriteOutcome;
 use self::ledger::{Digest, Ledger, Mismatch};
 use self::row_state::{RowState, Version};
 pub use self::violation::{Findings, ViolationKind};
+use crate::key_partition::KeyPartition;
 use crate::key_space::{EventId, KeySpace, RowIndex, Target};
 use crate::value::{Checksum, WriteId};
 
@@ -50,6 +51,8 @@ pub struct PendingWrite {
 /// Shared by the threads of one process.
 pub struct Checker {
     key_space: Arc<KeySpace>,
+    /// The feed covers only these rows.
+    partition: KeyPartition,
     process_index: u16,
     rows: Box<[Mutex<RowState>]>,
     /// By shard index.
@@ -71,8 +74,22 @@ impl Checker {
             resolved_ts: AtomicU64::new(0),
             highest_acknowledged_ts: AtomicU64::new(0),
             findings: Mutex::default(),
+            partition: KeyPartition::cover_all(key_space.clone()),
             key_space,
         }
+    }
+
+    pub fn with_partition(self, partition: KeyPartition) -> Self {
+        Self { partition, ..self }
+    }
+
+    pub fn get_partition(&self) -> &KeyPartition {
+        &self.partition
+    }
+
+    /// Returns whether this process's feed delivers the writes of `row`.
+    pub fn is_followed(&self, row: RowIndex) -> bool {
+        self.partition.contains_row(row)
     }
 
     pub fn get_resolved_ts(&self) -> Timestamp {
@@ -94,7 +111,8 @@ impl Checker {
     /// Returns `None`, and the write must not be sent, if too many writes await the feed.
     pub fn begin_write(&self, id: WriteId, write_set: WriteSet) -> Option<PendingWrite> {
         let mut digest = Digest::default();
-        write_set.iter().for_each(|(_, checksum)| digest.add(*checksum));
+        let followed = write_set.iter().filter(|(target, _)| self.is_followed(target.get_row()));
+        followed.for_each(|(_, checksum)| digest.add(*checksum));
         let prior_commit_ts = Timestamp(self.highest_acknowledged_ts.load(Ordering::Acquire));
         let is_added =
             self.ledgers[usize::from(id.shard_index)].lock().try_add(id.sequence, digest);

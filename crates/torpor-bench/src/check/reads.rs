@@ -151,6 +151,9 @@ impl Checker {
 
     /// Checks a version that was not known to be committed when the read began.
     fn check_new_version(&self, floor: &ReadFloor, key: &[u8], version: Version) {
+        if !self.is_followed(floor.row) {
+            return;
+        }
         if version.commit_ts > floor.resolved_ts {
             return self.history.lock().add_observed(version);
         }

@@ -1,6 +1,7 @@
 //! A serializable in-memory store with injectable faults.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use torpor_bench::store::{FeedItem, Locality, ReadResult, Scan, Store};
 use torpor_proto::read::Row;
 use torpor_proto::txn::{CommittedWrite, Mutation, ReadSet, TxnHeader};
-use torpor_proto::{Error, Key, Timestamp};
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 /// Each affects every tenth commit, or every call of its kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -113,7 +114,10 @@ impl Store for MemoryStore {
         }
         state.commit_count += 1;
         let commit_ts = state.issue_timestamp();
-        let fault = if state.commit_count.is_multiple_of(10) { state.fault } else { Fault::None };
+        // The processes of a run exchange their results through the store.
+        let is_coordination = mutations[0].key().starts_with(b"bench/runs/");
+        let is_affected = state.commit_count.is_multiple_of(10) && !is_coordination;
+        let fault = if is_affected { state.fault } else { Fault::None };
         let is_dropped = fault == Fault::LostWrites
             || (fault == Fault::UnknownOutcomes && state.commit_count.is_multiple_of(20));
         if !is_dropped {
@@ -132,6 +136,7 @@ impl Store for MemoryStore {
 
     async fn subscribe(
         &self,
+        range: KeyRange,
         start_ts: Timestamp,
     ) -> Result<impl Stream<Item = Result<FeedItem, Error>>, Error> {
         let frames = stream::unfold(start_ts, async |from_ts| {
@@ -144,8 +149,16 @@ impl Store for MemoryStore {
                 .into_iter()
                 .map(FeedItem::Transaction)
                 .chain([FeedItem::Resolved(resolved_ts)]);
-            Some((stream::iter(items.map(Ok)), resolved_ts))
+            Some((stream::iter(items), resolved_ts))
         });
-        Ok(frames.flatten())
+        Ok(frames.flatten().filter_map(move |item| {
+            let FeedItem::Transaction(write) = &item else { return ready(Some(Ok(item))) };
+            let mutations = write.mutations.iter().filter(|it| range.contains(it.key()));
+            let mutations: Vec<_> = mutations.cloned().collect();
+            ready((!mutations.is_empty()).then(|| {
+                let part = CommittedWrite::new(write.commit_ts, write.header.clone(), mutations);
+                Ok(FeedItem::Transaction(Arc::new(part)))
+            }))
+        }))
     }
 }

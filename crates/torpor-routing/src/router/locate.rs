@@ -12,12 +12,35 @@ use crate::route_page::{Position, Route, RoutePage};
 
 /// The most regions that one cache miss loads.
 const CACHE_PAGE_LENGTH: u32 = 256;
+/// The regions in one request of [`Router::load_routes`].
+const BULK_PAGE_LENGTH: u32 = 16 * CACHE_PAGE_LENGTH;
 /// While stores are unreachable, a router asks this often whether a region has left them.
 const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// A shorter outage is a failover, whose requests should not wait for the placement service too.
 const MIN_ROUTE_REFRESH_OUTAGE: Duration = Duration::from_secs(2);
 
 impl<N: Network> Router<N> {
+    /// Caches the route of every region, so that no later request waits for one. `timeout` applies
+    /// to each of its requests.
+    pub async fn load_routes(&self, timeout: Duration) -> Result<(), Error> {
+        let mut start = Key::new();
+        loop {
+            let range = KeyRange::new(start.clone(), "");
+            let request = PlacementRequest::GetRoutes { range, limit: BULK_PAGE_LENGTH };
+            let (position, deadline) = (Position::At(&start), self.compute_deadline(timeout));
+            let page = self.fetch_routes(request, position, Hedging::Disabled, deadline).await?;
+            // An invalidation copies its page, so cached pages stay short.
+            let (region_count, length) = (page.routes.len(), CACHE_PAGE_LENGTH as usize);
+            let parts = (0..region_count).step_by(length);
+            let parts = parts.filter_map(|it| page.copy_regions(it..region_count.min(it + length)));
+            parts.for_each(|part| self.shared.routes.write().insert_page(part));
+            start = page.get_end();
+            if start.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Returns the route and the range of the region at `position`.
     pub(crate) async fn locate_region(
         &self,

@@ -58,6 +58,15 @@ pub struct Args {
     /// This process's index, from 0; process 0 prints the merged results
     #[arg(long, value_name = "INDEX", requires = "processes")]
     process_index: Option<u16>,
+    /// Let each process follow the feed of its part of the keys only, and write the shipments there
+    #[arg(long, requires = "processes")]
+    partition_feed: bool,
+    /// First stay idle for this long, with the feed attached
+    #[arg(long, value_name = "DURATION", value_parser = parse_period, conflicts_with = "find_capacity")]
+    idle: Option<Duration>,
+    /// Print each stage and each second's figures on standard error, also without a terminal
+    #[arg(long)]
+    verbose: bool,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -76,9 +85,11 @@ enum Driver {
 struct Plan {
     load: Load,
     rate: f64,
+    idle: Option<Duration>,
     warm_up: Option<Duration>,
     duration: Option<Duration>,
     is_capacity_search: bool,
+    is_verbose: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -140,6 +151,7 @@ pub async fn run(args: Args) -> Result<()> {
         run_id: args.run_id,
         process_index: args.process_index.unwrap_or(0),
         process_count: args.processes.unwrap_or(1),
+        is_feed_partitioned: args.partition_feed,
         ..args.workload.build_options()?
     };
     let rate = options.workload.rate;
@@ -160,6 +172,8 @@ pub async fn run(args: Args) -> Result<()> {
     let plan = Plan {
         load,
         rate,
+        idle: args.idle,
+        is_verbose: args.verbose,
         warm_up: args.warm_up,
         duration: args.duration,
         is_capacity_search: args.find_capacity,
@@ -192,7 +206,7 @@ async fn run_plan<S: Store>(
     is_json: bool,
 ) -> Result<()> {
     if plan.is_capacity_search {
-        let capacity = run_with_progress(false, async |on_progress| {
+        let capacity = run_with_progress(plan.is_verbose, async |on_progress| {
             let mut session = Session::<S>::start(cluster, options, on_progress).await?;
             find_capacity(
                 &mut session,
@@ -205,8 +219,12 @@ async fn run_plan<S: Store>(
         let print_result = print_report(&capacity, is_json);
         return capacity.report.ensure_correct().and(print_result);
     }
-    let report = run_with_progress(false, async |on_progress| {
+    let report = run_with_progress(plan.is_verbose, async |on_progress| {
         let mut session = Session::<S>::start(cluster, options, on_progress).await?;
+        if let Some(idle) = plan.idle {
+            session.show_stage("Idle");
+            tokio::time::sleep(idle).await;
+        }
         if let Some(warm_up) = plan.warm_up {
             session.run_load(plan.load, warm_up).await?;
         }
