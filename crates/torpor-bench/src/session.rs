@@ -392,6 +392,10 @@ impl<S: Store> Session<S> {
         (self.on_progress)(Progress::Stage(stage));
     }
 
+    pub(crate) fn get_key_space(&self) -> &Arc<KeySpace> {
+        &self.context.key_space
+    }
+
     pub(crate) fn get_checker(&self) -> &Checker {
         &self.context.checker
     }

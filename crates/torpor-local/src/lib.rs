@@ -10,6 +10,7 @@ mod manifest;
 mod options;
 mod ports;
 mod process;
+pub mod proxy;
 mod tls;
 
 pub use cluster::LocalCluster;

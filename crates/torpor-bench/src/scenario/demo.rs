@@ -58,6 +58,7 @@ pub async fn run_demo(
     let mut session = cluster.start_session(options, on_progress.clone()).await?;
     on_progress(Progress::Stage(&format!("Running the Remora mix at {rate:.0} operations/s")));
     let plan = FaultPlan {
+        has_probes: false,
         fault: Fault::Kill,
         steps: vec![vec![KILLED_STORE.into()]],
         warm_up: duration / 2,
@@ -65,7 +66,7 @@ pub async fn run_demo(
         recovery: Duration::ZERO,
     };
     let (measurements, ..) =
-        run_load_with_faults(&mut cluster, &session, Load::Open { rate }, &plan).await?;
+        run_load_with_faults(&mut cluster, &session, Load::Open { rate }, &plan, None).await?;
 
     on_progress(Progress::Stage("Counting messages while the cluster is idle"));
     cluster.wait_for_hibernation().await?;

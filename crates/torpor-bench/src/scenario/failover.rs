@@ -1,15 +1,18 @@
-//! Kills or pauses nodes under load.
+//! Kills, pauses or isolates nodes under load.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use serde::Serialize;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
-use super::temporary_cluster::TemporaryCluster;
+use super::fault_impact::{FaultImpact, ImpactProbes};
+use super::temporary_cluster::{ClusterExtras, TemporaryCluster};
 use super::{ClusterShape, EventCounts};
+use crate::consumer::{LAG_SAMPLE_INTERVAL, compute_lag};
 use crate::load::Load;
 use crate::measurements::Measurements;
 use crate::options::RunOptions;
@@ -31,6 +34,8 @@ pub enum Fault {
     KillAndRestart,
     /// SIGSTOP, and SIGCONT at the end of the fault.
     Pause,
+    /// Holds back all traffic with other nodes and with clients until the end of the fault.
+    Isolate,
 }
 
 /// The load runs for `warm_up`, then for `fault_duration` and `recovery` once for each step.
@@ -42,6 +47,8 @@ pub struct FaultPlan {
     pub warm_up: Duration,
     pub fault_duration: Duration,
     pub recovery: Duration,
+    /// Measures the [`FaultImpact`], which adds some load.
+    pub has_probes: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -51,6 +58,13 @@ pub struct StepReport {
     pub start_s: f64,
     /// Over the seconds of the timeline from this step's start to the next one's.
     pub resolved_lag_max_ms: f64,
+    /// From the end of the fault until every region's resolved timestamp has passed it. `None` if
+    /// that is after the recovery.
+    pub regions_serve_after_s: Option<f64>,
+    /// From the end of the fault until each failed store has answered a read. It needs probes.
+    pub stores_serve_after_s: Option<f64>,
+    #[serde(skip)]
+    pub fault_period: Range<Instant>,
     /// During the fault and the recovery.
     #[serde(flatten)]
     pub events: EventCounts,
@@ -66,6 +80,8 @@ pub struct FailoverReport {
     /// The events before the first fault, for comparison.
     pub warm_up: EventCounts,
     pub steps: Vec<StepReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub impact: Option<FaultImpact>,
     #[serde(flatten)]
     pub report: Report,
 }
@@ -77,14 +93,20 @@ pub async fn run_failover(
     on_progress: ProgressCallback,
 ) -> Result<FailoverReport> {
     options.validate()?;
-    let mut cluster = TemporaryCluster::start(shape, &on_progress).await?;
-    for targets in &plan.steps {
-        find_nodes(&cluster, targets).await?;
-    }
+    let extras = ClusterExtras { has_proxy: plan.fault == Fault::Isolate, ..Default::default() };
+    let mut cluster = TemporaryCluster::start_with_extras(shape, extras, &on_progress).await?;
+    let failing_nodes = find_nodes(&cluster, &plan.steps.concat()).await?;
     let load = Load::Open { rate: options.workload.rate };
     let mut session = cluster.start_session(options, on_progress).await?;
+    let mut probes = None;
+    if plan.has_probes {
+        probes =
+            Some(ImpactProbes::start(&cluster, session.get_key_space(), &failing_nodes).await?);
+    }
     let (measurements, warm_up, mut steps) =
-        run_load_with_faults(&mut cluster, &session, load, plan).await?;
+        run_load_with_faults(&mut cluster, &session, load, plan, probes.as_ref()).await?;
+    let fault_periods: Vec<_> = steps.iter().map(|step| step.fault_period.clone()).collect();
+    let impact = probes.map(|probes| probes.summarize(&fault_periods, plan));
     let report = session.finish(measurements).await?;
     let mut timeline = &report.timeline[..];
     for step in steps.iter_mut().rev() {
@@ -101,6 +123,7 @@ pub async fn run_failover(
         wakeups: steps.iter().map(|step| step.events.wakeups).sum(),
         warm_up,
         steps,
+        impact,
         report,
     })
 }
@@ -111,6 +134,7 @@ pub(super) async fn run_load_with_faults(
     session: &Session<TorporStore>,
     load: Load,
     plan: &FaultPlan,
+    probes: Option<&ImpactProbes>,
 ) -> Result<(Measurements, EventCounts, Vec<StepReport>)> {
     let step_duration = plan.fault_duration + plan.recovery;
     let duration = plan.warm_up + step_duration * plan.steps.len() as u32;
@@ -118,7 +142,7 @@ pub(super) async fn run_load_with_faults(
     let start_time = Instant::now();
     let inject_faults = async {
         let mut count_events_until = async |cluster: &TemporaryCluster, offset: Duration| {
-            sleep_until(start_time + offset).await;
+            sleep_until((start_time + offset).into()).await;
             let earlier_metrics = std::mem::replace(&mut metrics, cluster.scrape_metrics().await);
             EventCounts::new(&earlier_metrics, &metrics)
         };
@@ -126,17 +150,38 @@ pub(super) async fn run_load_with_faults(
         let mut steps = Vec::new();
         for (step_number, targets) in (1..).zip(&plan.steps) {
             let nodes = find_nodes(cluster, targets).await?;
-            let start_s = start_time.elapsed().as_secs_f64();
+            let (fault_start, end) = (Instant::now(), plan.warm_up + step_duration * step_number);
             inject_fault(cluster, &nodes, plan, |stage| session.show_stage(stage)).await?;
-            let events =
-                count_events_until(cluster, plan.warm_up + step_duration * step_number).await;
-            steps.push(StepReport { nodes, start_s, resolved_lag_max_ms: 0.0, events });
+            let fault_period = fault_start..Instant::now();
+            let deadline = (start_time + end).into();
+            let (regions_serve_after, stores_serve_after) = join(
+                timeout_at(deadline, wait_for_regions(session, fault_period.end)),
+                timeout_at(deadline, async { probes?.wait_for_stores(&nodes).await }),
+            )
+            .await;
+            steps.push(StepReport {
+                nodes,
+                start_s: (fault_start - start_time).as_secs_f64(),
+                resolved_lag_max_ms: 0.0,
+                regions_serve_after_s: regions_serve_after.ok().map(|time| time.as_secs_f64()),
+                stores_serve_after_s: stores_serve_after.ok().flatten().map(|it| it.as_secs_f64()),
+                fault_period,
+                events: count_events_until(cluster, end).await,
+            });
         }
         Ok((warm_up, steps))
     };
     let (measurements, (warm_up, steps)) =
         tokio::try_join!(session.run_load(load, duration), inject_faults)?;
     Ok((measurements, warm_up, steps))
+}
+
+/// Returns the time from `start_time` until the consumer's resolved timestamp has passed it.
+async fn wait_for_regions(session: &Session<TorporStore>, start_time: Instant) -> Duration {
+    while compute_lag(session.get_checker().get_resolved_ts()) > start_time.elapsed() {
+        sleep(LAG_SAMPLE_INTERVAL).await;
+    }
+    start_time.elapsed()
 }
 
 async fn inject_fault(
@@ -147,7 +192,7 @@ async fn inject_fault(
 ) -> Result<()> {
     let (nodes, name_list) = (&mut cluster.nodes, names.join(", "));
     match plan.fault {
-        Fault::None => {}
+        Fault::None => sleep(plan.fault_duration).await,
         Fault::Kill | Fault::KillAndRestart => {
             show_stage(&format!("Killing {name_list} with SIGKILL"));
             try_join_all(names.iter().map(|name| nodes.kill_node(name))).await?;
@@ -163,6 +208,13 @@ async fn inject_fault(
             sleep(plan.fault_duration).await;
             show_stage(&format!("Resuming {name_list}"));
             names.iter().try_for_each(|name| nodes.resume_node(name))?;
+        }
+        Fault::Isolate => {
+            show_stage(&format!("Isolating {name_list}"));
+            cluster.isolate_nodes(names)?;
+            sleep(plan.fault_duration).await;
+            show_stage(&format!("Reconnecting {name_list}"));
+            cluster.isolate_nodes(&[])?;
         }
     }
     Ok(())

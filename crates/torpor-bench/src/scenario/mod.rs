@@ -1,15 +1,19 @@
 //! Repeatable experiments, each on a temporary cluster of separate processes.
 
 pub mod bulk;
+pub mod cold;
 pub mod corners;
 pub mod demo;
 pub mod failover;
+mod fault_impact;
 pub mod feed;
+mod feed_process;
 pub mod grow;
 pub mod idle;
 pub mod membership;
 pub mod overwrite;
 mod phases;
+mod probe;
 mod process_usage;
 pub mod restart;
 pub mod sweep;

@@ -26,6 +26,12 @@ pub fn read_process_usage(pids: impl IntoIterator<Item = u32>) -> Result<Process
     Ok(total)
 }
 
+/// Returns the highest resident memory that the process has had.
+pub fn read_peak_resident_bytes(pid: u32) -> Result<u64> {
+    let peak_kib = Process::new(pid as i32)?.status()?.vmhwm;
+    Ok(peak_kib.with_context(|| format!("process {pid} has exited"))? << 10)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     pub payload_bytes: u64,

@@ -13,11 +13,10 @@ use torpor_client::Client;
 use torpor_proto::{Error, Key, NodeId, Timestamp};
 use torpor_routing::{Delivery, FeedEvent, FeedOptions, ReadOptions};
 
+use super::feed_process::{ConsumerCost, measure_consumer};
 use super::idle::{IdleReport, measure_idle};
-use super::process_usage::read_process_usage;
-use super::temporary_cluster::TemporaryCluster;
+use super::temporary_cluster::{ClusterExtras, TemporaryCluster};
 use super::{ClusterShape, EventCounts};
-use crate::consumer::compute_lag;
 use crate::session::{Progress, ProgressCallback};
 
 const CONCURRENCY: usize = 1024;
@@ -33,7 +32,10 @@ pub struct SweepReport {
     pub restart_one_store: Step,
     /// From the start of all killed nodes until every region's resolved timestamp has passed it.
     pub restart_every_node_s: f64,
+    /// Until then. More campaigns or elections than regions are wasted work.
+    pub restart_every_node_events: EventCounts,
     pub idle_after_restart: IdleReport,
+    pub ordered_consumer: ConsumerCost,
     pub per_region_consumer: ConsumerCost,
     /// The run time of `torpor status`.
     pub status_s: f64,
@@ -44,13 +46,6 @@ pub struct Step {
     pub duration_s: f64,
     #[serde(flatten)]
     pub events: EventCounts,
-}
-
-#[derive(Debug, Serialize)]
-pub struct ConsumerCost {
-    pub cpu_cores: f64,
-    /// Of the slowest region, just before each advance of the minimum.
-    pub resolved_lag_max_ms: f64,
 }
 
 /// Returns one key of each region. All but the first are random 40-byte split keys.
@@ -74,8 +69,8 @@ pub async fn run_sweep(
     keys[1..].iter().try_for_each(|key| writeln!(writer, "{}", key.escape_ascii()))?;
     writer.flush()?;
     let split_keys_path = Some(split_keys_file.path().to_owned());
-    let mut cluster =
-        TemporaryCluster::start_with_split_keys(shape, split_keys_path, &on_progress).await?;
+    let extras = ClusterExtras { split_keys_file: split_keys_path, has_proxy: false };
+    let mut cluster = TemporaryCluster::start_with_extras(shape, extras, &on_progress).await?;
     let client = cluster.connect().await?.with_timeout(RECOVERY_TIMEOUT);
     cluster.wait_for_hibernation().await?;
 
@@ -90,9 +85,14 @@ pub async fn run_sweep(
     on_progress(Progress::Stage("Restarting one store"));
     let restart_one_store = restart_store(&mut cluster, &client, &keys).await?;
     on_progress(Progress::Stage("Restarting every node"));
+    let before = cluster.scrape_metrics().await;
     let restart_every_node_s = restart_cluster(&mut cluster, &client).await?.as_secs_f64();
+    let restart_every_node_events = EventCounts::new(&before, &cluster.scrape_metrics().await);
     let idle_after_restart = measure_idle(&cluster, shape, duration, &on_progress).await?;
-    let per_region_consumer = measure_per_region_consumer(&client, duration).await?;
+    on_progress(Progress::Stage("Running torpor feed"));
+    let ordered_consumer = measure_consumer(&cluster, shape, Delivery::Ordered, duration).await?;
+    let per_region_consumer =
+        measure_consumer(&cluster, shape, Delivery::PerRegion, duration).await?;
     let status_time = cluster.run_command(shape, &["status"], &[])?;
     Ok(SweepReport {
         read_every_region,
@@ -100,7 +100,9 @@ pub async fn run_sweep(
         idle_after_writes,
         restart_one_store,
         restart_every_node_s,
+        restart_every_node_events,
         idle_after_restart,
+        ordered_consumer,
         per_region_consumer,
         status_s: status_time.as_secs_f64(),
     })
@@ -166,33 +168,4 @@ async fn restart_cluster(cluster: &mut TemporaryCluster, client: &Client) -> Res
     let recovery = async { wait_for_resolved(client.get_timestamp().await?).await };
     tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await??;
     Ok(start_time.elapsed())
-}
-
-async fn measure_per_region_consumer(client: &Client, duration: Duration) -> Result<ConsumerCost> {
-    let options = FeedOptions { delivery: Delivery::PerRegion, ..FeedOptions::default() };
-    let mut feed = client.subscribe(options).await?;
-    let mut read_resolved_ts = async || loop {
-        match feed.try_next().await? {
-            Some(FeedEvent::Resolved(resolved_ts)) => return Ok(resolved_ts),
-            Some(_) => {}
-            None => anyhow::bail!("the feed ended"),
-        }
-    };
-    let caught_up_ts = loop {
-        let resolved_ts = read_resolved_ts().await?;
-        if compute_lag(resolved_ts) < Duration::from_millis(500) {
-            break resolved_ts;
-        }
-    };
-    let (start_time, before) = (Instant::now(), read_process_usage([std::process::id()])?);
-    let (mut previous_ts, mut max_lag) = (caught_up_ts, Duration::ZERO);
-    while start_time.elapsed() < duration {
-        let resolved_ts = read_resolved_ts().await?;
-        max_lag = max_lag.max(compute_lag(std::mem::replace(&mut previous_ts, resolved_ts)));
-    }
-    let cpu_time = read_process_usage([std::process::id()])?.cpu - before.cpu;
-    Ok(ConsumerCost {
-        cpu_cores: cpu_time.div_duration_f64(start_time.elapsed()),
-        resolved_lag_max_ms: max_lag.as_millis() as f64,
-    })
 }

@@ -1,6 +1,8 @@
 //! A local cluster whose processes and files end with it.
 
+use std::collections::BTreeSet;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -8,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use torpor_client::{Client, ClientConfig};
-use torpor_local::{ClusterOptions, LocalCluster};
+use torpor_local::proxy::{Link, PROXY_HOST, Proxy};
+use torpor_local::{ClusterOptions, LocalCluster, PORTS_PER_NODE, PortReservation, ZONES};
 
 use crate::metrics::ClusterMetrics;
 use crate::options::RunOptions;
@@ -33,6 +36,14 @@ pub struct ClusterShape {
     pub config_file: Option<PathBuf>,
 }
 
+/// What only some scenarios need of their cluster.
+#[derive(Default)]
+pub struct ClusterExtras {
+    pub split_keys_file: Option<PathBuf>,
+    /// Routes all traffic through a proxy, which [`TemporaryCluster::isolate_nodes`] requires.
+    pub has_proxy: bool,
+}
+
 pub struct TemporaryCluster {
     /// Declared before the directory, so that the processes end before their files are deleted.
     pub nodes: LocalCluster,
@@ -40,17 +51,18 @@ pub struct TemporaryCluster {
     pub creation_time: Duration,
     /// The nodes that a scenario has killed for good.
     pub killed_nodes: Vec<String>,
+    proxy: Option<(Proxy, PortReservation)>,
     _directory: TempDir,
 }
 
 impl TemporaryCluster {
     pub async fn start(shape: &ClusterShape, on_progress: &ProgressCallback) -> Result<Self> {
-        Self::start_with_split_keys(shape, None, on_progress).await
+        Self::start_with_extras(shape, ClusterExtras::default(), on_progress).await
     }
 
-    pub async fn start_with_split_keys(
+    pub async fn start_with_extras(
         shape: &ClusterShape,
-        split_keys_file: Option<PathBuf>,
+        ClusterExtras { split_keys_file, has_proxy }: ClusterExtras,
         on_progress: &ProgressCallback,
     ) -> Result<Self> {
         let ClusterShape { parent_directory, store_count, region_count, .. } = shape;
@@ -61,6 +73,13 @@ impl TemporaryCluster {
             TempDir::with_prefix_in("torpor-", parent_directory).with_context(|| {
                 format!("cannot create a directory in {}", parent_directory.display())
             })?;
+        let mut proxy = None;
+        if has_proxy {
+            let port_count = (store_count + ZONES.len()) * PORTS_PER_NODE;
+            let ports = PortReservation::new(port_count)?;
+            let base_port = ports.get_base_port();
+            proxy = Some((Proxy::start(base_port..base_port + port_count as u16).await?, ports));
+        }
         let options = ClusterOptions {
             store_count: *store_count,
             region_count: *region_count,
@@ -68,7 +87,8 @@ impl TemporaryCluster {
             worker_count: shape.worker_count,
             config_file: shape.config_file.clone(),
             split_keys_file,
-            base_port: None,
+            base_port: proxy.as_ref().map(|(_, ports)| ports.get_base_port()),
+            advertise_host: has_proxy.then(|| PROXY_HOST.to_string()),
             is_detached: false,
             ..ClusterOptions::new(&shape.binary, directory.path())
         };
@@ -78,6 +98,7 @@ impl TemporaryCluster {
             nodes,
             creation_time: start_time.elapsed(),
             killed_nodes: Vec::new(),
+            proxy,
             _directory: directory,
         })
     }
@@ -89,6 +110,23 @@ impl TemporaryCluster {
             let is_running = self.nodes.is_node_running(&node.name)?;
             ensure!(is_running, "{} has exited:\n{}", node.name, node.read_log_tail());
         }
+        Ok(())
+    }
+
+    /// Cuts the nodes in `names` off from the other nodes and from clients. Repairs every other link.
+    pub fn isolate_nodes(&self, names: &[String]) -> Result<()> {
+        let (proxy, _) = self.proxy.as_ref().context("the cluster has no proxy")?;
+        let (isolated, others): (Vec<_>, Vec<_>) =
+            self.nodes.get_nodes().iter().partition(|node| names.contains(&node.name));
+        let mut links = BTreeSet::new();
+        for node in isolated {
+            links.insert(Link::Client { port: node.address.parse::<SocketAddr>()?.port() });
+            for other in &others {
+                links.insert(Link::Peer { from: node.id, to: other.id });
+                links.insert(Link::Peer { from: other.id, to: node.id });
+            }
+        }
+        proxy.set_cut_links(links);
         Ok(())
     }
 

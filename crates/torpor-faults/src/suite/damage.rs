@@ -10,9 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use torpor_local::Node;
+use torpor_local::proxy::Link;
 
 use super::disruption::Disruption;
-use super::proxy::Link;
 use super::testbed::{STEP_TIMEOUT, Testbed, get_client_port, read_log};
 use crate::history::{Freshness, Read, Target};
 use crate::record::Transport;

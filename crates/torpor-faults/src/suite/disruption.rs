@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
+use torpor_local::proxy::Link;
 use torpor_local::{Node, Role};
 
-use super::proxy::Link;
 use super::testbed::{STEP_TIMEOUT, Testbed};
 use crate::history::{Event, Outage, Timestamp};
 use crate::wait::wait_until;

@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use torpor_local::proxy::Link;
 use torpor_local::{Node, Role};
 
 use super::damage::Tear;
 use super::disruption::Disruption;
 use super::old_disk::DiskLoss;
-use super::proxy::Link;
 use super::testbed::{Testbed, get_client_port};
 
 /// The *leader* is the store that leads a randomly chosen region.

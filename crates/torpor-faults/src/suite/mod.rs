@@ -5,7 +5,6 @@ mod damage;
 mod disruption;
 mod fault;
 mod old_disk;
-mod proxy;
 mod region_changes;
 mod silence;
 mod testbed;

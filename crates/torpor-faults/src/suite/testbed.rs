@@ -12,11 +12,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use torpor_client::Client;
+use torpor_local::proxy::{PROXY_HOST, Proxy};
 use torpor_local::{
     ClusterOptions, LocalCluster, Node, PORTS_PER_NODE, PortReservation, Role, ZONES,
 };
 
-use super::proxy::{PROXY_HOST, Proxy};
 use super::{Form, SuiteOptions};
 use crate::history::{Event, Reply, Timestamp};
 use crate::record::{Recorder, RecorderOptions, Recording, Transport};

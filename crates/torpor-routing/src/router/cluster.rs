@@ -104,6 +104,16 @@ impl<N: Network> Router<N> {
         Ok(RegionInfo { descriptor, replicas, leader, confirmed_ts })
     }
 
+    /// Returns the local state of the replica of `region` at `store`, and does not wake it.
+    pub async fn inspect_replica(
+        &self,
+        region: RegionId,
+        store: NodeId,
+        timeout: Duration,
+    ) -> Result<ReplicaStatus, Error> {
+        self.get_replica_status(region, store, self.compute_deadline(timeout)).await
+    }
+
     pub(super) async fn call_member(
         &self,
         request: &PlacementRequest,

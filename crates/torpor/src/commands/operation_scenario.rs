@@ -1,12 +1,15 @@
 //! The scenarios of `torpor bench scenario` that change a cluster while it is under load.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Serialize;
 use torpor_bench::ProgressCallback;
-use torpor_bench::scenario::{PhasePlan, PhasedReport, feed, grow, membership, overwrite, restart};
+use torpor_bench::scenario::{
+    PhasePlan, PhasedReport, cold, feed, grow, membership, overwrite, restart,
+};
 
 use super::bench::WorkloadArgs;
 use super::scenario::ShapeArgs;
@@ -59,6 +62,19 @@ pub enum OperationScenario {
         /// The history retention and the retry window
         #[arg(long, value_parser = parse_period, value_name = "DURATION", default_value = "30s")]
         retention: Duration,
+        #[command(flatten)]
+        plan: PlanArgs,
+    },
+    /// Read data from the disk that is far larger than --memory; report the latencies and the memory
+    #[command(mut_arg("memory", |arg| arg.default_value("256MB")))]
+    #[command(mut_arg("preload", |arg| arg.default_value("2560MB")))]
+    Cold {
+        /// The length of the measurement with the page cache, and of that without it
+        #[arg(long, value_parser = parse_period, default_value = "20s")]
+        duration: Duration,
+        /// Uniform reads of the preload per second, in addition to the workload
+        #[arg(long, value_name = "COUNT", default_value = "5000")]
+        cold_rate: NonZeroU32,
         #[command(flatten)]
         plan: PlanArgs,
     },
@@ -131,6 +147,12 @@ pub async fn run(scenario: OperationScenario) -> Result<()> {
         OperationScenario::Grow { insert, insert_rate, plan } => {
             plan.run_scenario(async |plan, progress| {
                 grow::run_grow(plan, insert.0, insert_rate.0, progress).await
+            })
+            .await
+        }
+        OperationScenario::Cold { duration, cold_rate, plan } => {
+            plan.run_scenario(async |plan, progress| {
+                cold::run_cold(plan, duration, cold_rate.get(), progress).await
             })
             .await
         }

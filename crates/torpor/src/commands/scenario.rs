@@ -19,7 +19,7 @@ use crate::progress::run_with_progress;
 
 #[derive(clap::Subcommand)]
 pub enum Scenario {
-    /// Kill or pause nodes under load; report the worst lag, errors, elections and wake-ups
+    /// Kill, pause or isolate nodes under load; report the worst lag, errors, elections and wake-ups
     Failover(Box<FailoverArgs>),
     /// Measure the CPU time, memory and traffic of an idle cluster with a feed attached
     Idle(IdleArgs),
@@ -77,6 +77,8 @@ enum FaultName {
     Kill,
     /// SIGSTOP, and SIGCONT after --fault-duration
     Pause,
+    /// Cut the links to other nodes and to clients for --fault-duration, in a TCP proxy
+    Isolate,
     /// A control run
     None,
 }
@@ -98,6 +100,9 @@ pub struct FailoverArgs {
     /// Start killed nodes again after --fault-duration
     #[arg(long)]
     restart: bool,
+    /// Also report the effect on regions that keep their leader, and on the timestamp request rate
+    #[arg(long)]
+    probes: bool,
     /// The load before the first fault
     #[arg(long, value_parser = parse_period, value_name = "DURATION", default_value = "5s")]
     warm_up: Duration,
@@ -122,6 +127,7 @@ impl FailoverArgs {
             (FaultName::Kill, true) => Fault::KillAndRestart,
             (FaultName::Kill, false) => Fault::Kill,
             (FaultName::Pause, false) => Fault::Pause,
+            (FaultName::Isolate, false) => Fault::Isolate,
             (FaultName::None, false) => Fault::None,
             (_, true) => bail!("--restart requires --fault kill"),
         };
@@ -139,6 +145,7 @@ impl FailoverArgs {
             warm_up: self.warm_up,
             fault_duration: self.fault_duration,
             recovery: self.recovery,
+            has_probes: self.probes,
         })
     }
 }

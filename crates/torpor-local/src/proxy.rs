@@ -12,7 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use torpor_local::PORTS_PER_NODE;
+
+use crate::PORTS_PER_NODE;
 
 /// The nodes listen on 127.0.0.1, and the proxy on the same ports of this address.
 pub const PROXY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
