@@ -30,6 +30,7 @@ pub struct CheckMessage {
     pub acknowledged: Option<RoundAcknowledgement>,
     /// The receiver's claims whose acceptance changed, up to and including that examination.
     pub verdicts: Vec<Verdict>,
+    pub replica_queries: Vec<ReplicaQuery>,
     /// The sender has won elections or reset the session, so the receiver runs an extra round.
     pub is_urgent: bool,
     /// The sender has a replica of a region that names the receiver. A session ends when neither
@@ -37,6 +38,9 @@ pub struct CheckMessage {
     pub is_needed: bool,
     pub health: Health,
     pub is_disk_full: bool,
+    /// A leader on the sender has just stepped down because it could not commit, although a follower
+    /// answered. The checks do not show such a fault, so the sender should not lead for a while.
+    pub has_stalled_leader: bool,
     /// The neighbors that the sender suspects, in ascending order.
     pub suspects: Vec<NodeId>,
     /// The receiver's suspects that are not neighbors of the sender, in ascending order.
@@ -80,6 +84,16 @@ pub struct Verdict {
     /// The claim's term if it is accepted, and otherwise the higher term that supersedes it.
     pub term: Term,
     pub is_accepted: bool,
+}
+
+/// From a replica that has no claim, and cannot hear the third voter. A receiver with a current replica
+/// hears both, so it campaigns by itself if the region has no leader. Any other receiver says so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaQuery {
+    pub region: RegionId,
+    pub epoch: Epoch,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
 }
 
 /// A store's opinion of itself. A store that is not healthy suspects itself.

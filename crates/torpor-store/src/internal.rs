@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::check::{ClaimUpdate, Verdict};
+use torpor_proto::check::{ClaimUpdate, ReplicaQuery, Verdict};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::SourceStatus;
 use torpor_proto::placement::{
@@ -15,7 +15,7 @@ use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::MergeQuery;
 use crate::election::Liveness;
-use crate::lifecycle::Handoff;
+use crate::lifecycle::{Handoff, VacancyRequest};
 use crate::read::ReadId;
 
 #[derive(Debug)]
@@ -102,8 +102,7 @@ pub(crate) struct RoundInput {
     pub liveness: Arc<Liveness>,
     /// For one worker to pass to the engine.
     pub collection_point: Option<CollectionPoint>,
-    /// A snapshot waits for a range that some worker may be able to free.
-    pub needs_vacancy: bool,
+    pub vacancy_request: VacancyRequest,
     /// The sessions that have ended.
     pub closed_sessions: Vec<NodeId>,
     /// The sessions that were reset or have received a message since the previous round.
@@ -134,6 +133,19 @@ pub(crate) struct Watermarks {
 pub(crate) struct Deltas {
     pub claims: Vec<ClaimUpdate>,
     pub verdicts: Vec<Verdict>,
+    pub replica_queries: Vec<ReplicaQuery>,
+}
+
+impl Deltas {
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty() && self.verdicts.is_empty() && self.replica_queries.is_empty()
+    }
+
+    pub fn append(&mut self, mut later: Self) {
+        self.claims.append(&mut later.claims);
+        self.verdicts.append(&mut later.verdicts);
+        self.replica_queries.append(&mut later.replica_queries);
+    }
 }
 
 #[derive(Debug)]
@@ -146,7 +158,8 @@ pub(crate) struct RoundReport {
     pub slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     /// The stores that the worker's regions name.
     pub neighbors: Vec<NodeId>,
-    pub needs_vacancy: bool,
+    pub vacancy_request: VacancyRequest,
+    pub has_stalled_leader: bool,
 }
 
 #[derive(Debug)]

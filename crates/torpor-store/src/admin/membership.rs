@@ -64,10 +64,7 @@ impl Replica {
         match current.phase {
             MovePhase::Learning if !self.is_caught_up(current.to, context) => {}
             MovePhase::Learning if current.from.replica == self.id => {
-                let voters = self.state.descriptor.voters.iter().copied();
-                let mut successors = voters.filter(|voter| voter.replica != self.id);
-                if let Some(successor) = successors.find(|voter| self.is_caught_up(*voter, context))
-                {
+                if let Some(successor) = self.choose_successor(context) {
                     self.start_transfer(successor, context);
                 }
             }

@@ -27,6 +27,8 @@ pub(crate) struct Administration {
     /// The [`AdminCommand`] that is appended and not applied, and whether it is a freeze.
     pending: Option<(LogIndex, bool)>,
     transfer: Option<Transfer>,
+    /// Of the latest transfer that timed out.
+    failed_successor: Option<Peer>,
     /// `None` for a merge that an earlier leader prepared.
     merge_deadline: Option<MonotonicTime>,
     /// The voters whose stores hold the prepared merge's source frozen.
@@ -39,6 +41,7 @@ impl Administration {
         Self {
             pending: None,
             transfer: None,
+            failed_successor: None,
             merge_deadline: None,
             merge_ready_voters: SmallVec::new(),
             sizing: Sizing::new(state, applied_index, now),

@@ -21,6 +21,25 @@ pub(super) struct Transfer {
 }
 
 impl Replica {
+    /// Returns whether `peer` has acknowledged everything that was applied a round ago. The leader
+    /// appends nothing during a transfer, so a slower successor would stall the region.
+    fn can_succeed(&self, peer: Peer, context: &Context) -> bool {
+        let is_current = self.get_awake().is_some_and(|awake| {
+            awake.group.get_matched_index(peer.replica) >= awake.previous_round_applied_index
+        });
+        is_current
+            && self.is_caught_up(peer, context)
+            && !context.liveness.is_unfit_to_lead(peer.store)
+    }
+
+    pub(super) fn choose_successor(&mut self, context: &Context) -> Option<Peer> {
+        let failed_successor = self.get_administration()?.failed_successor;
+        let candidates = self.state.descriptor.voters.iter().copied();
+        candidates
+            .filter(|voter| voter.replica != self.id && self.can_succeed(*voter, context))
+            .min_by_key(|voter| Some(*voter) == failed_successor)
+    }
+
     /// The leader stops appending, so that the successor's log can equal its own.
     pub(super) fn start_transfer(&mut self, successor: Peer, context: &mut Context) {
         context.counters.increment(Counter::Transfers);
@@ -54,11 +73,11 @@ impl Replica {
     /// Once a round: ends a transfer that timed out, or starts one to the preferred leader.
     pub(super) fn check_transfer(&mut self, context: &mut Context) {
         if let Some(administration) = self.get_administration()
-            && administration
-                .transfer
-                .take_if(|transfer| context.now >= transfer.deadline)
-                .is_some()
+            && let Some(transfer) = administration.transfer.take_if(|it| context.now >= it.deadline)
         {
+            administration.failed_successor = Some(transfer.successor);
+            let probation = context.config.tuning.leader_return_delay;
+            context.sessions.restart_probation(transfer.successor.store, probation);
             return;
         }
         let preferred = self.state.descriptor.voters[0];
@@ -67,7 +86,7 @@ impl Replica {
             && self.state.merge.is_none()
             && context.leader_return_budget >= 1.0
             && context.sessions.is_trusted(preferred.store)
-            && self.is_caught_up(preferred, context)
+            && self.can_succeed(preferred, context)
             && self.can_append()
         {
             context.leader_return_budget -= 1.0;

@@ -17,6 +17,8 @@ const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
 /// A session is established when it has carried all of the neighbor's claims, and the neighbor has
 /// acknowledged a round that was sent this many intervals after the session began.
 const ESTABLISHMENT_ROUNDS: u32 = 2;
+/// How long a store ranks last in elections, and is handed no leadership, after a stalled leader.
+const STALL_PENALTY: Duration = Duration::from_secs(5);
 
 struct Neighbor {
     /// It answers until this running time, unless it acknowledges a later round.
@@ -38,6 +40,9 @@ pub(super) struct FailureDetector {
     /// The rounds sent within `leader_timeout`, with their running times.
     sent_rounds: VecDeque<(u64, Duration)>,
     neighbors: BTreeMap<NodeId, Neighbor>,
+    /// The stores that have had a stalled leader, each with the running time until which it counts.
+    /// The neighbors remember it too, so that it outlasts a restart.
+    stalled_stores: BTreeMap<NodeId, Duration>,
     last_timestamp_at: Duration,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
     pub decision_wait: Duration,
@@ -57,6 +62,7 @@ impl FailureDetector {
             last_round_at: now,
             sent_rounds: VecDeque::new(),
             neighbors: BTreeMap::new(),
+            stalled_stores: BTreeMap::new(),
             last_timestamp_at: Duration::ZERO,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
@@ -87,6 +93,9 @@ impl FailureDetector {
 
     /// Returns whether the neighbor's health or suspects changed.
     pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
+        if message.has_stalled_leader {
+            self.handle_stalled_leader(from);
+        }
         let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
         if message.sequence == 0 {
             neighbor.unestablished_session_count += 1;
@@ -110,6 +119,10 @@ impl FailureDetector {
         neighbor.is_disk_full = message.is_disk_full;
         neighbor.unknown_suspects = message.unknown_suspects;
         is_changed
+    }
+
+    pub fn handle_stalled_leader(&mut self, store: NodeId) {
+        self.stalled_stores.insert(store, self.running_time + STALL_PENALTY);
     }
 
     /// Lists the stores that `accuser` suspects and with which this store has no session.
@@ -139,6 +152,7 @@ impl FailureDetector {
         let oldest_time = self.running_time.saturating_sub(self.tuning.leader_timeout);
         while self.sent_rounds.pop_front_if(|(_, sent_at)| *sent_at < oldest_time).is_some() {}
         self.sent_rounds.push_back((round, self.running_time));
+        self.stalled_stores.retain(|_, until| *until > self.running_time);
         // Half the timeout, so that an outage that makes any neighbor suspect itself counts here too.
         let longest_wait = self.sync_wait.max(self.get_placement_wait()).max(elapsed);
         if longest_wait > self.tuning.leader_timeout / 2 {
@@ -180,6 +194,7 @@ impl FailureDetector {
             is_disk_full: self.is_disk_full,
             is_stable: self.running_time - self.stable_since >= self.tuning.leader_timeout,
             neighbors: neighbors.collect(),
+            stalled_stores: self.stalled_stores.keys().copied().collect(),
         }
     }
 }

@@ -31,6 +31,7 @@ use self::session::{RoundSummary, Session};
 use crate::election::Liveness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
 use crate::io::{ControlAction, ControlInput};
+use crate::lifecycle::VacancyRequest;
 use crate::{Counter, Counters, StoreConfig};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,6 +64,7 @@ struct RunningRound {
     is_urgent: bool,
     remaining_report_count: usize,
     sync_wait: Duration,
+    has_stalled_leader: bool,
     counts: StoreReport,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
@@ -79,7 +81,7 @@ pub struct Control {
     placement: PlacementClient,
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
-    needs_vacancy: bool,
+    vacancy_request: VacancyRequest,
     round: u64,
     phase: Phase,
     next_round_at: MonotonicTime,
@@ -116,7 +118,7 @@ impl Control {
             closed_sessions: Vec::new(),
             reporter: Reporter::default(),
             new_collection_point: None,
-            needs_vacancy: false,
+            vacancy_request: VacancyRequest::default(),
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
             placement: PlacementClient::new(&config, now),
@@ -351,14 +353,14 @@ impl Control {
         // Every timestamp up to this one is already on its way to its worker, ahead of this round.
         let round_ts = self.placement.newest_ts;
         let closed_sessions = mem::take(&mut self.closed_sessions);
-        let needs_vacancy = mem::take(&mut self.needs_vacancy);
+        let vacancy_request = mem::take(&mut self.vacancy_request);
         let mut inputs: Vec<_> = (0..self.config.worker_count)
             .map(|_| RoundInput {
                 round_ts,
                 running_time,
                 liveness: Arc::clone(&self.liveness),
                 collection_point: self.new_collection_point.take(),
-                needs_vacancy,
+                vacancy_request: vacancy_request.clone(),
                 closed_sessions: closed_sessions.clone(),
                 sessions: Vec::new(),
             })
@@ -378,6 +380,7 @@ impl Control {
             is_urgent: mem::take(&mut self.is_next_round_urgent),
             remaining_report_count: self.config.worker_count,
             sync_wait: Duration::ZERO,
+            has_stalled_leader: false,
             counts: StoreReport {
                 health: self.liveness.health,
                 is_disk_full: self.liveness.is_disk_full,
@@ -412,7 +415,8 @@ impl Control {
                 session.handle_report(session_report);
             }
         }
-        self.needs_vacancy |= report.needs_vacancy;
+        self.vacancy_request.merge(report.vacancy_request);
+        running.has_stalled_leader |= report.has_stalled_leader;
         running.neighbors.extend(report.neighbors);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
         running.counts.replica_count += report.counts.replica_count;
@@ -431,12 +435,16 @@ impl Control {
 
     fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
         self.detector.set_sync_wait(running.sync_wait);
+        if running.has_stalled_leader {
+            self.detector.handle_stalled_leader(self.config.store);
+        }
         let summary = RoundSummary {
             round: self.round,
             round_ts: running.round_ts,
             is_urgent: running.is_urgent,
             health: self.liveness.health,
             is_disk_full: self.liveness.is_disk_full,
+            has_stalled_leader: running.has_stalled_leader,
             suspects: self.liveness.list_suspects().collect(),
         };
         for (&neighbor, session) in &mut self.sessions {

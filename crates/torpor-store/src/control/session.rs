@@ -19,6 +19,7 @@ pub(super) struct RoundSummary {
     pub is_urgent: bool,
     pub health: Health,
     pub is_disk_full: bool,
+    pub has_stalled_leader: bool,
     pub suspects: Vec<NodeId>,
 }
 
@@ -97,8 +98,11 @@ impl Session {
         }
         let stream = &mut self.stream;
         stream.next_received_sequence += 1;
-        stream.received_deltas.claims.append(&mut message.claims);
-        stream.received_deltas.verdicts.append(&mut message.verdicts);
+        stream.received_deltas.append(Deltas {
+            claims: mem::take(&mut message.claims),
+            verdicts: mem::take(&mut message.verdicts),
+            replica_queries: mem::take(&mut message.replica_queries),
+        });
         stream.received_round =
             Some(RoundAcknowledgement { round: message.round, round_ts: message.round_ts });
         stream.watermarks.received = message.round_ts;
@@ -135,15 +139,17 @@ impl Session {
         for verdict in deltas.verdicts {
             inputs[config.get_worker_index(verdict.region)].deltas.verdicts.push(verdict);
         }
+        for query in deltas.replica_queries {
+            inputs[config.get_worker_index(query.region)].deltas.replica_queries.push(query);
+        }
         inputs
     }
 
-    pub fn handle_report(&mut self, mut report: SessionReport) {
+    pub fn handle_report(&mut self, report: SessionReport) {
         if self.stream.is_new {
             return;
         }
-        self.stream.outgoing_deltas.claims.append(&mut report.deltas.claims);
-        self.stream.outgoing_deltas.verdicts.append(&mut report.deltas.verdicts);
+        self.stream.outgoing_deltas.append(report.deltas);
         self.stream.has_unsent_claims |= report.has_unsent_claims;
     }
 
@@ -167,10 +173,12 @@ impl Session {
             is_synchronized: !mem::take(&mut stream.has_unsent_claims) && !stream.is_new,
             acknowledged: stream.examined_round,
             verdicts: deltas.verdicts,
+            replica_queries: deltas.replica_queries,
             is_urgent: summary.is_urgent,
             is_needed: self.is_needed_locally,
             health: summary.health,
             is_disk_full: summary.is_disk_full,
+            has_stalled_leader: summary.has_stalled_leader,
             suspects: summary.suspects.clone(),
             unknown_suspects,
         }

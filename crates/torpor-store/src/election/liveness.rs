@@ -26,6 +26,8 @@ pub(crate) struct Liveness {
     pub is_stable: bool,
     /// `None` for a neighbor that does not answer.
     pub neighbors: BTreeMap<NodeId, Option<NeighborLiveness>>,
+    /// The stores, this one included, on which a leader has recently been unable to commit.
+    pub stalled_stores: Vec<NodeId>,
 }
 
 impl Liveness {
@@ -54,6 +56,11 @@ impl Liveness {
         self.find_answering(store).is_none_or(|neighbor| neighbor.health != Health::Healthy)
     }
 
+    /// Returns whether leadership should stay away from `store`.
+    pub fn is_unfit_to_lead(&self, store: NodeId) -> bool {
+        self.is_suspected(store) || self.stalled_stores.contains(&store)
+    }
+
     pub fn list_suspects(&self) -> impl Iterator<Item = NodeId> {
         self.neighbors.keys().copied().filter(|neighbor| self.is_suspected(*neighbor))
     }
@@ -69,22 +76,16 @@ impl Liveness {
         2 * accuser_count > region.voters.len()
     }
 
-    /// Returns whether this store's follower of `region` should campaign. `claimant` is the store
-    /// whose claim it holds.
-    pub fn needs_election(&self, region: &RegionDescriptor, claimant: Option<NodeId>) -> bool {
-        // An outage of the timestamp service makes every store suspect itself. Electing another
-        // store that has no timestamps would gain nothing.
-        let has_failed = |store| {
-            (self.is_stable || !self.can_replicate_to(store))
-                && self.is_suspected_by_majority(region, store)
-        };
-        match claimant {
-            Some(leader) => has_failed(leader),
-            None => region.voters.iter().filter(|voter| voter.store != self.store).all(|voter| {
-                self.find_answering(voter.store).is_some_and(|neighbor| neighbor.is_synchronized)
-                    || has_failed(voter.store)
-            }),
-        }
+    /// An outage of the timestamp service makes every store suspect itself. Electing another store
+    /// that has no timestamps would gain nothing.
+    pub fn has_failed(&self, region: &RegionDescriptor, store: NodeId) -> bool {
+        (self.is_stable || !self.can_replicate_to(store))
+            && self.is_suspected_by_majority(region, store)
+    }
+
+    /// Returns whether this store has every claim that `store` makes.
+    pub fn is_synchronized(&self, store: NodeId) -> bool {
+        self.find_answering(store).is_some_and(|neighbor| neighbor.is_synchronized)
     }
 
     /// Returns whether another voter of `region` suspects the third, so that they form no majority.
@@ -96,13 +97,14 @@ impl Liveness {
     }
 
     /// Counts the answering voters, other than `claimant`, that may campaign before this store.
-    /// Healthy stores rank first, and among them the preferred leader. A hash breaks ties, which
-    /// spreads a failed store's regions evenly.
+    /// Healthy stores rank first, then those without a stalled leader, then the preferred leader. A
+    /// hash breaks ties, which spreads a failed store's regions evenly.
     pub fn get_rank(&self, region: &RegionDescriptor, claimant: Option<NodeId>) -> u32 {
         let get_order = |store: NodeId| {
             let seed = region.id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(store.0);
             let hash = (seed ^ (seed >> 31)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            (self.is_suspected(store), store != region.voters[0].store, hash, store)
+            let has_stalled = self.stalled_stores.contains(&store);
+            (self.is_suspected(store), has_stalled, store != region.voters[0].store, hash, store)
         };
         let rivals = region.voters.iter().map(|voter| voter.store);
         let rivals =
@@ -112,11 +114,8 @@ impl Liveness {
 
     /// Lists the neighbors whose shared regions may need an election now and did not in `previous`.
     pub fn list_affected_neighbors(&self, previous: &Self) -> impl Iterator<Item = NodeId> {
-        let is_synchronized = |liveness: &Self, store| {
-            liveness.find_answering(store).is_some_and(|neighbor| neighbor.is_synchronized)
-        };
         self.neighbors.keys().copied().filter(move |&store| {
-            if is_synchronized(self, store) && !is_synchronized(previous, store) {
+            if self.is_synchronized(store) && !previous.is_synchronized(store) {
                 return true;
             }
             // No majority suspects a store that this one does not suspect: a store that suspects

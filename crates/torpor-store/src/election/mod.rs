@@ -3,13 +3,16 @@
 
 mod liveness;
 mod queue;
+mod replica_query;
+mod stall;
 
 use std::time::Duration;
 
 use rand::Rng;
-use torpor_proto::ReplicaId;
 use torpor_proto::check::Health;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::region::Peer;
+use torpor_proto::{MonotonicTime, NodeId, ReplicaId};
 
 pub(crate) use self::liveness::{Liveness, NeighborLiveness};
 pub(crate) use self::queue::CampaignQueue;
@@ -18,15 +21,28 @@ use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
 impl Replica {
+    fn may_campaign(&self) -> bool {
+        !self.is_leader() && self.state.descriptor.can_lead(self.id)
+    }
+
+    fn list_other_voters(&self) -> impl Iterator<Item = Peer> {
+        self.state.descriptor.voters.iter().copied().filter(|voter| voter.replica != self.id)
+    }
+
+    /// Without a claim, each other voter's store must have failed or satisfy `is_without_claim`.
+    fn lacks_leader(&self, context: &Context, is_without_claim: impl Fn(NodeId) -> bool) -> bool {
+        let (descriptor, liveness) = (&self.state.descriptor, &context.liveness);
+        match self.get_claimant() {
+            _ if !self.may_campaign() => false,
+            leader if descriptor.is_joint() => leader.is_none_or(|it| liveness.is_suspected(it)),
+            Some(leader) => liveness.has_failed(descriptor, leader),
+            None => (self.list_other_voters())
+                .all(|it| is_without_claim(it.store) || liveness.has_failed(descriptor, it.store)),
+        }
+    }
+
     fn needs_election(&self, context: &Context) -> bool {
-        let (descriptor, claimant) = (&self.state.descriptor, self.get_claimant());
-        if self.is_leader() || !descriptor.can_lead(self.id) {
-            return false;
-        }
-        if descriptor.is_joint() {
-            return claimant.is_none_or(|leader| context.liveness.is_suspected(leader));
-        }
-        context.liveness.needs_election(descriptor, claimant)
+        self.lacks_leader(context, |store| context.liveness.is_synchronized(store))
     }
 
     /// Zero for a voter after a failed election, or else a candidate on a slow link could restart
@@ -56,8 +72,13 @@ impl Replica {
         if self.is_in_doubt(context) {
             context.doubts.add(region, context.now);
         }
-        if self.needs_election(context) && !context.campaigns.is_scheduled(region) {
+        if context.campaigns.is_scheduled(region) {
+            return;
+        }
+        if self.needs_election(context) {
             context.campaigns.schedule(region, context.now + self.get_rank_delay(context));
+        } else {
+            self.query_other_replica(context);
         }
     }
 
@@ -68,11 +89,24 @@ impl Replica {
         context.doubts.add(self.get_region_id(), context.now);
     }
 
+    /// The timer was started for a reason, so a session that has been reset since does not cancel the
+    /// campaign. Otherwise a link that keeps resetting would prevent every election.
+    ///
     /// A timer that is not restarted here is started again by a change of claim or of liveness.
     pub(crate) fn handle_campaign_timeout(&mut self, context: &mut Context) {
-        if self.needs_election(context) {
+        if self.take_missing_voter_report()
+            || self.lacks_leader(context, |store| context.liveness.is_answering(store))
+        {
             self.campaign(context);
+        } else {
+            self.query_other_replica(context);
         }
+    }
+
+    /// Such a replica would lose, and force the others to campaign, which restarts its catch-up.
+    fn is_catching_up(&self, context: &Context) -> bool {
+        context.pulls.contains(self.get_region_id())
+            && self.get_claimant().is_some_and(|leader| context.liveness.can_replicate_to(leader))
     }
 
     fn campaign(&mut self, context: &mut Context) {
@@ -80,10 +114,7 @@ impl Replica {
         let duration = context.config.tuning.election_duration;
         let retry_delay = self.get_election_timeout(context);
         context.campaigns.schedule(region, context.now + retry_delay);
-        let is_abstaining =
-            self.get_awake().is_some_and(|awake| context.now < awake.abstains_until)
-                && !context.liveness.is_local_voter_needed(&self.state.descriptor);
-        if is_abstaining || context.liveness.health == Health::DiskStalled {
+        if context.liveness.health == Health::DiskStalled || self.is_catching_up(context) {
             return;
         }
         context.counters.increment(Counter::Campaigns);
@@ -91,35 +122,11 @@ impl Replica {
         self.update_group(context, |group| group.campaign());
     }
 
-    /// Once a round. A leader that commits nothing although a follower could acknowledge has a fault
-    /// that the checks do not show. So may one that hears neither follower, since they may still
-    /// hear it. It steps down, and leaves the election to them.
-    pub(crate) fn check_commit_progress(&mut self, context: &mut Context) {
-        let mut links = self.get_links().iter();
-        let can_commit = context.liveness.health != Health::DiskStalled
-            && links.any(|link| context.liveness.can_replicate_to(link.peer.store));
-        let may_step_down =
-            self.is_leader() && (can_commit || !self.has_answering_majority(context));
-        let Activity::Awake(awake) = &mut self.activity else { return };
-        let commit_index = awake.group.get_commit().index;
-        let is_waiting = may_step_down && commit_index < awake.group.get_last_index();
-        if !is_waiting || awake.commit_progress.0 != commit_index {
-            awake.commit_progress = (commit_index, context.running_time);
-        }
-        // By then a follower with a stalled disk has said so.
-        let timeout = context.config.tuning.leader_timeout + context.get_rounds(4);
-        if context.running_time - awake.commit_progress.1 > timeout {
-            context.counters.increment(Counter::StalledLeaders);
-            awake.abstains_until = context.now + timeout;
-            self.update_group(context, |group| group.step_down());
-            self.postpone_campaign(timeout, context);
-        }
-    }
-
     /// A voter has just been created, and its vote may be the one that the region lacks.
     pub(crate) fn expedite_campaign(&self, context: &mut Context) {
-        if self.needs_election(context) {
-            context.campaigns.schedule(self.get_region_id(), context.now);
+        let has_missing_voter = self.get_awake().is_some_and(|awake| awake.has_missing_voter);
+        if self.needs_election(context) || (has_missing_voter && self.may_campaign()) {
+            context.campaigns.schedule(self.get_region_id(), MonotonicTime::default());
         }
     }
 
@@ -168,6 +175,11 @@ impl Replica {
         if awake.group.is_log_up_to_date(last) {
             // Only once: a candidate that never gets further must not hold the others back.
             if std::mem::replace(&mut awake.postponed_term, term) != term {
+                self.postpone_campaign(context.config.tuning.election_duration, context);
+            }
+        } else if self.should_yield_election(context) {
+            // The candidate may still get the third vote.
+            if !context.campaigns.is_scheduled(self.get_region_id()) {
                 self.postpone_campaign(context.config.tuning.election_duration, context);
             }
         } else {

@@ -35,6 +35,9 @@ impl Worker {
                 replica.handle_verdict(neighbor, verdict, context);
             });
         }
+        for query in input.deltas.replica_queries {
+            self.handle_replica_query(neighbor, query);
+        }
         self.context.sessions.set_watermarks(neighbor, input.watermarks);
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use torpor_proto::check::{Claim, ClaimUpdate, Verdict};
+use torpor_proto::check::{Claim, ClaimUpdate, ReplicaQuery, Verdict};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId};
 
@@ -114,6 +114,12 @@ impl SessionViews {
         }
     }
 
+    pub fn send_replica_query(&mut self, neighbor: NodeId, query: ReplicaQuery) {
+        if let Some(outgoing) = self.get_outgoing(neighbor) {
+            outgoing.replica_queries.push(query);
+        }
+    }
+
     /// Returns up to `limit` regions per session whose claims may not have been sent.
     pub(super) fn take_unsent_regions(&mut self, limit: usize) -> Vec<(NodeId, RegionId)> {
         self.take_regions(limit, |view| &mut view.first_unsent_region)
@@ -173,9 +179,11 @@ impl SessionViews {
     /// A neighbor is trusted once it has not been suspected for `probation`.
     pub fn update_trust(&mut self, liveness: &Liveness, elapsed: Duration, probation: Duration) {
         for (&neighbor, view) in &mut self.0 {
-            let is_suspected = liveness.is_suspected(neighbor);
-            view.probation =
-                if is_suspected { probation } else { view.probation.saturating_sub(elapsed) };
+            view.probation = match liveness.is_suspected(neighbor) {
+                true => probation,
+                false if liveness.is_unfit_to_lead(neighbor) => view.probation.max(elapsed),
+                false => view.probation.saturating_sub(elapsed),
+            };
         }
     }
 
@@ -203,8 +211,11 @@ impl SessionViews {
         let reports = self.0.iter_mut().filter_map(|(&neighbor, view)| {
             let deltas = mem::take(&mut view.outgoing);
             let has_unsent_claims = view.first_unsent_region.is_some();
-            (has_unsent_claims || !deltas.claims.is_empty() || !deltas.verdicts.is_empty())
-                .then_some(SessionReport { neighbor, deltas, has_unsent_claims })
+            (has_unsent_claims || !deltas.is_empty()).then_some(SessionReport {
+                neighbor,
+                deltas,
+                has_unsent_claims,
+            })
         });
         reports.collect()
     }

@@ -33,6 +33,8 @@ const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 /// The most offers that one worker keeps until their ranges are vacant.
 const MAX_BLOCKED_OFFERS: usize = 256;
+/// After this many rounds, an offer that a majority needs displaces an outdated holder of its range.
+const URGENT_VACANCY_ROUNDS: u32 = 3;
 
 pub(crate) struct Offer {
     pub source: Peer,
@@ -44,12 +46,13 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
-    /// Returns whether the recipient is a voter and another voter's store is suspected.
+    /// Returns whether the recipient is a voter, and the two others may be no majority.
     fn is_needed_for_majority(&self, liveness: &Liveness) -> bool {
         let descriptor = &self.state.descriptor;
         let mut other_voters = descriptor.voters.iter().filter(|it| it.replica != self.recipient);
         descriptor.has_voter(self.recipient)
-            && other_voters.any(|voter| liveness.is_suspected(voter.store))
+            && (other_voters.any(|voter| liveness.is_suspected(voter.store))
+                || liveness.is_local_voter_needed(descriptor))
     }
 }
 
@@ -77,6 +80,13 @@ impl Pull {
     }
 }
 
+struct BlockedOffer {
+    offer: Offer,
+    /// When the region's first offer was blocked.
+    blocked_at: MonotonicTime,
+    received_at: MonotonicTime,
+}
+
 struct ChunkRequest {
     id: QueryId,
     sent_at: MonotonicTime,
@@ -87,8 +97,8 @@ struct ChunkRequest {
 pub(crate) struct Pulls {
     pulls: BTreeMap<RegionId, Pull>,
     waiting: VecDeque<RegionId>,
-    /// Offers that wait for a vacant range, each with the time at which it is dropped.
-    blocked_offers: BTreeMap<RegionId, (Offer, MonotonicTime)>,
+    /// Offers that wait for a vacant range.
+    blocked_offers: BTreeMap<RegionId, BlockedOffer>,
     in_flight_count: usize,
     /// The bytes received beyond the rate limit. No chunk is requested while it is positive.
     byte_debt: i64,
@@ -116,7 +126,10 @@ impl Replica {
     }
 
     /// A replica that does not lead offers too: it may need the missing replica's vote.
-    pub(crate) fn handle_replica_missing(&self, from: Peer, context: &mut Context) {
+    pub(crate) fn handle_replica_missing(&mut self, from: Peer, context: &mut Context) {
+        if self.state.descriptor.has_voter(from.replica) {
+            self.handle_missing_voter(context);
+        }
         if self.state.descriptor.find_store(from.replica).is_some() {
             context.counters.increment(Counter::RegionMessages);
             context.send(from.store, self.address_message(from, self.make_snapshot_offer()));
@@ -193,7 +206,7 @@ impl Worker {
             self.abandon_pull(region);
         }
         let Some(replica) = self.replicas.get_mut(&region) else {
-            return self.start_creation(offer, self.get_offer_expiry());
+            return self.start_creation(offer);
         };
         let Some(term) = offer.leader_term.filter(|term| *term >= replica.get_term()) else {
             return;
@@ -204,7 +217,7 @@ impl Worker {
         if is_ahead && !replica.state.descriptor.range.contains_range(&offer.state.descriptor.range)
         {
             // The replica missed a merge, and `since` says nothing about the absorbed range.
-            self.discard_replica(&offer);
+            self.discard_outdated_replica(&offer);
         } else if is_ahead && offer.state.summary.newest_commit_ts > since {
             self.start_pull(offer, Some(since));
         } else {
@@ -217,24 +230,36 @@ impl Worker {
         let region = offer.state.descriptor.id;
         let timeout_doublings = self.context.pulls.pulls[&region].timeout_doublings;
         self.abandon_pull(region);
-        self.start_creation(offer, self.get_offer_expiry());
+        self.start_creation(offer);
         if let Some(pull) = self.context.pulls.pulls.get_mut(&region) {
             pull.timeout_doublings = timeout_doublings;
         }
     }
 
-    /// By then a source that still runs has repeated its offer.
-    fn get_offer_expiry(&self) -> MonotonicTime {
-        self.context.now + 2 * self.context.config.tuning.leader_timeout
+    fn start_creation(&mut self, offer: Offer) {
+        let received_at = self.context.now;
+        let previous = self.context.pulls.blocked_offers.get(&offer.state.descriptor.id);
+        let blocked_at = previous.map_or(received_at, |previous| previous.blocked_at);
+        self.try_creation(BlockedOffer { offer, blocked_at, received_at });
     }
 
-    /// If the range is not vacant, it tries again in every round until `expiry`.
-    fn start_creation(&mut self, offer: Offer, expiry: MonotonicTime) {
+    /// If the range is not vacant, it tries again in every round.
+    fn try_creation(&mut self, blocked: BlockedOffer) {
+        let BlockedOffer { offer, blocked_at, received_at } = blocked;
         let (context, descriptor) = (&mut self.context, &offer.state.descriptor);
         let tombstone = self.tombstones.get(&descriptor.id);
-        if tombstone.is_some_and(|tombstone| !tombstone.admits(offer.recipient, offer.applied))
-            || (context.liveness.is_disk_full && !offer.is_needed_for_majority(&context.liveness))
-        {
+        if let Some(tombstone) = tombstone.filter(|it| !it.admits(offer.recipient, offer.applied)) {
+            // The source has the floor's entry if it helped to commit it, but may not know that.
+            if let Tombstone::Discarded { floor, is_floor_committed: true, .. } = *tombstone {
+                let (region, from, to) = (descriptor.id, offer.recipient, offer.source.replica);
+                let body = RegionBody::CommitNotice(floor);
+                context.counters.increment(Counter::RegionMessages);
+                context.send(offer.source.store, RegionMessage { region, from, to, body });
+            }
+            return;
+        }
+        let is_urgent = offer.is_needed_for_majority(&context.liveness);
+        if context.liveness.is_disk_full && !is_urgent {
             return;
         }
         if context.coverage.try_add_exclusive(&descriptor.range) {
@@ -245,28 +270,36 @@ impl Worker {
             context.release(&descriptor.range);
         }
         context.counters.increment(Counter::SnapshotsBlocked);
-        context.needs_vacancy = true;
+        context.vacancy_request.is_needed = true;
+        // The holder's own leader gets some time to update it, which keeps its data.
+        if is_urgent && context.now - blocked_at >= context.get_rounds(URGENT_VACANCY_ROUNDS) {
+            let (epoch, range) = (descriptor.epoch, descriptor.range.clone());
+            context.vacancy_request.add_urgent_region(descriptor.id, epoch, range);
+        }
         if context.pulls.blocked_offers.len() < MAX_BLOCKED_OFFERS {
-            context.pulls.blocked_offers.insert(descriptor.id, (offer, expiry));
+            let blocked = BlockedOffer { offer, blocked_at, received_at };
+            context.pulls.blocked_offers.insert(blocked.offer.state.descriptor.id, blocked);
         }
     }
 
     /// To the protocol, a retried offer is a delayed message.
     fn retry_blocked_offers(&mut self) {
-        for (region, (offer, expiry)) in std::mem::take(&mut self.context.pulls.blocked_offers) {
+        // By then a source that still runs has repeated its offer.
+        let lifetime = 2 * self.context.config.tuning.leader_timeout;
+        for (region, blocked) in std::mem::take(&mut self.context.pulls.blocked_offers) {
             let is_missing =
                 !self.replicas.contains_key(&region) && !self.context.pulls.contains(region);
             if is_missing
-                && self.context.now < expiry
-                && self.context.liveness.can_replicate_to(offer.source.store)
+                && self.context.now - blocked.received_at < lifetime
+                && self.context.liveness.can_replicate_to(blocked.offer.source.store)
             {
-                self.start_creation(offer, expiry);
+                self.try_creation(blocked);
             }
         }
     }
 
     /// Drops a replica that `offer` cannot update in place. A later offer creates it again.
-    fn discard_replica(&mut self, offer: &Offer) {
+    fn discard_outdated_replica(&mut self, offer: &Offer) {
         let region = offer.state.descriptor.id;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
         // The log has overtaken the pull, and an older state says nothing about a merge in progress.
@@ -282,12 +315,7 @@ impl Worker {
         {
             return self.abandon_pull(region);
         }
-        let last = replica.wake(&mut self.context).group.get_last_position();
-        let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
-        let (replica, hard_state) = (replica.id, replica.get_hard_state());
-        self.context.counters.increment(Counter::ReplicasDiscarded);
-        self.context.needs_vacancy = true;
-        self.replace_with_tombstone(region, Tombstone::Discarded { replica, hard_state, floor });
+        self.discard_replica(region, Some(offer.applied));
     }
 
     fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
@@ -349,7 +377,7 @@ impl Worker {
         if pull.since.is_some_and(|since| since < collection_point.history_ts.min(newest_delete_ts))
         {
             let pull = context.pulls.pulls.remove(&region).expect("the pull was just found");
-            return self.discard_replica(&pull.offer);
+            return self.discard_outdated_replica(&pull.offer);
         }
         // Likewise this engine may have collected a deletion whose older version is in the chunk.
         if context.engine.get_collection_point().history_ts > request.collection_point.history_ts {

@@ -45,7 +45,12 @@ pub(crate) enum Tombstone {
     Removed(ReplicaId),
     /// The replica is still a member, but had to drop its data and log. It returns with its vote, and
     /// only from a snapshot at `floor` or later, which covers every entry that it acknowledged.
-    Discarded { replica: ReplicaId, hard_state: HardState, floor: LogPosition },
+    Discarded {
+        replica: ReplicaId,
+        hard_state: HardState,
+        floor: LogPosition,
+        is_floor_committed: bool,
+    },
 }
 
 impl Tombstone {

@@ -96,7 +96,7 @@ impl Replica {
             commit_progress: (applied_index, context.running_time),
             postponed_term: Term(0),
             withheld_term: Term(0),
-            abstains_until: context.now,
+            has_missing_voter: false,
             deferred_transfer: None,
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),

@@ -82,8 +82,8 @@ pub(crate) struct Awake {
     pub postponed_term: Term,
     /// The term in which this replica has withheld its pre-vote from a simultaneous candidate.
     pub withheld_term: Term,
-    /// It does not campaign before this time.
-    pub abstains_until: MonotonicTime,
+    /// Since the latest campaign, another voter has said that it lacks a current replica.
+    pub has_missing_voter: bool,
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     pub barriers: Barriers,

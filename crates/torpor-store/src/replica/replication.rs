@@ -34,12 +34,6 @@ impl Replica {
         {
             return;
         }
-        // A leader that stepped down because it could not commit does not take the region back yet.
-        let is_abstaining =
-            self.get_awake().is_some_and(|awake| context.now < awake.abstains_until);
-        if message.body == RaftBody::TimeoutNow && is_abstaining {
-            return;
-        }
         if self.find_replica(from.replica).is_none() {
             self.wake(context).unknown_peer = Some(from);
         }
@@ -86,7 +80,12 @@ impl Replica {
             self.win_election(context);
         } else if leader.is_some() {
             context.campaigns.finish_campaign(region);
-            self.await_claim(context.config.tuning.leader_timeout, context);
+            // A delayed append from a failed leader does not postpone its replacement.
+            let store = leader.and_then(|leader| self.find_replica(leader)).map(|peer| peer.store);
+            let is_silent = store.is_some_and(|store| !context.liveness.is_answering(store));
+            if !(is_silent && term == previous.0 && context.campaigns.is_scheduled(region)) {
+                self.await_claim(context.config.tuning.leader_timeout, context);
+            }
         } else if term > previous.0 {
             self.await_claim(self.get_election_timeout(context), context);
         }
@@ -130,6 +129,16 @@ impl Replica {
         {
             awake.group.observe_commit(commit);
             awake.touch(self.state.descriptor.id, context);
+        }
+    }
+
+    /// A candidate that learns of a commit can offer a newer snapshot to a voter that refused one.
+    pub fn handle_commit_notice(&mut self, commit: LogPosition, context: &mut Context) {
+        let get_commit = |replica: &Self| replica.get_awake().map(|it| it.group.get_commit());
+        let previous_commit = get_commit(self);
+        self.observe_commit(commit, context);
+        if get_commit(self) != previous_commit {
+            self.expedite_campaign(context);
         }
     }
 

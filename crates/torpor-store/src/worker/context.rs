@@ -20,7 +20,7 @@ use crate::feed::Feeds;
 use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::leader_check::SessionViews;
-use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls};
+use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls, VacancyRequest};
 use crate::read::{PendingReads, ReadId};
 use crate::task::{Job, Task};
 use crate::{Counters, StoreConfig};
@@ -99,8 +99,10 @@ pub(crate) struct Context {
     pub engine_batch: WriteBatch,
     pub actions: Vec<WorkerAction>,
     pub needs_extra_round: bool,
-    /// A snapshot has been blocked by a holder of its range since the previous round.
-    pub needs_vacancy: bool,
+    /// Since the previous round.
+    pub vacancy_request: VacancyRequest,
+    /// Since the previous round.
+    pub has_stalled_leader: bool,
     pub region_reports: Vec<RegionReport>,
     decision_requests: Vec<(Asker, DecisionRequest)>,
     last_query_sequence: u64,
@@ -137,7 +139,8 @@ impl Context {
             doubts: Doubts::default(),
             leader_return_budget: 0.0,
             removed_regions: Vec::new(),
-            needs_vacancy: false,
+            vacancy_request: VacancyRequest::default(),
+            has_stalled_leader: false,
             region_reports: Vec::new(),
             awake_regions: BTreeSet::new(),
             touched_regions: Vec::new(),

@@ -29,6 +29,9 @@ impl Worker {
     pub fn describe_liveness(&self) -> String {
         let liveness = &self.context.liveness;
         let mut text = format!("{:?} stable={}", liveness.health, liveness.is_stable);
+        if !liveness.stalled_stores.is_empty() {
+            _ = write!(text, " stalled={:?}", liveness.stalled_stores);
+        }
         for (store, neighbor) in &liveness.neighbors {
             _ = match neighbor {
                 None => write!(text, " n{store}:silent"),

@@ -168,7 +168,7 @@ impl Replica {
     fn handle_message(&mut self, from: Peer, body: RegionBody, context: &mut Context) {
         match body {
             RegionBody::Raft(message) => self.handle_raft_message(from, message, context),
-            RegionBody::CommitNotice(commit) => self.observe_commit(commit, context),
+            RegionBody::CommitNotice(commit) => self.handle_commit_notice(commit, context),
             RegionBody::ReadIndexRequest { id, term, scope } => {
                 self.handle_read_index_request(from, id, term, scope, context);
             }

@@ -39,10 +39,7 @@ impl Worker {
         if let Some(collection_point) = round.collection_point {
             self.context.engine.raise_collection_point(collection_point);
         }
-        if round.needs_vacancy {
-            self.context.checkpoints.expedite_deletion(self.context.now);
-            self.context.doubts.expedite(self.context.now);
-        }
+        self.handle_vacancy_request(&round.vacancy_request);
         self.wake_leaders_with_work(elapsed);
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();
@@ -58,7 +55,8 @@ impl Worker {
             counts,
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
-            needs_vacancy: mem::take(&mut self.context.needs_vacancy),
+            vacancy_request: mem::take(&mut self.context.vacancy_request),
+            has_stalled_leader: mem::take(&mut self.context.has_stalled_leader),
         };
         self.context.send_to_control(ControlEvent::RoundFinished(report));
     }
@@ -112,8 +110,8 @@ impl Worker {
             replica.check_commit_progress(context);
             replica.run_barrier(context);
             replica.check_pipeline(context);
-            replica.check_replication(is_log_full, context);
             replica.check_changes(context);
+            replica.check_replication(is_log_full, context);
             replica.trim_recent_writes(recent_write_load, context);
             replica.try_hibernate(context);
             if let Some(awake) = replica.get_awake() {

@@ -1,0 +1,83 @@
+//! Frees a range for a snapshot that waits for it.
+
+use torpor_proto::{Epoch, KeyRange, RegionId, codec};
+
+use crate::region::Command;
+use crate::replica::Replica;
+use crate::worker::Worker;
+
+/// The most ranges that one round clears. Each costs a pass over the replicas in doubt.
+const MAX_URGENT_RANGES: usize = 16;
+
+/// From the workers with blocked snapshots to all workers, by way of the next round.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct VacancyRequest {
+    pub is_needed: bool,
+    /// The blocked regions that have no majority without this store.
+    urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
+}
+
+impl VacancyRequest {
+    pub fn add_urgent_region(&mut self, region: RegionId, epoch: Epoch, range: KeyRange) {
+        self.urgent_regions.push((region, epoch, range));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.is_needed |= other.is_needed;
+        self.urgent_regions.extend(other.urgent_regions);
+        self.urgent_regions.truncate(MAX_URGENT_RANGES);
+    }
+}
+
+impl Replica {
+    fn has_unapplied_change(&self) -> bool {
+        let entries = self.get_awake().map(|awake| awake.group.get_unapplied_append().entries);
+        entries.iter().flatten().any(|entry| {
+            matches!(
+                codec::decode_shared::<(Epoch, Command)>(&entry.data),
+                Ok((_, Command::Admin(_)))
+            )
+        })
+    }
+}
+
+impl Worker {
+    pub(crate) fn handle_vacancy_request(&mut self, request: &VacancyRequest) {
+        if !request.is_needed {
+            return;
+        }
+        for (region, epoch, range) in &request.urgent_regions {
+            for holder in self.list_outdated_holders(*region, *epoch, range) {
+                self.discard_replica(holder, None);
+            }
+        }
+        self.context.checkpoints.expedite_deletion(self.context.now);
+        self.context.doubts.expedite(self.context.now);
+    }
+
+    /// Lists the replicas that still hold a part of `range`, and have no leader to tell them of the
+    /// split that took it away.
+    ///
+    /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
+    /// its log lacks that entry, the two other voters committed it, and both have everything before
+    /// it. So dropping the holder leaves every acknowledged write on a majority.
+    fn list_outdated_holders(
+        &self,
+        region: RegionId,
+        epoch: Epoch,
+        range: &KeyRange,
+    ) -> Vec<RegionId> {
+        let is_outdated = |holder: &RegionId| {
+            self.replicas.get(holder).is_some_and(|replica| {
+                let descriptor = &replica.state.descriptor;
+                descriptor.id != region
+                    && descriptor.epoch < epoch
+                    && descriptor.range.intersect(range).is_some()
+                    && replica.state.merge.is_none()
+                    && replica.is_in_doubt(&self.context)
+                    && !replica.has_unapplied_change()
+            })
+        };
+        self.context.doubts.list_regions_from(RegionId::default()).filter(is_outdated).collect()
+    }
+}
