@@ -43,6 +43,10 @@ pub enum Error {
     /// The request was refused before it had any effect.
     #[error("{0}")]
     PermissionDenied(String),
+    /// The request has waited for a lock, with no effect, and should be sent again at once. The reply
+    /// keeps the caller from taking the wait for a silent node.
+    #[error("another transaction holds a lock on a requested key in region {0}")]
+    Locked(RegionId),
 }
 
 /// The stable code of an [`Error`], as users see it.
@@ -67,9 +71,10 @@ impl Error {
         match self {
             Self::Conflict => ErrorCode::Conflict,
             Self::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
-            Self::Unavailable(_) | Self::NotLeader { .. } | Self::StaleRoute(_) => {
-                ErrorCode::Unavailable
-            }
+            Self::Unavailable(_)
+            | Self::NotLeader { .. }
+            | Self::StaleRoute(_)
+            | Self::Locked(_) => ErrorCode::Unavailable,
             Self::Overloaded(_) => ErrorCode::Overloaded,
             Self::DiskFull(_) => ErrorCode::DiskFull,
             Self::Fenced(_) => ErrorCode::Fenced,

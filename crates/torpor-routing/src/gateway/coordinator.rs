@@ -31,6 +31,7 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
 const MAX_PARALLEL_PARTS: usize = 256;
+const WOUNDED: &str = "a conflicting transaction aborted the attempt";
 
 impl<H: Host> Gateway<H> {
     /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
@@ -226,9 +227,26 @@ impl<H: Host> Coordinator<'_, H> {
             )
         };
         let mut retry = Retry::new(deadline);
-        retry.is_overload_final = true;
-        let reply = self.call_leader(&part.range.start, part.route, &mut retry, build_operation);
-        expect_response!(reply.await?, Response::Lock)
+        retry.holds_locks = true;
+        let mut route = part.route;
+        loop {
+            match self.call_leader(&part.range.start, route, &mut retry, build_operation).await {
+                Err(Error::Locked(_)) => {}
+                reply => return expect_response!(reply?, Response::Lock),
+            }
+            // A leader wounds an attempt without telling its coordinator. If the attempt kept its
+            // turn here, it would take the lock only to release it.
+            let query = DecisionRequest { attempt, intent: DecisionIntent::Query };
+            if let Some(Decision::Aborted) = self.gateway.get_host().decide(query).await {
+                return Err(Error::Unavailable(WOUNDED.into()));
+            }
+            let position = Position::At(&part.range.start);
+            let (cached_route, _) =
+                self.gateway.get_router().locate_region(position, deadline).await?;
+            if cached_route.region == route.region {
+                route = cached_route;
+            }
+        }
     }
 
     async fn decide_commit(&mut self, attempt: AttemptId) -> Verdict {
@@ -245,7 +263,7 @@ impl<H: Host> Coordinator<'_, H> {
                     }
                     return Verdict::Committed(commit_ts);
                 }
-                Some(Decision::Aborted) => "a conflicting transaction aborted the attempt",
+                Some(Decision::Aborted) => WOUNDED,
                 Some(Decision::Expired) => {
                     // If an unanswered request committed the attempt, all of its locks have been
                     // resolved. Then the release finds none, and the next attempt finds the record.

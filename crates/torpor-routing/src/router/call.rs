@@ -82,8 +82,17 @@ impl<N: Network> Router<N> {
                 TryResult::Refused(Error::StaleRoute(_)) => {
                     return self.invalidate_route(key, route, retry).await;
                 }
-                TryResult::Refused(error @ Error::Overloaded(_)) if retry.is_overload_final => {
+                TryResult::Refused(error @ Error::Overloaded(_)) if retry.holds_locks => {
                     return Err(error);
+                }
+                TryResult::Refused(error @ Error::Locked(_)) => {
+                    if path.node != route.stores[0] && route.set_leader(path.node) {
+                        self.shared.routes.write().set_leader(key, route.region, path.node);
+                    }
+                    retry.start_pass();
+                    if retry.holds_locks {
+                        return Err(error);
+                    }
                 }
                 TryResult::Refused(Error::Overloaded(_)) => {
                     self.back_off(retry).await?;
@@ -233,6 +242,8 @@ impl<N: Network> Router<N> {
         // A proxy also answers `Unavailable` when it cannot reach the node.
         if is_unavailable && path.proxy.is_some() {
             nodes.get_health(path.node).record_failure(path, send_time, now);
+        } else if matches!(reply, Err(Error::Locked(_))) && path.proxy.is_none() {
+            nodes.get_health(path.node).record_contact(now);
         } else {
             nodes.get_health(path.node).record_reply(path, send_time, now);
         }

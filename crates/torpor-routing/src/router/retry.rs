@@ -22,8 +22,8 @@ pub(crate) struct Retry {
     pub deadline: MonotonicTime,
     /// Whether a try has ended in a way that does not rule out an effect.
     pub may_have_effect: bool,
-    /// Makes `Overloaded` a final error, for a caller that holds locks and so must not wait.
-    pub is_overload_final: bool,
+    /// Returns `Overloaded` and `Locked` to the caller, which must decide whether to wait.
+    pub holds_locks: bool,
     /// A read at a chosen store has looked its route up a second time.
     pub is_route_reloaded: bool,
     backoff_count: u32,
@@ -38,7 +38,7 @@ impl Retry {
         Self {
             deadline,
             may_have_effect: false,
-            is_overload_final: false,
+            holds_locks: false,
             is_route_reloaded: false,
             backoff_count: 0,
             failed_paths: SmallVec::new(),

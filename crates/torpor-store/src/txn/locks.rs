@@ -80,6 +80,15 @@ impl Pipeline {
         }
     }
 
+    /// Answers the requests that have waited for a lock for half a round, so within 1.5 rounds. A
+    /// caller that still wants the lock asks again, and the request of one that has left takes none.
+    pub(super) fn refuse_long_waits(&mut self, region: RegionId, context: &mut Context) {
+        let (now, max_wait) = (context.now, context.get_rounds(1) / 2);
+        for blocked in self.blocked.extract_if(.., |blocked| now - blocked.since >= max_wait) {
+            context.reply(blocked.token, Err(Error::Locked(region)));
+        }
+    }
+
     /// Asks about each lock that has held the resolved timestamp back for more than a round.
     pub(super) fn check_locks(&mut self, region: RegionId, context: &mut Context) {
         let (now, interval) = (context.now, context.get_rounds(3) / 2);
@@ -101,15 +110,27 @@ impl Proposer<'_> {
     /// Returns `proposal` if no lock conflicts with it, and otherwise keeps it until that lock is
     /// resolved. An attempt waits only for older ones and for those that it has wounded, so no cycle
     /// lasts. Other proposals hold no locks, and just wait.
-    pub fn block_on_conflict(&mut self, token: Token, proposal: Proposal) -> Option<Proposal> {
+    pub fn block_on_conflict(
+        &mut self,
+        token: Token,
+        proposal: Proposal,
+        since: MonotonicTime,
+    ) -> Option<Proposal> {
         let attempt = proposal.get_attempt();
         if attempt.is_some_and(|attempt| self.find_lock_index(attempt).is_some()) {
             return Some(proposal);
         }
-        let mut locks = self.pipeline.locks.iter_mut();
-        let Some(holder) = locks.find(|held| proposal.conflicts_with(&held.lock)) else {
+        let mut locks = self.pipeline.locks.iter();
+        let Some(holder_index) = locks.position(|held| proposal.conflicts_with(&held.lock)) else {
             return Some(proposal);
         };
+        // Validation will refuse it whatever the holder does. Until then it would keep its other
+        // locks, and could wound an attempt that can commit.
+        if matches!(&proposal, Proposal::Lock(request) if self.has_conflict(&request.part.read_set))
+        {
+            return Some(proposal);
+        }
+        let holder = &mut self.pipeline.locks[holder_index];
         if attempt.is_some()
             && !holder.is_wounded
             && proposal.get_priority() < holder.get_priority()
@@ -119,7 +140,7 @@ impl Proposer<'_> {
             holder.request_decision(self.descriptor.id, self.context);
         }
         self.context.counters.increment(Counter::LockWaits);
-        let (blocker, since) = (holder.lock.attempt, self.context.now);
+        let blocker = holder.lock.attempt;
         self.pipeline.blocked.push(Blocked { token, proposal, blocker, since });
         None
     }
@@ -195,8 +216,10 @@ impl Proposer<'_> {
         let mut released: Vec<_> =
             self.pipeline.blocked.extract_if(.., |blocked| blocked.blocker == attempt).collect();
         released.sort_by_key(|blocked| blocked.proposal.get_priority());
-        for blocked in released {
-            self.submit(blocked.token, blocked.proposal);
+        for Blocked { token, proposal, since, .. } in released {
+            if let Some(proposal) = self.block_on_conflict(token, proposal, since) {
+                self.submit(token, proposal);
+            }
         }
     }
 }

@@ -218,7 +218,7 @@ impl Replica {
         } else if context.liveness.health == Health::NoTimestamps {
             (pipeline.take_unappended_waiters(), "gets no timestamps")
         } else {
-            (pipeline.take_expired_blocked_waiters(context.now), "timed out waiting for a lock")
+            return pipeline.refuse_long_waits(region, context);
         };
         self.fail_waiters(waiters, cause, context);
     }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
@@ -18,9 +17,6 @@ use crate::io::Token;
 use crate::read::{IndexRequester, hash_key};
 use crate::region::RegionState;
 use crate::worker::Ticket;
-
-/// Longer than a lock can live, so it expires only if the lock's decision cannot be had.
-const BLOCKED_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) enum Waiter {
     /// `response` is sent if the entry is applied.
@@ -196,11 +192,6 @@ impl Pipeline {
             self.keys.remove(entry.list_keys());
         }
         Some(self.waiters.pop_front_if(|(index, _)| *index <= applied_index)?.1)
-    }
-
-    pub(super) fn take_expired_blocked_waiters(&mut self, now: MonotonicTime) -> Vec<Waiter> {
-        let expired = self.blocked.extract_if(.., |blocked| now - blocked.since >= BLOCKED_TIMEOUT);
-        expired.map(|blocked| Waiter::for_failure(blocked.token)).collect()
     }
 
     pub(super) fn take_unappended_waiters(&mut self) -> Vec<Waiter> {

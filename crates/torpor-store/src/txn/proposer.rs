@@ -29,7 +29,9 @@ pub(super) struct Proposer<'a> {
 
 impl Proposer<'_> {
     pub fn submit(&mut self, token: Token, proposal: Proposal) {
-        let Some(proposal) = self.block_on_conflict(token, proposal) else { return };
+        let Some(proposal) = self.block_on_conflict(token, proposal, self.context.now) else {
+            return;
+        };
         let needs_timestamp =
             !matches!(proposal, Proposal::Lock(_)) || !self.pipeline.has_term_timestamp;
         match proposal {
@@ -61,7 +63,9 @@ impl Proposer<'_> {
             Queued::Proposal { token, proposal, .. } => (token, proposal),
             Queued::Read(requester) => return self.wait_for_log(Waiter::Read(requester)),
         };
-        let Some(proposal) = self.block_on_conflict(token, proposal) else { return };
+        let Some(proposal) = self.block_on_conflict(token, proposal, self.context.now) else {
+            return;
+        };
         // The round's barrier has promised that no write at or below `round_ts` follows.
         let is_usable = timestamp > self.context.round_ts.max(self.pipeline.newest_commit_ts);
         match proposal {

@@ -70,7 +70,7 @@ impl Proposer<'_> {
         self.find_unapplied_version(key).or_else(|| self.context.engine.get(key, Timestamp::MAX))
     }
 
-    fn has_conflict(&self, read_set: &ReadSet) -> bool {
+    pub fn has_conflict(&self, read_set: &ReadSet) -> bool {
         self.pipeline.newest_commit_ts > read_set.read_ts
             && read_set.spans.iter().any(|span| {
                 // A deletion below the collection point may be gone, so that counts as a conflict.
