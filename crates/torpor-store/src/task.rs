@@ -12,13 +12,13 @@ use crate::admin::{MeasureJob, MeasureResult};
 use crate::engine::Engine;
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
-use crate::lifecycle::Coverage;
+use crate::lifecycle::{Coverage, Import, ImportResult};
 use crate::read::Lookup;
 use crate::txn::Prefetch;
 
 pub struct Task {
     pub(crate) job: Job,
-    /// While it exists, no data that the task may read is deleted.
+    /// While it exists, no data that the task may read or write is deleted.
     pub(crate) _guard: Arc<()>,
 }
 
@@ -34,6 +34,7 @@ pub(crate) enum Job {
     },
     CatchUp(CatchUp),
     Export(Export),
+    Import(Import),
     Measure(MeasureJob),
     Prefetch(Prefetch),
     /// Deletes the ranges durably, and gives up the hold on them.
@@ -58,6 +59,7 @@ pub struct TaskResult(pub(crate) JobResult);
 #[derive(Debug)]
 pub(crate) enum JobResult {
     CatchUp(CatchUpResult),
+    Import(ImportResult),
     Measure(MeasureResult),
     Prefetched(Prefetch),
     Deleted,
@@ -95,6 +97,7 @@ impl Task {
             }
             Job::Export(export) => return export.run(engine),
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
+            Job::Import(import) => JobResult::Import(import.run(engine)),
             Job::Measure(job) => JobResult::Measure(job.run(engine)),
             Job::Prefetch(prefetch) => {
                 prefetch.run(engine);

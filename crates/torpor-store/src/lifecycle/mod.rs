@@ -7,6 +7,8 @@ mod checkpoint;
 mod coverage;
 mod directory;
 mod disaster;
+mod import;
+mod rate_limit;
 mod snapshot;
 mod vacancy;
 
@@ -19,6 +21,7 @@ use torpor_raft::DurableState;
 pub(crate) use self::checkpoint::Checkpoints;
 pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
+pub(crate) use self::import::{Import, ImportResult};
 use self::snapshot::refuse_pull;
 pub(crate) use self::snapshot::{Offer, Pulls};
 pub(crate) use self::vacancy::VacancyRequest;

@@ -6,7 +6,6 @@
 //! point finds every key that it found before. A follower that missed only an election pulls nothing.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::message::{DataChunk, QueryId, RegionBody, RegionMessage, SnapshotPull};
@@ -16,17 +15,20 @@ use torpor_proto::region::Peer;
 use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, codec};
 use torpor_raft::{HardState, RaftGroup};
 
+use super::import::{Import, ImportResult, ImportedChunk};
+use super::rate_limit::RateLimit;
 use crate::Counter;
 use crate::election::Liveness;
-use crate::engine::WriteBatch;
 use crate::feed::RecentWrites;
 use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
 use crate::replica::{Activity, Replica, get_configuration};
 use crate::task::{Export, Job};
 use crate::worker::{Context, Worker};
 
-/// The most chunks that one worker has requested at once, one per region.
+/// The most chunks that one worker has requested or is importing, one per region.
 const MAX_CHUNKS_IN_FLIGHT: usize = 16;
+/// No commit waits for a learner, so its chunks are small enough not to delay other messages and syncs.
+const MAX_LEARNER_CHUNK_BYTES: usize = 256 << 10;
 /// A chunk is requested again after this many rounds. It is short because the region may have no
 /// majority without this replica, and it doubles for a slow link.
 const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
@@ -62,17 +64,23 @@ struct Pull {
     since: Option<Timestamp>,
     cursor: Bytes,
     started_at: MonotonicTime,
-    /// `None` while the pull waits for its turn.
+    /// `None` while the pull waits for its turn or for `import`.
     request: Option<ChunkRequest>,
+    /// The request whose chunk a task is writing to the engine.
+    import: Option<QueryId>,
     /// Rises with each timeout, and falls with each chunk.
     timeout_doublings: u32,
 }
 
 impl Pull {
+    fn has_received_data(&self) -> bool {
+        !self.cursor.is_empty() || self.import.is_some()
+    }
+
     /// A creation that has received nothing has nothing to lose by a change of its source.
     fn should_change_source(&self, offer: &Offer, liveness: &Liveness) -> bool {
         self.since.is_none()
-            && self.cursor.is_empty()
+            && !self.has_received_data()
             && self.offer.recipient == offer.recipient
             && self.offer.source != offer.source
             && liveness.can_replicate_to(offer.source.store)
@@ -100,8 +108,8 @@ pub(crate) struct Pulls {
     /// Offers that wait for a vacant range.
     blocked_offers: BTreeMap<RegionId, BlockedOffer>,
     in_flight_count: usize,
-    /// The bytes received beyond the rate limit. No chunk is requested while it is positive.
-    byte_debt: i64,
+    /// A request reserves a learner's chunk, and the import settles the difference.
+    rate_limit: RateLimit,
 }
 
 impl Pulls {
@@ -153,8 +161,11 @@ impl Replica {
         {
             return context.send(to.store, self.address_message(to, refuse_pull(&pull)));
         }
-        let (region, byte_limit) =
+        let (region, mut byte_limit) =
             (self.get_region_id(), context.config.tuning.snapshot_chunk_bytes);
+        if !self.state.descriptor.has_voter(to.replica) {
+            byte_limit = byte_limit.min(MAX_LEARNER_CHUNK_BYTES);
+        }
         context.run_task(Job::Export(Export { region, from: self.id, to, pull, byte_limit }));
     }
 
@@ -320,31 +331,40 @@ impl Worker {
 
     fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
         let (region, started_at) = (offer.state.descriptor.id, self.context.now);
+        // A region's majority may need a voter, so it does not queue behind a repair's learners.
+        if offer.state.descriptor.has_voter(offer.recipient) {
+            self.context.pulls.waiting.push_front(region);
+        } else {
+            self.context.pulls.waiting.push_back(region);
+        }
         let pull = Pull {
             offer,
             since,
             cursor: Bytes::new(),
             started_at,
             request: None,
+            import: None,
             timeout_doublings: 0,
         };
         self.context.pulls.pulls.insert(region, pull);
-        self.context.pulls.waiting.push_back(region);
     }
 
     /// A request waits for the log, so a slow disk slows the transfer instead of filling memory.
     pub(crate) fn request_chunks(&mut self) {
         let context = &mut self.context;
+        context.pulls.rate_limit.refill(context.now, &context.config);
         while context.pulls.in_flight_count < MAX_CHUNKS_IN_FLIGHT
-            && context.pulls.byte_debt <= 0
+            && context.pulls.rate_limit.has_capacity()
             && let Some(region) = context.pulls.waiting.pop_front()
         {
             let (id, collection_point) =
                 (context.take_query_id(), context.engine.get_collection_point());
-            let pull = context.pulls.pulls.get_mut(&region).filter(|pull| pull.request.is_none());
+            let is_waiting = |pull: &&mut Pull| pull.request.is_none() && pull.import.is_none();
+            let pull = context.pulls.pulls.get_mut(&region).filter(is_waiting);
             let Some(Pull { offer, since, cursor, request, .. }) = pull else { continue };
             *request = Some(ChunkRequest { id, sent_at: context.now, collection_point });
             context.pulls.in_flight_count += 1;
+            context.pulls.rate_limit.take_bytes(MAX_LEARNER_CHUNK_BYTES);
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
                 applied_index: offer.applied.index,
@@ -371,7 +391,7 @@ impl Worker {
         let Some(pull) = context.pulls.pulls.get_mut(&region) else { return };
         let Some(request) = pull.request.take_if(|request| request.id == id) else { return };
         context.pulls.in_flight_count -= 1;
-        let Some(mut chunk) = chunk else { return self.abandon_pull(region) };
+        let Some(chunk) = chunk else { return self.abandon_pull(region) };
         // The sender may have collected a deletion, and this replica may hold the deleted version.
         let newest_delete_ts = pull.offer.state.summary.newest_delete_ts;
         if pull.since.is_some_and(|since| since < collection_point.history_ts.min(newest_delete_ts))
@@ -379,17 +399,28 @@ impl Worker {
             let pull = context.pulls.pulls.remove(&region).expect("the pull was just found");
             return self.discard_outdated_replica(&pull.offer);
         }
-        // Likewise this engine may have collected a deletion whose older version is in the chunk.
-        if context.engine.get_collection_point().history_ts > request.collection_point.history_ts {
+        pull.import = Some(id);
+        context.pulls.in_flight_count += 1;
+        let requested_point = request.collection_point;
+        let import = Import { region, id, chunk, requested_point, collection_point };
+        context.run_task(Job::Import(import));
+    }
+
+    /// The chunk of an abandoned pull needs no log record: no state will rely on it, and if its range
+    /// was released, the deletion waits for the task.
+    pub(crate) fn handle_import_result(&mut self, result: ImportResult) {
+        let (context, ImportResult { region, id, imported }) = (&mut self.context, result);
+        context.pulls.in_flight_count -= 1;
+        let pull = context.pulls.pulls.get_mut(&region);
+        let Some(pull) = pull.filter(|pull| pull.import == Some(id)) else { return };
+        pull.import = None;
+        let Some(ImportedChunk { log_item, next_cursor }) = imported else {
             return context.pulls.waiting.push_front(region);
-        }
+        };
         context.counters.increment(Counter::SnapshotChunks);
-        context.pulls.byte_debt +=
-            chunk.writes.iter().map(|it| it.count_bytes() as i64).sum::<i64>();
-        let next_cursor = chunk.next_cursor.take();
-        context.engine.raise_collection_point(collection_point);
-        context.engine.write(WriteBatch::from_chunk((*chunk).clone()));
-        context.log.items.push(LogItem::Import { region, chunk, collection_point });
+        context.pulls.rate_limit.return_bytes(MAX_LEARNER_CHUNK_BYTES);
+        context.pulls.rate_limit.take_bytes(log_item.len());
+        context.log.encoded_items.push(log_item);
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
             pull.timeout_doublings = pull.timeout_doublings.saturating_sub(1);
@@ -434,7 +465,7 @@ impl Worker {
         let Some(pull) = context.pulls.pulls.remove(&region) else { return };
         context.pulls.in_flight_count -= usize::from(pull.request.is_some());
         match pull.since {
-            None if pull.cursor.is_empty() => {
+            None if !pull.has_received_data() => {
                 context.coverage.remove(&pull.offer.state.descriptor.range)
             }
             None => context.release(&pull.offer.state.descriptor.range),
@@ -442,14 +473,10 @@ impl Worker {
         }
     }
 
-    /// Once a round: pays off the rate limit, repeats lost requests, and gives up on silent sources.
-    pub(crate) fn check_pulls(&mut self, elapsed: Duration) {
+    /// Once a round: repeats lost requests, and gives up on silent sources.
+    pub(crate) fn check_pulls(&mut self) {
         let context = &mut self.context;
         let (tuning, pulls) = (&context.config.tuning, &mut context.pulls);
-        let rate = tuning.snapshot_bytes_per_second as f64 / context.config.worker_count as f64;
-        let burst_bytes = (rate * tuning.round_interval.as_secs_f64()) as i64;
-        pulls.byte_debt =
-            (pulls.byte_debt - (rate * elapsed.as_secs_f64()) as i64).max(-burst_bytes);
         let mut abandoned = Vec::new();
         for (&region, pull) in &mut pulls.pulls {
             let timeout = (CHUNK_TIMEOUT_ROUNDS << pull.timeout_doublings) * tuning.round_interval;

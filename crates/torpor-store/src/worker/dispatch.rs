@@ -119,6 +119,7 @@ impl Worker {
     pub(super) fn handle_job_result(&mut self, result: JobResult) {
         match result {
             JobResult::CatchUp(result) => self.handle_catch_up_result(result),
+            JobResult::Import(result) => self.handle_import_result(result),
             JobResult::Measure(result) => {
                 self.with_replica(result.region, |replica, context| {
                     replica.handle_measurement(result, context)

@@ -29,6 +29,8 @@ struct UnsyncedRecord {
 #[derive(Default)]
 pub(crate) struct LogWriter {
     pub items: Vec<LogItem>,
+    /// Items that tasks have encoded. They precede `items` in the record.
+    pub encoded_items: Vec<Vec<u8>>,
     pub after_sync: AfterSync,
     last_sequence: u64,
     unsynced: VecDeque<UnsyncedRecord>,
@@ -36,17 +38,33 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     pub fn flush(&mut self, running_time: Duration, actions: &mut Vec<WorkerAction>) {
-        if !self.items.is_empty() || self.after_sync.checkpoint.is_some() {
+        if !self.items.is_empty()
+            || !self.encoded_items.is_empty()
+            || self.after_sync.checkpoint.is_some()
+        {
             self.last_sequence += 1;
             let (sequence, after_sync) = (self.last_sequence, mem::take(&mut self.after_sync));
-            actions.push(WorkerAction::AppendLog { sequence, record: codec::encode(&self.items) });
-            self.items.clear();
+            actions.push(WorkerAction::AppendLog { sequence, record: self.take_record() });
             self.unsynced.push_back(UnsyncedRecord { sequence, running_time, after_sync });
         } else if let Some(newest) = self.unsynced.back_mut() {
             newest.after_sync.actions.append(&mut self.after_sync.actions);
         } else {
             actions.append(&mut self.after_sync.actions);
         }
+    }
+
+    /// Returns the encoding of a `Vec<LogItem>`, which is its length and then its elements.
+    fn take_record(&mut self) -> Vec<u8> {
+        let record = if self.encoded_items.is_empty() {
+            codec::encode(&self.items)
+        } else {
+            let mut parts = vec![codec::encode(&(self.encoded_items.len() + self.items.len()))];
+            parts.append(&mut self.encoded_items);
+            parts.extend(self.items.iter().map(codec::encode));
+            parts.concat()
+        };
+        self.items.clear();
+        record
     }
 
     /// Returns the sequence of the record that takes the items added now.

@@ -46,7 +46,7 @@ impl Worker {
         let counts = self.visit_awake_replicas();
         self.announce_unsent_claims();
         self.check_pending_reads();
-        self.check_pulls(elapsed);
+        self.check_pulls();
         self.check_doubts();
         self.send_feed_frames();
         let report = RoundReport {
