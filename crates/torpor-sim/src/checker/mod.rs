@@ -23,6 +23,7 @@ use torpor_proto::{NodeId, RegionId, Timestamp};
 use crate::config::ClusterConfig;
 use crate::coverage::Coverage;
 use crate::history::{History, ObservedRow};
+use crate::node_set::NodeSet;
 use crate::time::VirtualTime;
 use model::Model;
 
@@ -105,7 +106,13 @@ pub(crate) fn check_history(
         durability::check_durability(history, audit, &model),
         fresh_reads::check_fresh_reads(history, &model),
         resolved_safety::check_resolved_safety(history, &model),
-        resolved_freshness::check_resolved_freshness(history, &model.spans, audit.time, coverage),
+        resolved_freshness::check_resolved_freshness(
+            history,
+            &model.spans,
+            config.get_initial_stores() | NodeSet::MEMBERS,
+            audit.time,
+            coverage,
+        ),
         silence::check_silence(history, config),
         serializability::check_serializability(history, audit, &model),
         feed::check_feeds(config, history, &model),

@@ -30,11 +30,13 @@ const COUNTED_LAGS: [(&str, Duration); 4] = [
 pub(super) fn check_resolved_freshness(
     history: &History,
     spans: &Spans,
+    initial_servers: NodeSet,
     end_time: VirtualTime,
     coverage: &mut Coverage,
 ) -> CheckResult {
     let subscriptions = history.subscriptions.iter().filter(|record| record.is_eager);
-    let stalls = subscriptions.flat_map(|record| collect_stalls(spans, record, end_time));
+    let stalls =
+        subscriptions.flat_map(|record| collect_stalls(spans, record, initial_servers, end_time));
     let stalls: Vec<_> = stalls.collect();
     for (branch, lag) in COUNTED_LAGS {
         let excesses = stalls.iter().filter_map(|stall| stall.find_excess(history, spans, lag));
@@ -64,6 +66,8 @@ pub(super) fn check_resolved_freshness(
 /// A value that a subscription kept until `end_time`.
 struct Stall<'a> {
     subscription: &'a SubscriptionRecord,
+    /// Every consumer knows these from its start.
+    initial_servers: NodeSet,
     /// `None` for the minimum, which any unreachable region of the subscription may hold back.
     span: Option<&'a KeyRange>,
     resolved_ts: Timestamp,
@@ -74,6 +78,7 @@ struct Stall<'a> {
 fn collect_stalls<'a>(
     spans: &'a Spans,
     subscription: &'a SubscriptionRecord,
+    initial_servers: NodeSet,
     end_time: VirtualTime,
 ) -> Vec<Stall<'a>> {
     // One value for each span, and then the minimum.
@@ -99,7 +104,14 @@ fn collect_stalls<'a>(
             if next_ts > resolved_ts {
                 values[index] = (next_ts, end_time);
             }
-            Stall { subscription, span: spans.get(index), resolved_ts, received_time, end_time }
+            Stall {
+                subscription,
+                initial_servers,
+                span: spans.get(index),
+                resolved_ts,
+                received_time,
+                end_time,
+            }
         },
     );
     stalls.filter(|stall| stall.end_time - stall.get_start_time() > COUNTED_LAGS[0].1).collect()
@@ -132,6 +144,9 @@ impl Stall<'_> {
             change_times.chain([stall_start]).filter(|start| *start + max_lag < self.end_time);
         let is_reachable_from = |start: &VirtualTime| {
             let connectivity = history.timeline.get_throughout(*start, *start + max_lag);
+            if !self.can_find_route(history, all_spans, &connectivity) {
+                return false;
+            }
             let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
             let mut owners = subscribed.flat_map(|span| {
                 history.regions.list_owners(&span.start, *start, *start + max_lag)
@@ -142,6 +157,22 @@ impl Stall<'_> {
             })
         };
         starts.filter(is_reachable_from).min()
+    }
+
+    /// A consumer that is cut from every node that it can know of has no way to learn the address of
+    /// a store that joined later, so that store does not reach it.
+    fn can_find_route(
+        &self,
+        history: &History,
+        spans: &Spans,
+        connectivity: &Connectivity,
+    ) -> bool {
+        let (consumer, time) = (self.subscription.node, self.received_time);
+        let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
+        let owners = subscribed.map(|span| history.regions.find_owner(&span.start, time));
+        let is_connected = |node| connectivity.are_connected(node, consumer);
+        self.initial_servers.iter().any(is_connected)
+            || owners.flat_map(|region| &region.voters).any(|voter| is_connected(voter.store))
     }
 }
 

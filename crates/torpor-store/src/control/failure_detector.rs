@@ -4,10 +4,11 @@
 //! store that was paused, or whose worker was stuck, does not blame its neighbors.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use torpor_proto::check::{CheckMessage, Health};
-use torpor_proto::{MonotonicTime, NodeId};
+use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::election::{Liveness, NeighborLiveness};
 use crate::{StoreConfig, Tuning};
@@ -30,6 +31,9 @@ struct Neighbor {
     /// The sessions that began since the last established one.
     unestablished_session_count: u32,
     session_started_at: Duration,
+    round_ts: Timestamp,
+    /// When this store received its first timestamp since the neighbor's `round_ts` last rose.
+    overtaken_at: Option<Duration>,
 }
 
 pub(super) struct FailureDetector {
@@ -44,6 +48,8 @@ pub(super) struct FailureDetector {
     /// The neighbors remember it too, so that it outlasts a restart.
     stalled_stores: BTreeMap<NodeId, Duration>,
     last_timestamp_at: Duration,
+    /// Since the previous round.
+    has_new_timestamp: bool,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
     pub decision_wait: Duration,
     sync_wait: Duration,
@@ -64,6 +70,7 @@ impl FailureDetector {
             neighbors: BTreeMap::new(),
             stalled_stores: BTreeMap::new(),
             last_timestamp_at: Duration::ZERO,
+            has_new_timestamp: false,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
             stable_since: Duration::ZERO,
@@ -83,6 +90,8 @@ impl FailureDetector {
             unknown_suspects: Vec::new(),
             unestablished_session_count: 0,
             session_started_at: self.running_time,
+            round_ts: Timestamp::ZERO,
+            overtaken_at: None,
         };
         self.neighbors.insert(id, neighbor);
     }
@@ -114,6 +123,9 @@ impl FailureDetector {
                 neighbor.answers_until = sent_at + self.tuning.leader_timeout;
             }
         }
+        if message.round_ts > neighbor.round_ts {
+            (neighbor.round_ts, neighbor.overtaken_at) = (message.round_ts, None);
+        }
         let is_changed = neighbor.health != message.health || neighbor.suspects != message.suspects;
         (neighbor.health, neighbor.suspects) = (message.health, message.suspects);
         neighbor.is_disk_full = message.is_disk_full;
@@ -136,6 +148,7 @@ impl FailureDetector {
 
     /// A timestamp is only as fresh as its request, which took `latency`.
     pub fn handle_timestamp(&mut self, latency: Duration) {
+        self.has_new_timestamp = true;
         self.last_timestamp_at =
             self.last_timestamp_at.max(self.running_time.saturating_sub(latency));
     }
@@ -149,6 +162,7 @@ impl FailureDetector {
         let elapsed = now - self.last_round_at;
         self.running_time += elapsed.min(2 * self.tuning.round_interval);
         self.last_round_at = now;
+        self.update_neighbors(elapsed);
         let oldest_time = self.running_time.saturating_sub(self.tuning.leader_timeout);
         while self.sent_rounds.pop_front_if(|(_, sent_at)| *sent_at < oldest_time).is_some() {}
         self.sent_rounds.push_back((round, self.running_time));
@@ -159,6 +173,20 @@ impl FailureDetector {
             self.stable_since = self.running_time;
         }
         self.running_time
+    }
+
+    /// Once a round, which began `elapsed` after the previous one.
+    fn update_neighbors(&mut self, elapsed: Duration) {
+        let has_new_timestamp = mem::take(&mut self.has_new_timestamp);
+        for neighbor in self.neighbors.values_mut() {
+            if has_new_timestamp {
+                neighbor.overtaken_at.get_or_insert(self.running_time);
+            }
+            // An opinion from before this store's pause must not start an election.
+            if elapsed > self.tuning.leader_timeout {
+                (neighbor.suspects, neighbor.unknown_suspects) = Default::default();
+            }
+        }
     }
 
     fn get_placement_wait(&self) -> Duration {
@@ -184,6 +212,9 @@ impl FailureDetector {
                 health: neighbor.health,
                 is_disk_full: neighbor.is_disk_full,
                 is_synchronized: is_synchronized(id),
+                is_starved: (neighbor.overtaken_at).is_some_and(|time| {
+                    self.last_timestamp_at >= time + self.tuning.leader_timeout
+                }),
                 suspects: [&neighbor.suspects[..], &neighbor.unknown_suspects].concat(),
             });
             (id, liveness)

@@ -12,6 +12,8 @@ pub(crate) struct NeighborLiveness {
     pub is_disk_full: bool,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
+    /// The neighbor has had no timestamp during a `leader_timeout` in which this store had several.
+    pub is_starved: bool,
     /// Includes this store's suspects with which the neighbor has no session. It then lacks its
     /// replica of every region on all three stores, and only a campaign makes it pull one.
     pub suspects: Vec<NodeId>,
@@ -77,10 +79,14 @@ impl Liveness {
     }
 
     /// An outage of the timestamp service makes every store suspect itself. Electing another store
-    /// that has no timestamps would gain nothing.
+    /// that has no timestamps would gain nothing, but one with late timestamps is better than none.
     pub fn has_failed(&self, region: &RegionDescriptor, store: NodeId) -> bool {
-        (self.is_stable || !self.can_replicate_to(store))
+        (self.is_stable || !self.can_replicate_to(store) || self.is_starved(store))
             && self.is_suspected_by_majority(region, store)
+    }
+
+    fn is_starved(&self, store: NodeId) -> bool {
+        self.find_answering(store).is_some_and(|neighbor| neighbor.is_starved)
     }
 
     /// Returns whether this store has every claim that `store` makes.
@@ -131,6 +137,7 @@ impl Liveness {
                 && (!previous.is_suspected(store)
                     || self.is_stable != previous.is_stable
                     || self.can_replicate_to(store) != previous.can_replicate_to(store)
+                    || self.is_starved(store) != previous.is_starved(store)
                     || has_new_accuser())
         })
     }

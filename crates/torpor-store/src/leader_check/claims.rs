@@ -113,8 +113,14 @@ impl Replica {
             context.campaigns.finish_campaign(region);
             self.consider_campaign(context);
         }
-        if let Some(indexes) = claim.indexes {
-            self.observe_commit(LogPosition { index: indexes.commit, term: claim.term }, context);
+        self.observe_claimed_commit(context);
+    }
+
+    /// Also runs in every round of an awake follower: its entries can arrive after the claim, which
+    /// is not sent again.
+    pub(crate) fn observe_claimed_commit(&mut self, context: &mut Context) {
+        if let Some(AcceptedClaim { term, indexes: Some(indexes), .. }) = self.get_claim() {
+            self.observe_commit(LogPosition { index: indexes.commit, term }, context);
         }
     }
 

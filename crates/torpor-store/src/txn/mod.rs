@@ -149,6 +149,15 @@ impl Replica {
         if !self.state.has_range_of(epoch) {
             return context.reply(token, Err(Error::StaleRoute(self.get_region_id())));
         }
+        // As in `admit`, a follower must be able to catch up. With none that could take over, the
+        // locks are still released.
+        let liveness = &context.liveness;
+        if self.get_links().iter().any(|link| !liveness.is_suspected(link.peer.store))
+            && liveness.health != Health::Healthy
+        {
+            let error = Error::NotLeader { region: self.get_region_id(), leader: None };
+            return context.reply(token, Err(error));
+        }
         match self.check_leadership(context) {
             Ok(()) => {
                 let mut proposer = self.get_proposer(context).expect("leadership was checked");

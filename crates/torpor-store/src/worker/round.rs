@@ -107,6 +107,7 @@ impl Worker {
         let mut awake_leader_count = 0;
         for region in Vec::from_iter(context.awake_regions.iter().copied()) {
             let replica = self.replicas.get_mut(&region).expect("an awake region has a replica");
+            replica.observe_claimed_commit(context);
             replica.check_commit_progress(context);
             replica.run_barrier(context);
             replica.check_pipeline(context);

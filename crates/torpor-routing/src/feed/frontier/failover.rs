@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torpor_proto::{NodeId, Timestamp};
 
-use super::state::{RouteSample, Slot, SpanId, Tick};
+use super::state::{RouteSample, Slot, SpanId, Stream, Tick};
 use super::{Frontier, MAX_PROGRESS_LAG, PREFERRED_SLOT};
 use crate::route_page::REPLICA_COUNT;
 
@@ -46,6 +46,11 @@ pub(super) struct Advance {
     pub resolved_ts: Timestamp,
 }
 
+fn get_group_stall_ticks(stream: &Stream) -> u32 {
+    let extra_ticks = (stream.count_active_slots() / SLOTS_PER_STALL_TICK) as u32;
+    (STALL_TICKS + extra_ticks).min(MAX_GROUP_STALL_TICKS)
+}
+
 impl Frontier {
     /// Hedges what has stalled. The cost follows the number of groups and of due timers.
     pub fn handle_tick(&mut self, ceiling: Timestamp) {
@@ -55,6 +60,7 @@ impl Frontier {
         }
         self.recent_ceilings.push_back(ceiling);
         self.hedge_stalled_groups();
+        self.hedge_silent_streams();
         if self.tick.count_since(Tick::default()).is_multiple_of(STALL_ROUTE_CHECK_INTERVAL_TICKS) {
             self.check_stalled_routes();
         }
@@ -91,9 +97,26 @@ impl Frontier {
             return self.sample_routes(store);
         }
         let tick = self.tick;
-        let stream = self.get_stream_mut(store);
-        stream.route_sample = RouteSample { tick, ..RouteSample::default() };
-        for id in stream.queued.clone() {
+        self.get_stream_mut(store).route_sample = RouteSample { tick, ..RouteSample::default() };
+        self.hedge_queued_spans(store);
+    }
+
+    /// A poll's timeout can be long, and the spans that wait to be added have no timer of their own.
+    fn hedge_silent_streams(&mut self) {
+        let mut silent_stores = Vec::new();
+        for (store, stream) in self.streams.iter_mut().filter(|(_, stream)| !stream.is_down) {
+            stream.silent_ticks += 1;
+            let stall_ticks = get_group_stall_ticks(stream);
+            if stream.silent_ticks > stall_ticks && stream.silent_ticks.is_multiple_of(stall_ticks)
+            {
+                silent_stores.push(*store);
+            }
+        }
+        silent_stores.into_iter().for_each(|store| self.hedge_queued_spans(store));
+    }
+
+    fn hedge_queued_spans(&mut self, store: NodeId) {
+        for id in self.streams[&store].queued.clone() {
             if !self.spans[id].find_slot(store).is_some_and(|index| self.is_standby(id, index)) {
                 self.hedge_span(id);
             }
@@ -242,8 +265,7 @@ impl Frontier {
     fn hedge_stalled_groups(&mut self) {
         let mut stalled_groups = Vec::new();
         for (store, stream) in &self.streams {
-            let extra_ticks = (stream.count_active_slots() / SLOTS_PER_STALL_TICK) as u32;
-            let stall_ticks = (STALL_TICKS + extra_ticks).min(MAX_GROUP_STALL_TICKS);
+            let stall_ticks = get_group_stall_ticks(stream);
             let stalled = stream.groups.iter().filter(|(_, group)| {
                 !group.is_stalled && self.tick.count_since(group.progress_tick) >= stall_ticks
             });

@@ -243,6 +243,8 @@ pub(super) struct Stream {
     pub removed: Vec<RegionId>,
     /// Set from a failed poll until the next frame.
     pub is_down: bool,
+    /// The ticks since the latest frame.
+    pub silent_ticks: u32,
     /// When a frame last left out changes for its size.
     pub backlog_tick: Option<Tick>,
     pub route_sample: RouteSample,
