@@ -15,10 +15,12 @@ use crate::state::Image;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A follower that has acknowledged no heartbeat for this long is unreachable.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
-/// A follower is responsive while it has acknowledged this many of the broadcasts that were sent
-/// within [`RESPONSIVENESS_WINDOW`]. Heavy loss or a long delay fails this test, but not the timeout.
+/// A follower is responsive while it has promptly acknowledged this many of the broadcasts that were
+/// sent within [`RESPONSIVENESS_WINDOW`]. Heavy loss or a delay fails this test, but not the timeout.
 const MIN_ACKNOWLEDGED_BROADCASTS: usize = 8;
 const RESPONSIVENESS_WINDOW: Duration = Duration::from_secs(1);
+/// With slower confirmations, a lock's decision and a new route use up the bound on the resolved lag.
+const MAX_PROMPT_ROUND_TRIP: Duration = Duration::from_millis(200);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// A learner this close to the commit index is promoted.
 const MAX_LEARNER_LAG: u64 = 64;
@@ -195,7 +197,9 @@ impl Followers {
         let Some(follower) = self.find_follower_mut(from) else { return };
         follower.acknowledged_at = now;
         follower.acknowledged_sequence = follower.acknowledged_sequence.max(id.sequence);
-        if let Some(time) = broadcast_at.filter(|time| *time > follower.broadcast_times[0]) {
+        if let Some(time) = broadcast_at.filter(|time| *time > follower.broadcast_times[0])
+            && now <= time + MAX_PROMPT_ROUND_TRIP
+        {
             follower.broadcast_times[0] = time;
             follower.broadcast_times.sort_unstable();
         }

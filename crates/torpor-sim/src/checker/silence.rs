@@ -28,8 +28,8 @@ const LOCK_LIFETIME: Duration = Duration::from_secs(12);
 const CHANGE_DURATION: Duration = Duration::from_secs(6);
 /// Leadership returns to no store that has been back for less than this.
 const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
-/// `leader_timeout` and one round.
-const DETECTION_DURATION: Duration = Duration::from_millis(850);
+/// The time in which a store notices that a neighbor's checks have stopped: three rounds.
+const DETECTION_DURATION: Duration = Duration::from_millis(300);
 /// Without faults, a store sends each neighbor one check per round interval, and at most this many
 /// more in `SETTLE_DURATION`.
 const MAX_CALM_EXTRA_CHECKS: usize = 8;
@@ -220,7 +220,7 @@ impl RegionActivity {
         let Some(start) = earlier_changes.take_while(|time| is_isolated_since(*time)).last() else {
             return false;
         };
-        // A store takes `leader_timeout` to notice its isolation. Until then no protocol keeps it from
+        // A store cannot know of its isolation at once. For a moment, no protocol keeps it from
         // beginning a return of leadership that is due, or from answering a message that had a cause.
         let is_party = [self.leader, self.preferred_leader].contains(&record.store);
         let is_return_due = is_party && self.may_return_leadership(timeline, self.leader, start);

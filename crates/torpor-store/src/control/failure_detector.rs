@@ -32,7 +32,7 @@ struct Neighbor {
     unestablished_session_count: u32,
     session_started_at: Duration,
     round_ts: Timestamp,
-    /// When this store received its first timestamp since the neighbor's `round_ts` last rose.
+    /// When this store first received a timestamp while the neighbor said that it had none.
     overtaken_at: Option<Duration>,
 }
 
@@ -179,7 +179,7 @@ impl FailureDetector {
     fn update_neighbors(&mut self, elapsed: Duration) {
         let has_new_timestamp = mem::take(&mut self.has_new_timestamp);
         for neighbor in self.neighbors.values_mut() {
-            if has_new_timestamp {
+            if has_new_timestamp && neighbor.health == Health::NoTimestamps {
                 neighbor.overtaken_at.get_or_insert(self.running_time);
             }
             // An opinion from before this store's pause must not start an election.

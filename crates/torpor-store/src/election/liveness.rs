@@ -94,12 +94,14 @@ impl Liveness {
         self.find_answering(store).is_some_and(|neighbor| neighbor.is_synchronized)
     }
 
-    /// Returns whether another voter of `region` suspects the third, so that they form no majority.
+    /// Returns whether the two other voters of `region` may form no majority: one suspects the other,
+    /// and not merely because that one says that it should not lead.
     pub fn is_local_voter_needed(&self, region: &RegionDescriptor) -> bool {
         let others =
             || region.voters.iter().map(|voter| voter.store).filter(|it| *it != self.store);
+        let can_only_follow = |store| self.can_replicate_to(store) && self.is_suspected(store);
         let mut views = others().filter_map(|store| self.find_answering(store));
-        views.any(|view| others().any(|store| view.suspects.contains(&store)))
+        views.any(|view| others().any(|it| view.suspects.contains(&it) && !can_only_follow(it)))
     }
 
     /// Counts the answering voters, other than `claimant`, that may campaign before this store.

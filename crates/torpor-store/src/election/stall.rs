@@ -40,6 +40,6 @@ impl Replica {
     pub(crate) fn should_yield_election(&self, context: &Context) -> bool {
         let liveness = &context.liveness;
         liveness.stalled_stores.contains(&context.config.store)
-            && self.list_other_voters().all(|voter| liveness.can_replicate_to(voter.store))
+            && !liveness.is_local_voter_needed(&self.state.descriptor)
     }
 }

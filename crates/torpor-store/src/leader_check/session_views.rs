@@ -11,6 +11,8 @@ use torpor_proto::{NodeId, RegionId};
 use crate::election::Liveness;
 use crate::internal::{Deltas, SessionReport, Watermarks};
 
+const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(150);
+
 #[derive(Default)]
 struct SessionView {
     /// The worker's regions that have a replica on the neighbor.
@@ -21,6 +23,8 @@ struct SessionView {
     displaced_regions: BTreeSet<RegionId>,
     /// How much longer the neighbor must stay healthy before leadership moves back to it.
     probation: Duration,
+    /// The time since the latest round that examined a message from the neighbor.
+    silence: Duration,
     /// False until the neighbor has been heard.
     is_open: bool,
     /// The claims of the regions from this one on may not have been sent in this session.
@@ -29,6 +33,13 @@ struct SessionView {
     first_unconsidered_region: Option<RegionId>,
     watermarks: Watermarks,
     outgoing: Deltas,
+}
+
+impl SessionView {
+    /// A store that has just been isolated does not suspect anyone yet, and should wake no region.
+    fn is_trusted(&self) -> bool {
+        self.probation.is_zero() && self.silence <= MAX_TRUSTED_SILENCE
+    }
 }
 
 #[derive(Default)]
@@ -80,7 +91,8 @@ impl SessionViews {
     }
 
     pub(super) fn set_watermarks(&mut self, neighbor: NodeId, watermarks: Watermarks) {
-        self.0.entry(neighbor).or_default().watermarks = watermarks;
+        let view = self.0.entry(neighbor).or_default();
+        (view.watermarks, view.silence) = (watermarks, Duration::ZERO);
     }
 
     pub(super) fn open(&mut self, neighbor: NodeId) {
@@ -179,6 +191,7 @@ impl SessionViews {
     /// A neighbor is trusted once it has not been suspected for `probation`.
     pub fn update_trust(&mut self, liveness: &Liveness, elapsed: Duration, probation: Duration) {
         for (&neighbor, view) in &mut self.0 {
+            view.silence += elapsed;
             view.probation = match liveness.is_suspected(neighbor) {
                 true => probation,
                 false if liveness.is_unfit_to_lead(neighbor) => view.probation.max(elapsed),
@@ -195,12 +208,12 @@ impl SessionViews {
     }
 
     pub fn is_trusted(&self, neighbor: NodeId) -> bool {
-        self.0.get(&neighbor).is_some_and(|view| view.probation.is_zero())
+        self.0.get(&neighbor).is_some_and(SessionView::is_trusted)
     }
 
     /// Returns up to `limit` regions whose preferred store is trusted.
     pub fn take_displaced_regions(&mut self, limit: usize) -> Vec<RegionId> {
-        let trusted = self.0.values_mut().filter(|view| view.probation.is_zero());
+        let trusted = self.0.values_mut().filter(|view| view.is_trusted());
         trusted
             .flat_map(|view| std::iter::from_fn(|| view.displaced_regions.pop_first()))
             .take(limit)

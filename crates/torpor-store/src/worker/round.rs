@@ -29,6 +29,8 @@ impl Worker {
         self.context.round_ts = round.round_ts;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
         let previous_liveness = mem::replace(&mut self.context.liveness, round.liveness);
+        let probation = self.context.config.tuning.leader_return_delay;
+        self.context.sessions.update_trust(&self.context.liveness, elapsed, probation);
         for neighbor in round.closed_sessions {
             self.close_session(neighbor);
         }
@@ -85,7 +87,6 @@ impl Worker {
         let max_budget = (rate * tuning.round_interval.as_secs_f64()).max(1.0);
         let budget = (context.leader_return_budget + rate * elapsed.as_secs_f64()).min(max_budget);
         context.leader_return_budget = budget;
-        context.sessions.update_trust(&context.liveness, elapsed, tuning.leader_return_delay);
         let mut regions =
             context.sessions.take_lagging_regions(&context.liveness, tuning.max_campaigns);
         regions.extend(context.sessions.take_displaced_regions(budget as usize));
