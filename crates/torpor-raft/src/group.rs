@@ -146,7 +146,12 @@ impl RaftGroup {
     }
 
     pub fn handle_message(&mut self, from: ReplicaId, message: RaftMessage) {
-        if message.body != RaftBody::TimeoutNow || self.can_campaign() {
+        let is_transfer = message.body == RaftBody::TimeoutNow;
+        // `raft-rs` ignores a transfer to a pre-candidate, and only an append would end that state.
+        if is_transfer && self.is_pre_candidate() && message.term == self.get_term() {
+            self.step_down();
+        }
+        if !is_transfer || self.can_campaign() {
             self.step(to_library_message(from, message));
         }
     }

@@ -15,7 +15,7 @@ use crate::connectivity::Connectivity;
 use crate::coverage::Coverage;
 use crate::history::{FeedRecord, History, SubscriptionRecord};
 use crate::node_set::NodeSet;
-use crate::regions::list_voter_sets;
+use crate::regions::{get_voter_stores, list_voter_sets};
 use crate::time::VirtualTime;
 
 const MAX_LAG: Duration = Duration::from_secs(3);
@@ -144,7 +144,7 @@ impl Stall<'_> {
             change_times.chain([stall_start]).filter(|start| *start + max_lag < self.end_time);
         let is_reachable_from = |start: &VirtualTime| {
             let connectivity = history.timeline.get_throughout(*start, *start + max_lag);
-            if !self.can_find_route(history, all_spans, &connectivity) {
+            if !self.can_find_route(history, all_spans, &connectivity, *start) {
                 return false;
             }
             let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
@@ -160,19 +160,29 @@ impl Stall<'_> {
     }
 
     /// A consumer that is cut from every node that it can know of has no way to learn the address of
-    /// a store that joined later, so that store does not reach it.
+    /// a store that joined later, so that store does not reach it. It can know the initial servers,
+    /// and the voters that its regions had when it last reached one of those.
     fn can_find_route(
         &self,
         history: &History,
         spans: &Spans,
         connectivity: &Connectivity,
+        start: VirtualTime,
     ) -> bool {
-        let (consumer, time) = (self.subscription.node, self.received_time);
+        let reaches_any = |connectivity: &Connectivity, nodes: NodeSet| {
+            nodes.iter().any(|node| connectivity.are_connected(node, self.subscription.node))
+        };
+        if reaches_any(connectivity, self.initial_servers) {
+            return true;
+        }
+        let changes = history.timeline.get_change_times().rev().filter(|time| *time <= start);
+        let contact_time = changes.map(|time| time - Duration::from_micros(1)).find(|time| {
+            reaches_any(&history.timeline.get_throughout(*time, *time), self.initial_servers)
+        });
         let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
-        let owners = subscribed.map(|span| history.regions.find_owner(&span.start, time));
-        let is_connected = |node| connectivity.are_connected(node, consumer);
-        self.initial_servers.iter().any(is_connected)
-            || owners.flat_map(|region| &region.voters).any(|voter| is_connected(voter.store))
+        let mut owners = subscribed
+            .filter_map(|span| Some(history.regions.find_owner(&span.start, contact_time?)));
+        owners.any(|region| reaches_any(connectivity, get_voter_stores(region)))
     }
 }
 

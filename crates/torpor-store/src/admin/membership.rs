@@ -63,6 +63,7 @@ impl Replica {
         let in_phase = |phase| Some(ReplicaMove { phase, ..current });
         match current.phase {
             MovePhase::Learning if !self.is_caught_up(current.to, context) => {}
+            MovePhase::Learning if !self.can_begin_change(context) => {}
             MovePhase::Learning if current.from.replica == self.id => {
                 if let Some(successor) = self.choose_successor(context) {
                     self.start_transfer(successor, context);
@@ -70,6 +71,7 @@ impl Replica {
             }
             MovePhase::Learning => self.propose_move(in_phase(MovePhase::Joint), context),
             MovePhase::Joint => self.propose_move(in_phase(MovePhase::Leaving), context),
+            MovePhase::Leaving if !self.can_begin_change(context) => {}
             MovePhase::Leaving => {
                 context.counters.increment(Counter::Moves);
                 self.propose_move(None, context);

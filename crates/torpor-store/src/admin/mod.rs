@@ -68,6 +68,13 @@ impl Replica {
         self.get_administration().is_some_and(|administration| !administration.is_blocking())
     }
 
+    /// A change blocks the log, and with it the resolution of locks. So a region whose resolved
+    /// timestamp is late begins none, or a sequence of changes could stall it for any time.
+    fn can_begin_change(&mut self, context: &Context) -> bool {
+        let min_ts = context.round_ts.saturating_sub(context.config.tuning.leader_timeout);
+        self.can_append() && self.get_resolved_ts(&context.sessions) >= min_ts
+    }
+
     /// Returns whether this leader and one voter can confirm a read or a timestamp. They are no
     /// majority in a joint configuration, which lasts about one round trip. A source confirms nothing
     /// from the moment that it appends its freeze, since the target may then take its keys.
@@ -97,7 +104,7 @@ impl Replica {
         }
         self.wake(context);
         let is_moving = self.state.descriptor.replica_move.is_some();
-        if !self.can_append() || self.state.merge.is_some() {
+        if !self.can_begin_change(context) || self.state.merge.is_some() {
             return;
         }
         match command.action {

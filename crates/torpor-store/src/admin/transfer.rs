@@ -87,7 +87,7 @@ impl Replica {
             && context.leader_return_budget >= 1.0
             && context.sessions.is_trusted(preferred.store)
             && self.can_succeed(preferred, context)
-            && self.can_append()
+            && self.can_begin_change(context)
         {
             context.leader_return_budget -= 1.0;
             self.start_transfer(preferred, context);

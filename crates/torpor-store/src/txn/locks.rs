@@ -38,6 +38,14 @@ impl LeaderLock {
         Self { lock, first_seen_at: now, checked_at: now, is_wounded: false }
     }
 
+    /// Keeps the lock's age across a change of the region, which would otherwise delay its query.
+    pub fn inherit(lock: Lock, previous_locks: &[Self], now: MonotonicTime) -> Self {
+        match previous_locks.iter().find(|previous| previous.lock.attempt == lock.attempt) {
+            Some(previous) => Self { lock, ..*previous },
+            None => Self::new(lock, now),
+        }
+    }
+
     fn get_priority(&self) -> Priority {
         (self.lock.content.first_try_ms, self.lock.content.header.id, Some(self.lock.attempt))
     }
@@ -212,10 +220,12 @@ impl Proposer<'_> {
         if let Some(token) = token {
             self.wait_for_log(Waiter::Request { token, response: Response::Done });
         }
-        // The oldest goes first, so that it need not wound the others.
+        // Proposals that take no lock go first, or a queue of attempts would starve them. Then the
+        // oldest attempt does, so that it need not wound the others.
         let mut released: Vec<_> =
             self.pipeline.blocked.extract_if(.., |blocked| blocked.blocker == attempt).collect();
-        released.sort_by_key(|blocked| blocked.proposal.get_priority());
+        released
+            .sort_by_key(|it| (it.proposal.get_attempt().is_some(), it.proposal.get_priority()));
         for Blocked { token, proposal, since, .. } in released {
             if let Some(proposal) = self.block_on_conflict(token, proposal, since) {
                 self.submit(token, proposal);

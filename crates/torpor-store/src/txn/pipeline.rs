@@ -15,7 +15,7 @@ use super::locks::LeaderLock;
 use crate::admin::Administration;
 use crate::io::Token;
 use crate::read::{IndexRequester, hash_key};
-use crate::region::RegionState;
+use crate::region::{Lock, RegionState};
 use crate::worker::Ticket;
 
 pub(crate) enum Waiter {
@@ -131,7 +131,9 @@ impl Pipeline {
 
     /// Runs when a change of the region, which is the last entry of the log, has been applied.
     pub fn start_epoch(&mut self, state: &RegionState, now: MonotonicTime) {
-        self.locks = state.locks.iter().map(|lock| LeaderLock::new(lock.clone(), now)).collect();
+        let previous_locks = std::mem::take(&mut self.locks);
+        let inherit = |lock: &Lock| LeaderLock::inherit(lock.clone(), &previous_locks, now);
+        self.locks = state.locks.iter().map(inherit).collect();
         self.newest_commit_ts = state.summary.newest_commit_ts;
         self.has_term_timestamp = false;
     }
