@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use torpor_proto::region::{MovePhase, RegionDescriptor};
-use torpor_proto::{Key, RegionId};
+use torpor_proto::{Epoch, Key, NodeId, RegionId};
 
 use crate::node_set::NodeSet;
 use crate::time::VirtualTime;
@@ -14,6 +14,16 @@ pub(crate) struct RegionHistory {
     changes: Vec<(VirtualTime, RegionDescriptor)>,
     /// The index of each region's newest descriptor.
     newest_indexes: BTreeMap<RegionId, usize>,
+    /// By the epoch of each joint configuration that a store has left.
+    joint_exits: BTreeMap<(RegionId, Epoch), JointExit>,
+}
+
+/// A configuration takes effect on apply. While only the leader has left a joint one, the other voters
+/// still need a majority of both halves to replace it.
+struct JointExit {
+    first_store: NodeId,
+    /// When a second voter left it.
+    confirmed_time: VirtualTime,
 }
 
 impl RegionHistory {
@@ -32,6 +42,25 @@ impl RegionHistory {
         self.newest_indexes.insert(descriptor.id, self.changes.len());
         self.changes.push((time, descriptor.clone()));
         true
+    }
+
+    pub fn record_application(
+        &mut self,
+        time: VirtualTime,
+        store: NodeId,
+        applied: &RegionDescriptor,
+    ) {
+        if !get_voter_stores(applied).contains(store) {
+            return;
+        }
+        if applied.replica_move.as_ref().is_some_and(|change| change.phase == MovePhase::Leaving) {
+            let exit = JointExit { first_store: store, confirmed_time: VirtualTime::MAX };
+            self.joint_exits.entry((applied.id, Epoch(applied.epoch.0 - 1))).or_insert(exit);
+        }
+        let exits = self.joint_exits.range_mut((applied.id, Epoch(0))..(applied.id, applied.epoch));
+        for (_, exit) in exits.filter(|(_, exit)| exit.first_store != store) {
+            exit.confirmed_time = exit.confirmed_time.min(time);
+        }
     }
 
     pub fn get_changes(&self) -> &[(VirtualTime, RegionDescriptor)] {
@@ -61,7 +90,19 @@ impl RegionHistory {
         let later = self.changes.iter().filter(move |(time, region)| {
             (start..=end).contains(time) && region.epoch > first.epoch && region.range.contains(key)
         });
-        std::iter::once(first).chain(later.map(|(_, region)| region))
+        let unconfirmed_joint = self.find_unconfirmed_joint(first, start);
+        unconfirmed_joint.into_iter().chain([first]).chain(later.map(|(_, region)| region))
+    }
+
+    /// Returns the joint configuration before `region`, if only one voter had left it by `time`.
+    fn find_unconfirmed_joint(
+        &self,
+        region: &RegionDescriptor,
+        time: VirtualTime,
+    ) -> Option<&RegionDescriptor> {
+        let key = (region.id, Epoch(region.epoch.0.checked_sub(1)?));
+        self.joint_exits.get(&key).filter(|exit| exit.confirmed_time > time)?;
+        self.changes.iter().map(|(_, earlier)| earlier).find(|it| (it.id, it.epoch) == key)
     }
 
     /// Returns the regions in key order.

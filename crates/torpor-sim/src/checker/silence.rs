@@ -247,7 +247,9 @@ fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResul
             .iter()
             .filter(|record| record.kind == TrafficKind::Change)
             .map(|record| record.time);
+        let mut break_times = history.connection_breaks.iter();
         connectivity.is_faultless
+            && !break_times.any(|time| (start - SETTLE_DURATION..=end).contains(time))
             && connectivity.is_clique(servers)
             && !change_times.any(|time| (start - CHANGE_DURATION..=end).contains(&time))
     };
