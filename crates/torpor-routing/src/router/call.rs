@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use torpor_proto::request::{Reply, Request};
+use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::health::{Path, SILENCE_TIMEOUT};
@@ -123,16 +123,30 @@ impl<N: Network> Router<N> {
         build_request: impl Fn() -> Request,
     ) -> Reply {
         loop {
+            if let Some(response) = self.run_pass(candidates, retry, &build_request).await? {
+                return Ok(response);
+            }
+        }
+    }
+
+    /// Tries each path to `candidates` once. Returns `None`, after a backoff, if all have failed.
+    pub(super) async fn run_pass(
+        &self,
+        candidates: &[NodeId],
+        retry: &mut Retry,
+        build_request: &impl Fn() -> Request,
+    ) -> Result<Option<Response>, Error> {
+        loop {
             let now = self.check_deadline(retry)?;
             let network = self.get_network();
             let path = retry.choose_path(network, &self.shared.nodes, candidates, false, now);
             let Some(path) = path else {
                 self.back_off(retry).await?;
                 retry.start_pass();
-                continue;
+                return Ok(None);
             };
             match self.try_path(path, now, build_request(), retry).await {
-                TryResult::Final(reply) => return reply,
+                TryResult::Final(reply) => return reply.map(Some),
                 TryResult::Refused(Error::Overloaded(_)) => self.back_off(retry).await?,
                 TryResult::Refused(_) | TryResult::Unanswered { .. } => {}
             }
@@ -265,8 +279,10 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
     ) -> Result<T, Error> {
         self.shared.routes.write().invalidate_region(key, route.region);
-        // The directory can be as stale as the cache was.
-        self.back_off(retry).await?;
+        // Most stale routes are older than the directory's. After that, it can be as stale as the cache.
+        if std::mem::replace(&mut retry.has_met_stale_route, true) {
+            self.back_off(retry).await?;
+        }
         Err(Error::StaleRoute(route.region))
     }
 }

@@ -119,7 +119,18 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        self.call_candidates(&self.list_candidates(request), request, retry).await
+        let build_request = || Request::Placement(Box::new(request.clone()));
+        let mut candidates = self.list_candidates(request);
+        loop {
+            if let Some(response) = self.run_pass(&candidates, retry, &build_request).await? {
+                return expect_response!(response, Response::Placement).map(|response| *response);
+            }
+            // The failed tries reload the topology, which can show that members were replaced.
+            let topology = self.get_topology();
+            if candidates.iter().any(|node| topology.is_removed(*node)) {
+                candidates = self.list_candidates(request);
+            }
+        }
     }
 
     /// Sends `request` to the first of `candidates` that answers. A store among them relays it.

@@ -26,6 +26,8 @@ pub(crate) struct Retry {
     pub holds_locks: bool,
     /// A read at a chosen store has looked its route up a second time.
     pub is_route_reloaded: bool,
+    /// A store has answered that the route is stale.
+    pub(super) has_met_stale_route: bool,
     backoff_count: u32,
     failed_paths: SmallVec<[PathKind; 2]>,
     /// One element for each timeout, in all passes.
@@ -40,6 +42,7 @@ impl Retry {
             may_have_effect: false,
             holds_locks: false,
             is_route_reloaded: false,
+            has_met_stale_route: false,
             backoff_count: 0,
             failed_paths: SmallVec::new(),
             timed_out_paths: SmallVec::new(),
