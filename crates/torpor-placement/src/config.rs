@@ -52,7 +52,8 @@ pub struct SchedulerTuning {
     /// Balancing waits this long for an imbalance to pass, and leaves a region alone for this long
     /// after a split or a failed operation.
     pub settle_delay: Duration,
-    /// A move whose learner has not caught up after this long is canceled.
+    /// A move whose learner has not caught up after this long is canceled. The region's next move
+    /// gets twice as long.
     pub move_timeout: Duration,
     /// A store with fewer log entries per second sheds no write load.
     pub min_hot_write_rate: u64,

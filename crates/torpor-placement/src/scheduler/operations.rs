@@ -18,12 +18,18 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// A move is canceled when this leader has found its learner down for this long.
 const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The most regions whose timed-out moves are remembered.
+const MAX_SLOW_REGIONS: usize = 4096;
+const MAX_TIMEOUT_DOUBLINGS: u32 = 10;
+
 pub(super) struct Operation {
     /// As the directory has it.
     pub region: Region,
     /// A move keeps its action through all its phases. `None` for the source of a merge.
     pub action: Option<RegionAction>,
     started_at: RunningTime,
+    /// A move whose learner has not caught up by then is canceled.
+    move_deadline: RunningTime,
     resend_at: RunningTime,
     is_canceled: bool,
 }
@@ -57,7 +63,7 @@ impl Operation {
                 || learner.is_full
                 || conditions.get_down_duration(change.to.store, context.now)
                     >= LEARNER_DOWN_TIMEOUT
-                || context.now >= self.started_at + context.get_tuning().move_timeout
+                || context.now >= self.move_deadline
         })
     }
 }
@@ -79,6 +85,9 @@ pub(super) fn apply_action(mut stores: [NodeId; 3], action: &RegionAction) -> [N
 pub(super) struct Operations {
     operations: BTreeMap<RegionId, Operation>,
     outbox: BTreeMap<NodeId, Vec<RegionCommand>>,
+    /// How often each region's moves have timed out. Each time doubles the timeout of its next move,
+    /// or a region whose snapshot takes longer would be moved and canceled forever.
+    move_timeout_counts: BTreeMap<RegionId, u32>,
 }
 
 impl Operations {
@@ -189,16 +198,35 @@ impl Operations {
                 context.counters.add(Counter::MovesCanceled, 1);
                 failed_regions.push(id);
                 operation.is_canceled = true;
+                if now >= operation.move_deadline {
+                    self.record_move_timeout(id);
+                }
             }
             self.send_command(id, context);
         }
         failed_regions
     }
 
+    fn record_move_timeout(&mut self, id: RegionId) {
+        if self.move_timeout_counts.len() >= MAX_SLOW_REGIONS {
+            self.move_timeout_counts.pop_first();
+        }
+        let count = self.move_timeout_counts.entry(id).or_default();
+        *count = (*count + 1).min(MAX_TIMEOUT_DOUBLINGS);
+    }
+
     fn insert(&mut self, region: Region, action: Option<RegionAction>, context: &Context) {
         let (id, now) = (region.record.id, context.now);
-        let operation =
-            Operation { region, action, started_at: now, resend_at: now, is_canceled: false };
+        let timeout_count = self.move_timeout_counts.get(&id).copied().unwrap_or(0);
+        let move_deadline = now + context.get_tuning().move_timeout * (1 << timeout_count);
+        let operation = Operation {
+            region,
+            action,
+            started_at: now,
+            move_deadline,
+            resend_at: now,
+            is_canceled: false,
+        };
         assert!(self.operations.insert(id, operation).is_none(), "region {id} has two operations");
         self.send_command(id, context);
     }

@@ -156,3 +156,15 @@ fn repair_comes_before_a_drain() {
     assert!(drained_count > 0 && mock.count_replicas(4) == drained_count);
     mock.complete_request(OperatorRequest::Drain(NodeId(4)));
 }
+
+#[test]
+fn region_whose_snapshot_outlasts_the_move_timeout_is_rebuilt_by_a_later_move() {
+    let mut tuning = Tuning::default();
+    tuning.scheduling.move_timeout = Duration::from_secs(2);
+    let mut mock = MockCluster::start(1, tuning, 2, 2);
+    let region = mock.find_region(b"").descriptor.clone();
+    // The mock transfers 50 MB a second.
+    mock.set_statistics(region.id, 300_000_000, 0, None);
+    remove_dead_store(&mut mock, region.voters[1].store.0);
+    assert_eq!(mock.cluster.sum_counter(Counter::MovesCanceled), 2);
+}
