@@ -119,10 +119,10 @@ impl Followers {
         self.request_broadcast();
     }
 
-    /// Returns whether the reachable followers are a majority without the leader.
-    pub fn can_elect_successor(&self, now: RunningTime) -> bool {
-        self.membership
-            .has_quorum(|id| self.find_follower(id).is_some_and(|it| it.is_reachable(now)))
+    /// Returns whether the followers that have caught up in this term are a majority without the
+    /// leader. Reachability is not enough: a new leader assumes it of a dead follower too.
+    pub fn has_caught_up_majority(&self, now: RunningTime, commit_index: LogIndex) -> bool {
+        self.membership.has_quorum(|id| self.is_caught_up(now, id, commit_index))
     }
 
     pub fn has_responsive_majority(&self, now: RunningTime) -> bool {

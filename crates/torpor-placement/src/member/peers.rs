@@ -127,7 +127,7 @@ impl Member {
         if let Some(Leadership { followers, .. }) = &self.leadership {
             if !followers.has_responsive_majority(now)
                 || self.is_only_slow_disk()
-                || (followers.can_elect_successor(now) && self.is_successor_ready())
+                || self.is_successor_ready()
             {
                 self.resign_leadership();
             }
@@ -143,13 +143,15 @@ impl Member {
         }
     }
 
-    /// The leader that is being replaced leaves the joint configuration to another one.
+    /// The leader that is being replaced leaves the joint configuration to another one, if the
+    /// others can elect one. Otherwise it would resign after each of its own elections.
     fn is_successor_ready(&self) -> bool {
         let replacement = self.state.directory.membership.replacement;
         replacement.zip(self.leadership.as_ref()).is_some_and(|(change, leadership)| {
             let (now, commit_index) = (self.clock.running, self.raft.get_commit().index);
             (change.from, change.phase) == (self.config.id, MovePhase::Learning)
                 && leadership.followers.is_caught_up(now, change.to, commit_index)
+                && leadership.followers.has_caught_up_majority(now, commit_index)
         })
     }
 
