@@ -66,13 +66,13 @@ impl RocksEngine {
         Ok(Self { storage, budget, flusher, collector })
     }
 
-    /// Starts the flush of a full buffer, and blocks while the buffer is at its maximum.
-    fn limit_buffer(&self) {
+    /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.
+    fn limit_buffer(&self, limit_bytes: usize) {
         while let active_bytes = self.storage.get_active_bytes()
             && active_bytes >= self.budget.buffer_bytes
         {
             self.flusher.request_run();
-            if active_bytes < self.budget.max_buffer_bytes {
+            if active_bytes < limit_bytes {
                 return;
             }
             thread::sleep(Duration::from_millis(1));
@@ -110,7 +110,11 @@ impl Drop for RocksEngine {
 impl Engine for RocksEngine {
     fn write(&self, batch: WriteBatch) {
         self.storage.insert_batch(batch);
-        self.limit_buffer();
+        self.limit_buffer(self.budget.max_buffer_bytes);
+    }
+
+    fn wait_for_capacity(&self) {
+        self.limit_buffer(self.budget.buffer_bytes);
     }
 
     fn flush(&self) {

@@ -51,6 +51,8 @@ pub struct Tuning {
     pub feed_frame_bytes: usize,
     /// The rate at which the store receives snapshot data.
     pub snapshot_bytes_per_second: u64,
+    /// The same for new replicas of regions that have lost no voter, if it is lower.
+    pub rebalance_bytes_per_second: u64,
     /// A region whose newest versions are larger than this asks to be split.
     pub split_bytes: u64,
     /// A region that appends more entries per second than this asks to be split.
@@ -76,6 +78,7 @@ impl Default for Tuning {
             snapshot_chunk_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,
             snapshot_bytes_per_second: 256 << 20,
+            rebalance_bytes_per_second: 48 << 20,
             split_bytes: 40_000_000,
             split_write_rate: 10_000,
             leader_return_delay: Duration::from_secs(5),

@@ -14,7 +14,7 @@ use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
 use torpor_raft::{DurableState, LogAppend, LogGap};
 
 use crate::engine::{Engine, WriteBatch};
-use crate::lifecycle::Coverage;
+use crate::lifecycle::{Coverage, RateLimit};
 use crate::region::{LogItem, RegionRecord, RegionState, StoredRegion, Tombstone};
 use crate::{Control, StoreConfig, Worker};
 
@@ -254,11 +254,14 @@ impl Recovery {
         let grace_count = if is_first_start { self.records.len() as u32 } else { 0 };
         let control =
             Control::new(config.clone(), neighbors, grace_count * CREATION_GRACE_PER_REPLICA, now);
-        let coverage = Coverage::default();
+        let (coverage, rate_limit) = (Coverage::default(), RateLimit::default());
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
-                Worker::new(config.clone(), index, engine, coverage.clone(), liveness, now)
+                let mut worker =
+                    Worker::new(config.clone(), index, engine, coverage.clone(), liveness, now);
+                worker.context.pulls.rate_limit = rate_limit.clone();
+                worker
             })
             .collect();
         pack_range_keys(self.records.values_mut().map(|it| &mut it.state.descriptor.range));

@@ -124,6 +124,11 @@ impl Task {
         matches!(self.job, Job::CatchUp(_))
     }
 
+    /// Returns whether the task writes a snapshot's chunk, which can wait for a whole engine flush.
+    pub fn is_import(&self) -> bool {
+        matches!(self.job, Job::Import(_))
+    }
+
     /// Refuses a client's read, for a driver whose queue is full. Returns any other task, which must
     /// run: their number is bounded.
     pub fn refuse(self) -> Result<(Token, Reply), Box<Self>> {

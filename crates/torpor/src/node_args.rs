@@ -135,9 +135,12 @@ struct TuningTable {
     /// The log size that starts a checkpoint
     #[arg(long, env = "TORPOR_CHECKPOINT_BYTES", value_name = "SIZE")]
     checkpoint_bytes: Option<ByteSize>,
-    /// The rate at which a store receives moved and rebuilt replicas
+    /// The rate at which a store receives rebuilt and lagging replicas
     #[arg(long, env = "TORPOR_SNAPSHOT_BYTES_PER_SECOND", value_name = "SIZE")]
     snapshot_bytes_per_second: Option<ByteSize>,
+    /// The lower rate for replicas that balancing, a drain or an operator moves
+    #[arg(long, env = "TORPOR_REBALANCE_BYTES_PER_SECOND", value_name = "SIZE")]
+    rebalance_bytes_per_second: Option<ByteSize>,
     /// The size at which a region splits. Give the placement members the same
     #[arg(long, env = "TORPOR_SPLIT_BYTES", value_name = "SIZE")]
     split_bytes: Option<ByteSize>,
@@ -172,6 +175,9 @@ impl TuningTable {
             snapshot_bytes_per_second: self
                 .snapshot_bytes_per_second
                 .or(file.snapshot_bytes_per_second),
+            rebalance_bytes_per_second: self
+                .rebalance_bytes_per_second
+                .or(file.rebalance_bytes_per_second),
             split_bytes: self.split_bytes.or(file.split_bytes),
             split_write_rate: self.split_write_rate.or(file.split_write_rate),
         }
@@ -245,13 +251,22 @@ impl NodeSettings {
                 .map_or(defaults.leader_returns_per_second, u32::from),
             snapshot_bytes_per_second: (table.snapshot_bytes_per_second)
                 .map_or(defaults.snapshot_bytes_per_second, |size| size.as_u64()),
+            rebalance_bytes_per_second: (table.rebalance_bytes_per_second)
+                .map_or(defaults.rebalance_bytes_per_second, |size| size.as_u64()),
             split_bytes: self.get_split_bytes(),
             split_write_rate: table.split_write_rate.map_or(defaults.split_write_rate, u32::from),
             ..defaults
         };
         ensure!(
-            tuning.split_bytes.min(tuning.snapshot_bytes_per_second) >= MIN_SIZE_SETTING.as_u64(),
-            "tuning.split_bytes and tuning.snapshot_bytes_per_second must be at least 64KB"
+            [
+                tuning.split_bytes,
+                tuning.snapshot_bytes_per_second,
+                tuning.rebalance_bytes_per_second
+            ]
+            .iter()
+            .all(|size| *size >= MIN_SIZE_SETTING.as_u64()),
+            "tuning.split_bytes, tuning.snapshot_bytes_per_second and \
+             tuning.rebalance_bytes_per_second must be at least 64KB"
         );
         ensure!(
             tuning.round_interval.min(tuning.election_duration) >= Duration::from_millis(1),

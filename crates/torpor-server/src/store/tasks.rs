@@ -1,5 +1,6 @@
-//! Runs the workers' blocking tasks. Client reads, feed catch-up and long tasks have separate thread
-//! pools, so that snapshots, measurements and deletions delay neither a read nor a feed.
+//! Runs the workers' blocking tasks. Client reads, feed catch-up, imports and long tasks have separate
+//! thread pools, so that snapshots, measurements and deletions delay neither a read nor a feed, and
+//! an import that waits for a flush delays no export.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -23,8 +24,9 @@ const MIN_LONG_TASK_THREAD_COUNT: usize = 4;
 pub struct TaskPools {
     /// The client reads that are queued or running.
     read_count: AtomicUsize,
-    /// Only the blocking pools of these two are used. The workers bound the number of their tasks.
+    /// Only the blocking pools of these three are used. The workers bound the number of their tasks.
     catch_up_runtime: Runtime,
+    import_runtime: Runtime,
     long_task_runtime: Runtime,
 }
 
@@ -40,6 +42,7 @@ impl TaskPools {
         Ok(Self {
             read_count: AtomicUsize::new(0),
             catch_up_runtime: create_pool("catch-up")?,
+            import_runtime: create_pool("import")?,
             long_task_runtime: create_pool("long-task")?,
         })
     }
@@ -68,6 +71,8 @@ impl Store {
             let (store, pools) = (self.clone(), &self.task_pools);
             let runtime = if task.is_feed_catch_up() {
                 &pools.catch_up_runtime
+            } else if task.is_import() {
+                &pools.import_runtime
             } else {
                 &pools.long_task_runtime
             };

@@ -63,6 +63,10 @@ impl Liveness {
         self.is_suspected(store) || self.stalled_stores.contains(&store)
     }
 
+    pub fn is_suspected_by(&self, accuser: NodeId, store: NodeId) -> bool {
+        self.find_answering(accuser).is_some_and(|view| view.suspects.contains(&store))
+    }
+
     pub fn list_suspects(&self) -> impl Iterator<Item = NodeId> {
         self.neighbors.keys().copied().filter(|neighbor| self.is_suspected(*neighbor))
     }

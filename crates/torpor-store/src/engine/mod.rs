@@ -62,6 +62,10 @@ pub trait Engine: Send + Sync {
     /// crash keeps a region record only if it keeps everything written before or with it.
     fn write(&self, batch: WriteBatch);
 
+    /// Blocks while the write buffer is nearly full. A background writer calls it before each write,
+    /// so that the remaining space keeps the workers' writes from blocking.
+    fn wait_for_capacity(&self) {}
+
     /// Blocks until every earlier write is durable.
     fn flush(&self);
 

@@ -41,6 +41,7 @@ impl Import {
         let item = LogItem::Import { region, chunk, collection_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
+        engine.wait_for_capacity();
         // This engine may have collected a deletion whose older version is in the chunk.
         if engine.get_collection_point().history_ts > requested_point.history_ts {
             return ImportResult { region, id, imported: None };

@@ -22,6 +22,7 @@ pub(crate) use self::checkpoint::Checkpoints;
 pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
 pub(crate) use self::import::{Import, ImportResult};
+pub(crate) use self::rate_limit::RateLimit;
 use self::snapshot::refuse_pull;
 pub(crate) use self::snapshot::{Offer, Pulls};
 pub(crate) use self::vacancy::VacancyRequest;

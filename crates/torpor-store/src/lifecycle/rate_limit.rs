@@ -1,38 +1,103 @@
-//! A token bucket for one worker's share of the snapshot rate.
+//! The token bucket for the snapshot data that a store receives. Its workers share it, so that a
+//! single large region gets the whole rate.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use torpor_proto::MonotonicTime;
 
-use crate::StoreConfig;
+use crate::Tuning;
+
+/// Why a replica is pulled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// The region's majority may need this replica.
+    Voter,
+    /// The region has lost a voter.
+    Repair,
+    /// Balancing, a drain or a manual move.
+    Rebalance,
+}
+
+impl Urgency {
+    /// Returns the tokens for `byte_count`. Charging more for each byte gives a lower rate.
+    pub fn get_cost(self, byte_count: usize, tuning: &Tuning) -> i64 {
+        let ratio = match self {
+            Self::Voter | Self::Repair => 1.0,
+            Self::Rebalance => {
+                tuning.snapshot_bytes_per_second as f64 / tuning.rebalance_bytes_per_second as f64
+            }
+        };
+        (byte_count as f64 * ratio.max(1.0)) as i64
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct RateLimit(Arc<Mutex<Bucket>>);
 
 #[derive(Default)]
-pub(super) struct RateLimit {
-    /// The bytes taken beyond the rate.
-    debt_bytes: i64,
+struct Bucket {
+    /// Negative after a chunk that cost more than was left.
+    token_count: i64,
     refilled_at: MonotonicTime,
 }
 
 impl RateLimit {
-    /// A busy worker refills in every batch, which spreads the chunks evenly. An idle one runs only
-    /// once a round, so the bucket holds a round's bytes.
-    pub fn refill(&mut self, now: MonotonicTime, config: &StoreConfig) {
-        let rate = config.tuning.snapshot_bytes_per_second as f64 / config.worker_count as f64;
-        let capacity_bytes = (rate * config.tuning.round_interval.as_secs_f64()) as i64;
-        let earned_bytes = (rate * (now - self.refilled_at).as_secs_f64()) as i64;
-        if earned_bytes > 0 {
-            self.debt_bytes = self.debt_bytes.saturating_sub(earned_bytes).max(-capacity_bytes);
-            self.refilled_at = now;
+    /// A busy worker asks in every batch, which spreads the chunks evenly. An idle one runs only once
+    /// a round, so the bucket holds a round's tokens. A voter may overdraw as many, and so precedes
+    /// the learners of every worker.
+    pub(super) fn has_tokens(&self, urgency: Urgency, now: MonotonicTime, tuning: &Tuning) -> bool {
+        let (bucket, rate) = (&mut *self.0.lock(), tuning.snapshot_bytes_per_second as f64);
+        let capacity = (rate * tuning.round_interval.as_secs_f64()) as i64;
+        let earned_count = (rate * (now - bucket.refilled_at).as_secs_f64()) as i64;
+        if earned_count > 0 {
+            bucket.token_count = bucket.token_count.saturating_add(earned_count).min(capacity);
+            bucket.refilled_at = now;
         }
+        bucket.token_count >= if urgency == Urgency::Voter { -capacity } else { 0 }
     }
 
-    pub fn has_capacity(&self) -> bool {
-        self.debt_bytes <= 0
+    /// A negative `cost` returns tokens.
+    pub(super) fn take_tokens(&self, cost: i64) {
+        self.0.lock().token_count -= cost;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHUNK_BYTES: usize = 100_000;
+
+    /// Returns the megabytes that each of `urgencies` receives in 10 s, if it asks every 100 µs.
+    fn measure_shares<const N: usize>(urgencies: [Urgency; N]) -> [usize; N] {
+        let tuning = Tuning {
+            snapshot_bytes_per_second: 100_000_000,
+            rebalance_bytes_per_second: 20_000_000,
+            ..Tuning::default()
+        };
+        let (limit, mut byte_counts) = (RateLimit::default(), [0; N]);
+        for now in (0..10_000_000).step_by(100).map(MonotonicTime) {
+            for (urgency, byte_count) in urgencies.into_iter().zip(&mut byte_counts) {
+                if limit.has_tokens(urgency, now, &tuning) {
+                    limit.take_tokens(urgency.get_cost(CHUNK_BYTES, &tuning));
+                    *byte_count += CHUNK_BYTES;
+                }
+            }
+        }
+        byte_counts.map(|byte_count| byte_count / 1_000_000)
     }
 
-    pub fn take_bytes(&mut self, byte_count: usize) {
-        self.debt_bytes += byte_count as i64;
+    #[test]
+    fn repair_and_rebalancing_get_their_own_rates() {
+        assert_eq!(measure_shares([Urgency::Repair]), [1000]);
+        assert_eq!(measure_shares([Urgency::Rebalance]), [200]);
     }
 
-    pub fn return_bytes(&mut self, byte_count: usize) {
-        self.debt_bytes -= byte_count as i64;
+    #[test]
+    fn voter_precedes_a_learner_within_the_rate() {
+        let [learner_mb, voter_mb] = measure_shares([Urgency::Repair, Urgency::Voter]);
+        assert_eq!(learner_mb, 0);
+        assert!((1000..=1010).contains(&voter_mb), "{voter_mb}");
     }
 }

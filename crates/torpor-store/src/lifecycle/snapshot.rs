@@ -16,7 +16,7 @@ use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, c
 use torpor_raft::{HardState, RaftGroup};
 
 use super::import::{Import, ImportResult, ImportedChunk};
-use super::rate_limit::RateLimit;
+use super::rate_limit::{RateLimit, Urgency};
 use crate::Counter;
 use crate::election::Liveness;
 use crate::feed::RecentWrites;
@@ -48,6 +48,22 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
+    fn is_for_voter(&self) -> bool {
+        self.state.descriptor.has_voter(self.recipient)
+    }
+
+    /// This store shares no region with the voter that it replaces, so it asks the source's opinion.
+    fn get_urgency(&self, liveness: &Liveness) -> Urgency {
+        let mut voters = self.state.descriptor.voters.iter();
+        if self.is_for_voter() {
+            Urgency::Voter
+        } else if voters.any(|voter| liveness.is_suspected_by(self.source.store, voter.store)) {
+            Urgency::Repair
+        } else {
+            Urgency::Rebalance
+        }
+    }
+
     /// Returns whether the recipient is a voter, and the two others may be no majority.
     fn is_needed_for_majority(&self, liveness: &Liveness) -> bool {
         let descriptor = &self.state.descriptor;
@@ -68,6 +84,8 @@ struct Pull {
     request: Option<ChunkRequest>,
     /// The request whose chunk a task is writing to the engine.
     import: Option<QueryId>,
+    /// What the latest request took from the rate limit.
+    reserved_cost: i64,
     /// Rises with each timeout, and falls with each chunk.
     timeout_doublings: u32,
 }
@@ -104,12 +122,13 @@ struct ChunkRequest {
 #[derive(Default)]
 pub(crate) struct Pulls {
     pulls: BTreeMap<RegionId, Pull>,
-    waiting: VecDeque<RegionId>,
+    /// The pulls of voters, and then those of learners, that wait for their turn.
+    queues: [VecDeque<RegionId>; 2],
     /// Offers that wait for a vacant range.
     blocked_offers: BTreeMap<RegionId, BlockedOffer>,
     in_flight_count: usize,
     /// A request reserves a learner's chunk, and the import settles the difference.
-    rate_limit: RateLimit,
+    pub rate_limit: RateLimit,
 }
 
 impl Pulls {
@@ -117,8 +136,35 @@ impl Pulls {
         self.pulls.contains_key(&region)
     }
 
+    fn get_queue(&mut self, region: RegionId) -> &mut VecDeque<RegionId> {
+        &mut self.queues[usize::from(!self.pulls[&region].offer.is_for_voter())]
+    }
+
     pub fn is_blocked(&self, region: RegionId) -> bool {
         self.blocked_offers.contains_key(&region)
+    }
+}
+
+impl Context {
+    /// Returns the first waiting pull, if the rate limit admits another chunk of it.
+    fn take_next_pull(&mut self) -> Option<RegionId> {
+        let (Pulls { pulls, queues, rate_limit, .. }, tuning) =
+            (&mut self.pulls, &self.config.tuning);
+        loop {
+            let queue = queues.iter_mut().find(|queue| !queue.is_empty())?;
+            let is_waiting = |pull: &&mut Pull| pull.request.is_none() && pull.import.is_none();
+            let Some(pull) = pulls.get_mut(&queue[0]).filter(is_waiting) else {
+                queue.pop_front();
+                continue;
+            };
+            let urgency = pull.offer.get_urgency(&self.liveness);
+            if !rate_limit.has_tokens(urgency, self.now, tuning) {
+                return None;
+            }
+            pull.reserved_cost = urgency.get_cost(MAX_LEARNER_CHUNK_BYTES, tuning);
+            rate_limit.take_tokens(pull.reserved_cost);
+            return queue.pop_front();
+        }
     }
 }
 
@@ -331,12 +377,6 @@ impl Worker {
 
     fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
         let (region, started_at) = (offer.state.descriptor.id, self.context.now);
-        // A region's majority may need a voter, so it does not queue behind a repair's learners.
-        if offer.state.descriptor.has_voter(offer.recipient) {
-            self.context.pulls.waiting.push_front(region);
-        } else {
-            self.context.pulls.waiting.push_back(region);
-        }
         let pull = Pull {
             offer,
             since,
@@ -344,27 +384,25 @@ impl Worker {
             started_at,
             request: None,
             import: None,
+            reserved_cost: 0,
             timeout_doublings: 0,
         };
         self.context.pulls.pulls.insert(region, pull);
+        self.context.pulls.get_queue(region).push_back(region);
     }
 
     /// A request waits for the log, so a slow disk slows the transfer instead of filling memory.
     pub(crate) fn request_chunks(&mut self) {
         let context = &mut self.context;
-        context.pulls.rate_limit.refill(context.now, &context.config);
         while context.pulls.in_flight_count < MAX_CHUNKS_IN_FLIGHT
-            && context.pulls.rate_limit.has_capacity()
-            && let Some(region) = context.pulls.waiting.pop_front()
+            && let Some(region) = context.take_next_pull()
         {
             let (id, collection_point) =
                 (context.take_query_id(), context.engine.get_collection_point());
-            let is_waiting = |pull: &&mut Pull| pull.request.is_none() && pull.import.is_none();
-            let pull = context.pulls.pulls.get_mut(&region).filter(is_waiting);
-            let Some(Pull { offer, since, cursor, request, .. }) = pull else { continue };
+            let pull = context.pulls.pulls.get_mut(&region).expect("the pull was just found");
+            let Pull { offer, since, cursor, request, .. } = pull;
             *request = Some(ChunkRequest { id, sent_at: context.now, collection_point });
             context.pulls.in_flight_count += 1;
-            context.pulls.rate_limit.take_bytes(MAX_LEARNER_CHUNK_BYTES);
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
                 applied_index: offer.applied.index,
@@ -415,16 +453,19 @@ impl Worker {
         let Some(pull) = pull.filter(|pull| pull.import == Some(id)) else { return };
         pull.import = None;
         let Some(ImportedChunk { log_item, next_cursor }) = imported else {
-            return context.pulls.waiting.push_front(region);
+            return context.pulls.get_queue(region).push_front(region);
         };
         context.counters.increment(Counter::SnapshotChunks);
-        context.pulls.rate_limit.return_bytes(MAX_LEARNER_CHUNK_BYTES);
-        context.pulls.rate_limit.take_bytes(log_item.len());
+        let cost = pull
+            .offer
+            .get_urgency(&context.liveness)
+            .get_cost(log_item.len(), &context.config.tuning);
+        context.pulls.rate_limit.take_tokens(cost - pull.reserved_cost);
         context.log.encoded_items.push(log_item);
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
             pull.timeout_doublings = pull.timeout_doublings.saturating_sub(1);
-            context.pulls.waiting.push_front(region);
+            context.pulls.get_queue(region).push_front(region);
         } else if let Some(pull) = context.pulls.pulls.remove(&region) {
             self.finish_pull(pull);
         }
@@ -484,7 +525,7 @@ impl Worker {
             if pull.request.take_if(is_late).is_some() {
                 pull.timeout_doublings = (pull.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
                 pulls.in_flight_count -= 1;
-                pulls.waiting.push_back(region);
+                pulls.queues[usize::from(!pull.offer.is_for_voter())].push_back(region);
             }
             // A new source becomes a neighbor only with its first check message.
             if context.now - pull.started_at >= tuning.leader_timeout
