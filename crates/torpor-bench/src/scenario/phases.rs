@@ -118,7 +118,9 @@ pub(super) async fn run_prepared_phases<P, T>(
     let timeline = &measurements.timeline;
     let [start, end] =
         [*warm_up, end + INTERVAL].map(|offset| timeline.len().min(offset.as_secs() as usize));
-    let (before, during) = (sum_figures(&timeline[..start]), sum_figures(&timeline[start..end]));
+    // The first second connects and loads routes, which would inflate the normal p99 several times.
+    let before = sum_figures(&timeline[usize::from(start > 1)..start]);
+    let during = sum_figures(&timeline[start..end]);
     Ok(PhasedReport { result, before, during, report: session.finish(measurements).await? })
 }
 
