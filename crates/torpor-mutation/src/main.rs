@@ -4,10 +4,10 @@
 
 mod detection;
 mod patch;
+mod runner;
 mod table;
 mod workspace;
 
-use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,7 +16,8 @@ use std::thread;
 use anyhow::{Result, ensure};
 use clap::Parser;
 
-use crate::detection::{Failure, Runner};
+use crate::detection::{Detection, Verdict};
+use crate::runner::Runner;
 use crate::table::{Mutation, Table};
 
 /// Removes each rule from a copy of the source, and reports what detects that.
@@ -24,9 +25,12 @@ use crate::table::{Mutation, Table};
 struct Args {
     /// Runs only the mutations whose name contains one of these.
     name_filters: Vec<String>,
-    /// The most random seeds per mutation.
-    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..))]
+    /// The most random seeds that are searched for a detection of one mutation.
+    #[arg(long, default_value_t = 2000)]
     seeds: u64,
+    /// The random seeds that each redundant mutation must pass.
+    #[arg(long, default_value_t = 50)]
+    redundancy_seeds: u64,
     /// The number of processes [default: the number of cores].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -38,15 +42,17 @@ fn get_workspace_directory() -> PathBuf {
 }
 
 fn main() -> Result<()> {
-    let Args { name_filters, seeds: seed_count, jobs } = Args::parse();
+    let Args { name_filters, seeds, redundancy_seeds, jobs } = Args::parse();
     let job_count = jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let workspace_directory = get_workspace_directory();
     let table = Table::load(&workspace_directory)?;
     let is_selected = |mutation: &&Mutation| {
         name_filters.is_empty() || name_filters.iter().any(|part| mutation.name.contains(part))
     };
-    let mutations: Vec<_> = table.mutations.iter().filter(is_selected).collect();
+    let mut mutations: Vec<_> = table.mutations.iter().filter(is_selected).collect();
     ensure!(!mutations.is_empty(), "no mutation's name contains one of {name_filters:?}");
+    // The mutations without a test run seeds, which take longest.
+    mutations.sort_by_key(|mutation| mutation.test.is_some());
 
     let copy_directory = workspace_directory.join("target/mutation");
     let patched_sources = patch::patch_sources(&workspace_directory, &table)?;
@@ -54,45 +60,32 @@ fn main() -> Result<()> {
     eprintln!("Building {}", copy_directory.display());
     let executables = workspace::build_executables(&copy_directory, job_count)?;
 
-    let mut runner = Runner { executables, excluded_scenarios: BTreeSet::new() };
-    let baseline_failures = run_baseline(&runner, seed_count, job_count)?;
-    for failure in &baseline_failures {
-        println!("FAILS WITHOUT A MUTATION  {failure}");
-        runner.excluded_scenarios.insert(failure.scenario.clone());
-    }
+    let runner = &Runner { executables };
     let verdicts = run_in_parallel(&mutations, job_count, |mutation| {
-        Ok(report_result(mutation, runner.detect_mutation(mutation, seed_count)?))
+        let detection = Detection {
+            runner,
+            mutation,
+            max_seed_count: seeds,
+            redundancy_seed_count: redundancy_seeds,
+        };
+        Ok(report_verdict(mutation, detection.find_verdict()?))
     })?;
     let unexpected_count = verdicts.iter().filter(|is_expected| !**is_expected).count();
     println!("{} mutations, {unexpected_count} with an unexpected result", verdicts.len());
-    ensure!(
-        unexpected_count == 0 && baseline_failures.is_empty(),
-        "see the lines in capital letters above"
-    );
+    ensure!(unexpected_count == 0, "see the lines in capital letters above");
     Ok(())
 }
 
-/// Runs every scenario with no mutation active.
-fn run_baseline(runner: &Runner, seed_count: u64, job_count: usize) -> Result<Vec<Failure>> {
-    let packages = Vec::from_iter(runner.executables.tests.keys());
-    let test_failures = run_in_parallel(&packages, job_count, |name| runner.run_tests("", name))?;
-    let step = seed_count.div_ceil(job_count as u64);
-    let starts = Vec::from_iter((0..seed_count).step_by(step as usize));
-    let seed_failures = run_in_parallel(&starts, job_count, |&start| {
-        runner.run_seeds("", start..seed_count.min(start + step), |_| false)
-    })?;
-    Ok(test_failures.into_iter().chain(seed_failures).flatten().collect())
-}
-
-/// Prints one line, and returns whether the result is the expected one.
-fn report_result(mutation: &Mutation, failure: Option<Failure>) -> bool {
-    let (verdict, detail, is_expected) = match (failure, &mutation.redundancy) {
-        (Some(failure), None) => ("detected", failure.to_string(), true),
-        (None, Some(argument)) => ("redundant", argument.clone(), true),
-        (None, None) => ("SURVIVED", mutation.rule.clone(), false),
-        (Some(failure), Some(_)) => ("NOT REDUNDANT", failure.to_string(), false),
+/// Prints one line, and returns whether the verdict is the expected one.
+fn report_verdict(mutation: &Mutation, verdict: Verdict) -> bool {
+    let (label, detail, is_expected) = match verdict {
+        Verdict::Detected(failure) => ("detected", failure.to_string(), true),
+        Verdict::Redundant => ("redundant", mutation.redundancy.clone().unwrap_or_default(), true),
+        Verdict::DetectedElsewhere(failure) => ("ELSEWHERE", failure.to_string(), false),
+        Verdict::Survived => ("SURVIVED", mutation.rule.clone(), false),
+        Verdict::NotRedundant(failure) => ("NOT REDUNDANT", failure.to_string(), false),
     };
-    println!("{verdict:<14}{:<50}{detail}", mutation.name);
+    println!("{label:<14}{:<50}{detail}", mutation.name);
     is_expected
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::table::{Edit, Table};
 
-/// The environment variable that names the active mutation.
+/// The environment variable that lists the active mutations, separated by commas.
 pub const SWITCH_VARIABLE: &str = "TORPOR_MUTATION";
 
 /// An edit at the byte `range` of its file, active while the expression `condition` holds.
@@ -57,7 +57,8 @@ pub fn patch_sources(
 fn create_condition(name: &str) -> String {
     format!(
         "{{ static IS_ACTIVE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| \
-         std::env::var({SWITCH_VARIABLE:?}).is_ok_and(|name| name == {name:?})); *IS_ACTIVE }}"
+         std::env::var({SWITCH_VARIABLE:?}).is_ok_and(|names| \
+         names.split(',').any(|name| name == {name:?}))); *IS_ACTIVE }}"
     )
 }
 

@@ -11,14 +11,8 @@ use walkdir::WalkDir;
 
 pub const SIMULATOR_PACKAGE: &str = "torpor-sim";
 /// The packages whose own tests also run for the mutations of their code.
-const TESTED_PACKAGES: [&str; 6] = [
-    "torpor-log",
-    "torpor-placement",
-    "torpor-raft",
-    "torpor-routing",
-    "torpor-store",
-    "torpor-witness",
-];
+const TESTED_PACKAGES: [&str; 4] =
+    ["torpor-log", "torpor-placement", "torpor-routing", "torpor-witness"];
 /// The simulator's test targets that hold scripted scenarios.
 const SCRIPT_TARGETS: [&str; 2] = ["hazards", "scripts"];
 
@@ -67,7 +61,7 @@ fn list_files(root: &Path) -> Result<Vec<PathBuf>> {
 pub fn build_executables(copy_directory: &Path, job_count: usize) -> Result<Executables> {
     let packages = TESTED_PACKAGES.into_iter().chain([SIMULATOR_PACKAGE]);
     let output = Command::new(env!("CARGO"))
-        .args(["test", "--release", "--no-run", "--test", "*", "--quiet"])
+        .args(["test", "--release", "--no-run", "--lib", "--test", "*", "--quiet"])
         .args(["--message-format=json-render-diagnostics", &format!("--jobs={job_count}")])
         .args(packages.flat_map(|package| ["--package", package]))
         .current_dir(copy_directory)
@@ -87,7 +81,7 @@ pub fn build_executables(copy_directory: &Path, job_count: usize) -> Result<Exec
         let manifest_path = Path::new(message["manifest_path"].as_str().unwrap_or_default());
         let package = manifest_path.parent().and_then(Path::file_name).unwrap_or_default();
         let target = message["target"]["name"].as_str().unwrap_or_default();
-        if target == SIMULATOR_PACKAGE {
+        if message["profile"]["test"] == false {
             simulator = Some(executable);
         } else if package != SIMULATOR_PACKAGE || SCRIPT_TARGETS.contains(&target) {
             tests.entry(package.to_string_lossy().into_owned()).or_default().push(executable);

@@ -1,12 +1,13 @@
 //! Injects and repairs faults.
 
 use torpor_proto::NodeId;
+use torpor_store::engine::Engine;
 
 use super::Cluster;
 use crate::connectivity::Connectivity;
 use crate::fault::{Fault, FaultId, Links};
 use crate::network::Payload;
-use crate::node::{Conditions, Storage};
+use crate::node::{Conditions, LocalEvent, Storage};
 use crate::node_set::NodeSet;
 
 impl Cluster {
@@ -64,6 +65,17 @@ impl Cluster {
             let greeted_peers = &mut self.environment.greeted_peers[from.0 as usize];
             *greeted_peers = *greeted_peers - receivers;
         }
+    }
+
+    /// Starts a checkpoint on `store`, or one more after the running one.
+    pub fn start_checkpoint(&mut self, store: NodeId) {
+        let node = &mut self.nodes[store.0 as usize];
+        node.schedule_event(&mut self.environment, LocalEvent::StartCheckpoint);
+    }
+
+    /// Makes the engine's writes durable, as a full write buffer can at any time.
+    pub fn flush_engine(&mut self, store: NodeId) {
+        self.nodes[store.0 as usize].storage.engine.flush();
     }
 
     pub fn copy_disk(&mut self, node: NodeId) -> Storage {

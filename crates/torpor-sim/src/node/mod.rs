@@ -41,6 +41,8 @@ pub(crate) enum LocalEvent {
     },
     SyncLog,
     CheckpointTimer,
+    /// A checkpoint that a script asks for.
+    StartCheckpoint,
     FlushEngine,
 }
 
@@ -169,8 +171,11 @@ impl Node {
     }
 
     pub fn schedule_start(&mut self, environment: &mut Environment) {
-        let event =
-            Event::Local { node: self.id, generation: self.generation, event: LocalEvent::Start };
+        self.schedule_event(environment, LocalEvent::Start);
+    }
+
+    pub fn schedule_event(&mut self, environment: &mut Environment, event: LocalEvent) {
+        let event = Event::Local { node: self.id, generation: self.generation, event };
         environment.queue.push(environment.now, event);
     }
 

@@ -199,6 +199,7 @@ impl StoreDriver {
                 self.run_task(context, worker_index, *task)
             }
             LocalEvent::CheckpointTimer => self.checkpointer.handle_timer(context),
+            LocalEvent::StartCheckpoint => self.checkpointer.request_checkpoint(context),
             LocalEvent::FlushEngine => {
                 self.engine.flush();
                 self.checkpointer.handle_flushed_engine(context);

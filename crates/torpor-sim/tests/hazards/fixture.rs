@@ -71,7 +71,11 @@ pub fn run_script(steps: impl Fn(&mut Script)) {
     run_script_with_config(ClusterConfig::default(), steps);
 }
 
-pub fn run_script_with_config(config: ClusterConfig, steps: impl Fn(&mut Script)) {
+/// The environment variable `TORPOR_SCRIPT_SEED` draws other delays, as a change of the protocol does.
+pub fn run_script_with_config(mut config: ClusterConfig, steps: impl Fn(&mut Script)) {
+    if let Ok(seed) = std::env::var("TORPOR_SCRIPT_SEED") {
+        config.seed = seed.parse().expect("TORPOR_SCRIPT_SEED is an integer");
+    }
     for rotation in 0..2 {
         let mut script = Script::new(config.clone());
         script.followers.rotate_left(rotation);

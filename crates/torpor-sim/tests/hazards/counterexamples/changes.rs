@@ -126,7 +126,10 @@ fn learner_confirms_no_round_of_a_deposed_leader() {
 
 #[test]
 fn demoted_voter_confirms_no_read_of_a_deposed_leader() {
-    run_script_with_config(create_config(6, 3), |script| {
+    let mut config = create_config(6, 3);
+    // A hibernated replica that is behind would refuse the read in any case.
+    config.store_tuning.hibernation_delay = 4500 * MILLISECOND;
+    run_script_with_config(config, |script| {
         let (leader, [demoted, voter]) = script.get_roles();
         script.put_value("old");
         keep_route(script);
@@ -141,6 +144,7 @@ fn demoted_voter_confirms_no_read_of_a_deposed_leader() {
         script.wait_until(SECOND, |it| it.get_status(REGION, demoted).leader == Some(leader));
         script.advance(250 * MILLISECOND);
 
+        assert!(!script.get_status(REGION, demoted).is_hibernated);
         let read = script.start_read(demoted, Fresh);
         assert_eq!(script.expect_message(filters::READ_CONFIRMATIONS).to, demoted);
         script.advance(5 * MILLISECOND);
@@ -227,5 +231,29 @@ fn read_that_waits_for_a_decision_does_not_outlive_its_replica() {
         assert_eq!(script.wait_for_read(read), None);
         script.repair_all();
         script.wait_for_commit(commit);
+    });
+}
+
+#[test]
+fn outgoing_voter_that_leads_a_joint_configuration_steps_down_when_it_is_demoted() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, [outgoing, voter]) = script.get_roles();
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(SECOND, |it| it.get_move_phase(leader).is_some());
+        let acceptances =
+            script.hold_messages([outgoing, voter], leader, filters::APPEND_ACCEPTANCES);
+        script.advance(500 * MILLISECOND);
+        script.hold_messages(leader, NodeSet::ALL, filters::APPENDS);
+        script.repair(acceptances);
+        script.wait_until(SECOND, |it| it.get_move_phase(outgoing) == Some(MovePhase::Joint));
+        script.cut_power(leader);
+        let pre_votes =
+            script.hold_messages([incoming, voter], NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), outgoing);
+
+        script.wait_until(SECOND, |it| it.get_move_phase(outgoing) == Some(MovePhase::Leaving));
+        assert_ne!(script.find_leader(REGION), Some(outgoing));
+        script.repair(pre_votes);
+        script.wait_for_move(REGION, incoming);
     });
 }

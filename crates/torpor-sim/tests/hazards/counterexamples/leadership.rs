@@ -5,22 +5,75 @@ use torpor_proto::region::RegionAction;
 use torpor_routing::Freshness::{At, Fresh};
 use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
 
+use super::storage::make_rebuild_necessary;
 use crate::fixture::*;
+
+/// The leader keeps its session with the voter, and hears of the election only through that.
+fn assert_vote_ends_confirmations(script: &mut Script) {
+    let (leader, [voter, successor]) = script.get_roles();
+    script.cut_links(leader, successor);
+    script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+    script.hold_messages(voter, leader, filters::REGION_MESSAGES);
+    let cut = script.cut_links(leader, NodeSet::MEMBERS);
+    assert_eq!(script.wait_for_new_leader(MAX_LAG), successor);
+    let commit_ts = script.put_value("new");
+    script.repair(cut);
+    script.advance(SECOND);
+
+    assert_eq!(script.read_value(leader, At(commit_ts)), None);
+    assert_ne!(script.get_status(REGION, leader).leader, Some(leader));
+}
 
 #[test]
 fn follower_that_voted_stops_confirming_rounds_although_its_session_continues() {
-    run_script(|script| {
-        let (leader, [successor, voter]) = script.get_roles();
-        script.cut_links(leader, successor);
-        script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
-        script.hold_messages(voter, leader, filters::REGION_MESSAGES);
-        let cut = script.cut_links(leader, NodeSet::MEMBERS);
-        assert_eq!(script.wait_for_new_leader(MAX_LAG), successor);
-        let commit_ts = script.put_value("new");
-        script.repair(cut);
-        script.advance(SECOND);
+    run_script(assert_vote_ends_confirmations);
+}
 
-        assert_eq!(script.read_value(leader, At(commit_ts)), None);
+#[test]
+fn rebuilt_follower_confirms_no_claim_of_its_discarded_replica() {
+    run_script_with_config(create_collection_config(), |script| {
+        let cut = make_rebuild_necessary(script);
+        // The follower accepts the claim first.
+        let chunks = script.hold_all_messages(filters::SNAPSHOT_CHUNKS);
+        script.repair(cut);
+        script.advance(700 * MILLISECOND);
+        script.repair(chunks);
+        script.wait_for_count("replicas_created", MAX_LAG);
+        script.advance(2 * SECOND);
+        script.key = get_key(REGION, 1);
+        assert_vote_ends_confirmations(script);
+    });
+}
+
+/// Between its two terms, another leader appends a write below the first term's last barrier.
+#[test]
+fn reelected_leader_confirms_no_barrier_of_its_earlier_term() {
+    run_script(|script| {
+        let (leader, [interim, voter]) = script.get_roles();
+        script.send_action(REGION, RegionAction::PreferLeader(interim));
+        script.expect_message(filters::TRANSFERS);
+        let inbound = script.hold_messages([interim, voter], leader, filters::ALL);
+        script.hold_messages(leader, NodeSet::ALL, filters::APPEND_ACCEPTANCES);
+        assert_eq!(script.wait_for_new_leader(SECOND), interim);
+        script.advance(20 * MILLISECOND);
+        script.hold_all_messages(filters::APPEND_ACCEPTANCES);
+        script.hold_messages([interim, leader], voter, filters::APPENDS);
+        let put = script.start_put("new");
+        script.wait_for_count("commits", SECOND);
+        put.cancel();
+        let read_ts = script.fetch_timestamp();
+        script.advance(450 * MILLISECOND);
+
+        assert_eq!(script.get_status(REGION, leader).leader, Some(leader));
+        script.repair(inbound);
+        script.advance(20 * MILLISECOND);
+        script.cut_power(interim);
+        script.wait_until(MAX_LAG, |script| script.find_leader(REGION) == Some(leader));
+        script.advance(400 * MILLISECOND);
+        assert_eq!(script.read_value(leader, At(read_ts)), None);
+        script.repair_all();
+        script.advance(MAX_LAG);
+        assert_eq!(script.read_value(leader, At(read_ts)).unwrap(), "new");
     });
 }
 
@@ -113,6 +166,7 @@ fn leader_that_commits_nothing_resolves_nothing() {
         script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
         script.hold_messages(interim, NodeSet::ALL, filters::APPENDS);
         assert_eq!(script.wait_for_new_leader(MAX_LAG), interim);
+        let read_ts = script.fetch_timestamp();
         script.advance(400 * MILLISECOND);
 
         let stalled_ts = script.get_max_resolved_ts(REGION);
@@ -122,7 +176,17 @@ fn leader_that_commits_nothing_resolves_nothing() {
         script.hold_messages(interim, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
         let get_index = |it: &Script, store| it.get_status(REGION, store).applied_index;
         script.wait_until(3 * MAX_LAG, |it| get_index(it, leader) > get_index(it, interim));
+        // Without its acknowledgement, the replica receives only the first of the entries.
+        let acceptances = script.hold_messages(interim, leader, filters::APPEND_ACCEPTANCES);
+        let applied_index = get_index(script, interim);
         script.repair(appends);
+        script.wait_until(SECOND, |it| get_index(it, interim) > applied_index);
+        script.advance(250 * MILLISECOND);
+        assert!(get_index(script, interim) < get_index(script, leader));
+        script.key = get_key(REGION, 6);
+        assert_eq!(script.read_value(interim, At(read_ts)), None);
+
+        script.repair(acceptances);
         script.inject(Fault::DegradeLinks {
             links,
             loss_percent: 0,

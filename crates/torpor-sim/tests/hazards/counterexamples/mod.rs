@@ -2,7 +2,12 @@
 //! them. `make mutation-test` runs them without each rule.
 
 mod changes;
+mod elections;
+mod feed;
 mod leadership;
+mod locks;
+mod merges;
+mod sessions;
 mod storage;
 mod timestamps;
 mod transactions;

@@ -1,10 +1,18 @@
 //! Power losses, incremental snapshots and collected history.
 
+use std::time::Duration;
+
 use torpor_proto::message::{NodeMessage, RegionBody};
-use torpor_sim::{ConsumerOptions, Fault, FeedProgress, MessageFilter, NodeSet, filters, get_key};
+use torpor_proto::region::RegionAction;
+use torpor_routing::Freshness::At;
+use torpor_sim::{
+    ClusterConfig, ConsumerOptions, Fault, FaultId, FeedProgress, MessageFilter, NodeSet, filters,
+    get_key,
+};
 
 use super::transactions::commit_without_resolving;
 use crate::fixture::*;
+use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 
 const SNAPSHOT_PULLS: MessageFilter = MessageFilter {
     name: "SNAPSHOT_PULLS",
@@ -90,13 +98,19 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
     });
 }
 
+/// Deletes `key` while the first follower is cut off, and waits until the deletion is collected.
+pub fn make_rebuild_necessary(script: &mut Script) -> FaultId {
+    let cut = script.cut_links(script.followers[0], script.get_stores());
+    script.delete_key(script.key.clone());
+    script.put(&get_key(REGION, 1), "kept").unwrap();
+    script.advance(15 * SECOND);
+    cut
+}
+
 #[test]
 fn replica_that_missed_a_collected_deletion_is_rebuilt() {
     run_script_with_config(create_collection_config(), |script| {
-        let cut = script.cut_links(script.followers[0], script.get_stores());
-        script.delete_key(script.key.clone());
-        script.put(&get_key(REGION, 1), "kept").unwrap();
-        script.advance(15 * SECOND);
+        let cut = make_rebuild_necessary(script);
         script.repair(cut);
         script.advance(5 * SECOND);
 
@@ -119,5 +133,120 @@ fn feed_that_starts_below_the_collection_point_fails() {
         let consumer = script.start_consumer(client, options);
         script.wait_until(SECOND, |_| consumer.has_ended());
         assert!(script.wait_for_task(consumer).unwrap().is_err());
+    });
+}
+
+#[test]
+fn rebuilt_replica_keeps_the_term_of_its_vote() {
+    run_script_with_config(create_collection_config(), |script| {
+        let cut = make_rebuild_necessary(script);
+        script.cut_power(script.leader);
+        script.repair(cut);
+        // The new leader commits nothing without this replica, so it offers the state of an older term.
+        script.wait_for_count("replicas_discarded", 2 * MAX_LAG);
+        let [follower, new_leader] = script.followers;
+        let term = script.get_status(REGION, new_leader).term;
+        script.wait_for_count("replicas_created", MAX_LAG);
+        assert_eq!(script.get_status(REGION, follower).term, term);
+    });
+}
+
+#[test]
+fn replica_refuses_the_history_that_its_snapshot_lacks() {
+    run_script_with_config(create_collection_config(), |script| {
+        let follower = script.followers[0];
+        // Only the snapshot can then raise the follower's collection point.
+        script.cut_links(follower, NodeSet::MEMBERS);
+        let cut = script.cut_links(follower, script.get_stores());
+        let collected_ts = script.put_value("collected");
+        let kept_ts = script.put_value("kept");
+        script.advance(15 * SECOND);
+        script.repair(cut);
+        script.wait_until(MAX_LAG, |script| script.get_resolved_ts(follower) > kept_ts);
+
+        assert_eq!(script.read_value(follower, At(collected_ts)), None);
+    });
+}
+
+#[test]
+fn retry_at_a_leader_that_received_a_snapshot_executes_nothing() {
+    run_script(|script| {
+        let follower = script.followers[0];
+        let cut = script.cut_links(follower, script.get_stores());
+        let (client, draft) =
+            (script.consumer, create_draft(std::slice::from_ref(&script.key), "once"));
+        let tries = script.spawn(client, async |session| {
+            session.commit_repeatedly(draft, &[Duration::ZERO, 12 * SECOND]).await
+        });
+        script.advance(3 * SECOND);
+        script.repair(cut);
+        script.wait_for_count("snapshot_chunks", MAX_LAG);
+        script.send_action(REGION, RegionAction::PreferLeader(follower));
+        assert_eq!(script.wait_for_new_leader(2 * MAX_LAG), follower);
+
+        assert!(!tries.has_ended());
+        let results = script.wait_for_task(tries).unwrap();
+        assert!(results[0].is_ok() && results[0] == results[1], "{results:?}");
+    });
+}
+
+#[test]
+fn checkpoint_does_not_forget_a_split_whose_child_is_not_durable() {
+    run_script(|script| {
+        let (leader, stores) = (script.leader, script.get_stores());
+        let key = get_key(REGION, SPLIT_KEY_INDEX);
+        script.put(&key, "child").unwrap();
+        // This worker owns `CHILD`, and the other one `REGION`.
+        for store in stores.iter() {
+            script.inject(Fault::PauseWorker { store, worker_index: 0 });
+        }
+        script.start_split();
+        script.wait_until(SECOND, |script| script.get_count("splits") == 3);
+        stores.iter().for_each(|store| script.start_checkpoint(store));
+        script.advance(50 * MILLISECOND);
+
+        for store in stores.iter() {
+            assert!(script.inspect_replica(CHILD, store).is_none());
+            script.flush_engine(store);
+            script.cut_power(store);
+        }
+        script.repair_all();
+        script.advance(MAX_LAG);
+        assert_eq!(script.get(&key, leader).unwrap().unwrap(), "child");
+    });
+}
+
+/// Otherwise it could campaign in a configuration that is two changes old.
+#[test]
+fn restarted_replica_knows_every_change_but_the_last_in_its_log() {
+    let mut config = create_config(6, 3);
+    config.checkpoint_interval = 3600 * SECOND;
+    run_script_with_config(config, |script| {
+        let [follower, moved] = script.followers;
+        let to = script.start_move(REGION, moved);
+        script.wait_for_move(REGION, to);
+        script.advance(50 * MILLISECOND);
+        script.cut_links(follower, script.get_stores());
+        script.restart_node(follower);
+
+        let (descriptor, _) = script.inspect_replica(REGION, follower).unwrap();
+        assert!(descriptor.epoch.0 + 1 >= script.get_descriptor(REGION).epoch.0, "{descriptor:?}");
+    });
+}
+
+/// The child's data is in the parent's entries, and no append has carried the split's commit index.
+#[test]
+fn restart_that_finds_a_child_applies_the_split_of_its_parent() {
+    let config = ClusterConfig { checkpoint_interval: 3600 * SECOND, ..ClusterConfig::default() };
+    run_script_with_config(config, |script| {
+        let follower = script.followers[0];
+        script.start_split();
+        script.wait_until(SECOND, |script| script.inspect_replica(CHILD, follower).is_some());
+        script.advance(20 * MILLISECOND);
+        script.cut_links(follower, script.get_stores());
+        script.restart_node(follower);
+
+        let get_range = |region| script.inspect_replica(region, follower).unwrap().0.range;
+        assert_eq!(get_range(REGION).end, get_range(CHILD).start);
     });
 }

@@ -1,8 +1,9 @@
 //! Timestamps that are used although they are stale, or have not been issued.
 
-use torpor_proto::{NodeId, RegionId};
+use torpor_proto::txn::ReadSet;
+use torpor_proto::{KeyRange, NodeId, RegionId};
 use torpor_routing::Freshness::{At, FreshSnapshot};
-use torpor_sim::{Fault, NodeSet, filters, get_key};
+use torpor_sim::{Fault, NodeSet, TxnDraft, filters, get_key};
 
 use crate::fixture::*;
 
@@ -115,5 +116,35 @@ fn read_at_a_future_timestamp_is_refused() {
         let value = script.read_value(script.leader, At(future_ts));
         assert!(script.put_value("new") < future_ts);
         assert_eq!(value, None);
+    });
+}
+
+#[test]
+fn write_commits_above_a_read_lock_that_was_released_while_its_timestamp_was_in_transit() {
+    run_script(|script| {
+        let (leader, _) = script.get_next_region_roles();
+        script.key = get_key(NEXT_REGION, 0);
+        script.put_value("old");
+        let read_ts = script.fetch_timestamp();
+        assert_eq!(script.read_value(leader, At(read_ts)).unwrap(), "old");
+        // The lock queues behind a first write, so the second one finds no lock and requests a timestamp.
+        let first_timestamps = hold_next_timestamps(script, leader);
+        script.start_commit(&[get_key(NEXT_REGION, 1)], "first");
+        script.advance(10 * MILLISECOND);
+        let read_set = ReadSet { read_ts, spans: vec![KeyRange::from_key(&script.key)] };
+        let draft = TxnDraft { read_set, ..create_draft(&[get_key(REGION, 1)], "reader") };
+        let client = script.consumer;
+        let reader = script.spawn(client, async |session| session.commit(draft).await);
+        script.advance(20 * MILLISECOND);
+        let put = script.start_put("second");
+        script.advance(10 * MILLISECOND);
+
+        script.repair(first_timestamps);
+        let timestamps = script.hold_messages(NodeSet::MEMBERS, leader, filters::TIMESTAMP_REPLIES);
+        let reader_ts = script.wait_for_commit(reader);
+        script.advance(20 * MILLISECOND);
+        script.repair(timestamps);
+        assert!(script.wait_for_commit(put) > reader_ts);
+        assert_eq!(script.get_count("timestamps_discarded"), 1);
     });
 }

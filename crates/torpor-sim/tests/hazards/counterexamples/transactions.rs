@@ -61,9 +61,12 @@ fn decision_outlives_its_retention_while_a_lock_is_unresolved() {
 #[test]
 fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
     run_script_with_config(create_decision_expiry_config(), |script| {
-        let (_, follower) = script.get_next_region_roles();
-        let [resolves, _] = commit_without_resolving(script);
-        script.hold_messages(follower, NodeSet::MEMBERS, filters::ALL);
+        let (leader, follower) = script.get_next_region_roles();
+        let [resolves, decisions] = commit_without_resolving(script);
+        script.wait_until(SECOND, |it| it.get_status(NEXT_REGION, follower).lock_count == 1);
+        let queries = script.hold_messages(follower, NodeSet::MEMBERS, filters::ALL);
+        // Otherwise the follower would resolve the lock, and its engine would give the right value.
+        script.hold_messages(leader, follower, filters::APPENDS);
         let read = script.start_get(&get_key(NEXT_REGION, 5), follower);
         script.wait_for_count("read_lock_queries", SECOND);
         script.advance(250 * MILLISECOND);
@@ -72,9 +75,15 @@ fn read_does_not_take_an_expired_attempt_for_an_aborted_one() {
         // The coordinator's next batch finalizes the attempt, whose record is then dropped.
         let commit = script.start_commit(&[get_key(REGION, 0), get_key(NEXT_REGION, 0)], "next");
         script.wait_for_commit(commit);
+        assert_eq!(script.get_count("reads_refused"), 0);
+        script.repair(queries);
+        script.repair(decisions);
+        // This ends before the read times out, so the refusal is that of the expired attempt.
+        script.wait_for_count("reads_refused", 20 * MILLISECOND);
+        assert_eq!(script.get_count("reads_refused"), 1);
+
         script.repair_all();
         assert_eq!(script.wait_for_read(read).unwrap(), "both");
-        assert!(script.get_count("reads_refused") > 0);
     });
 }
 

@@ -1,0 +1,36 @@
+//! Pre-votes that must start no election, and one that must.
+
+use torpor_sim::{Fault, NodeSet, filters};
+
+use crate::fixture::*;
+
+#[test]
+fn delayed_pre_vote_does_not_depose_a_leader_that_answers_again() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        let term = script.get_status(REGION, leader).term;
+        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
+        let pause = script.inject(Fault::PauseProcess(leader));
+        let candidate = script.expect_message(filters::PRE_VOTE_REQUESTS).from;
+        assert!(followers.contains(&candidate));
+        script.repair(pause);
+        script.advance(500 * MILLISECOND);
+
+        script.repair(pre_votes);
+        script.advance(SECOND);
+        assert_eq!(script.get_status(REGION, candidate).term, term);
+    });
+}
+
+/// Only the store with the shortest log has timestamps, so no other one campaigns by itself.
+#[test]
+fn voter_that_refuses_a_shorter_log_campaigns_without_timestamps() {
+    run_script(|script| {
+        let (leader, [lagging, voter]) = script.get_roles();
+        script.hold_messages(leader, lagging, filters::REGION_MESSAGES);
+        script.put_value("new");
+        script.cut_links([leader, voter], NodeSet::MEMBERS);
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG);
+        assert_eq!(script.find_leader(REGION), Some(lagging));
+    });
+}
