@@ -1,28 +1,94 @@
 //! Reads of the changes to a key range, in timestamp order.
 
-use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use torpor_proto::feed::Shard;
-use torpor_proto::txn::{CommittedWrite, Mutation};
+use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{KeyRange, Timestamp};
 use torpor_store::engine::ChangePage;
 
 use crate::database::Family;
 use crate::error::OrAbort;
-use crate::first_entries::FirstEntries;
 use crate::format::{
     Bounds, FormatError, VERSION_SPACE, decode_partition_hash, decode_write, get_commit_ts,
 };
 use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
 use crate::view::View;
 
-/// The least that [`CommittedWrite::count_bytes`] returns.
-const MIN_WRITE_BYTES: usize = size_of::<CommittedWrite>() + size_of::<Mutation>();
+/// A page has at most one version for this many bytes of its limit, besides its last transaction's.
+const ASSUMED_VERSION_BYTES: usize = 256;
+/// RocksDB looks up this many keys together. It also bounds what is read beyond a page's limit.
+const VERSIONS_PER_LOOKUP: usize = 32;
+
+/// Selects the earliest versions in `(from, to]` from sources in key order. A source can have a
+/// hundred times as many as one page, so adding a version allocates nothing.
+struct EarliestVersions {
+    from: Timestamp,
+    /// Falls when versions are discarded. Every added version at or below it is kept.
+    to: Timestamp,
+    capacity: usize,
+    /// The length of `versions` at which the latest ones are discarded.
+    max_length: usize,
+    /// Each version's commit timestamp, and the position of its key in `key_bytes`.
+    versions: Vec<(Timestamp, Range<usize>)>,
+    key_bytes: Vec<u8>,
+}
+
+impl EarliestVersions {
+    fn new(from: Timestamp, to: Timestamp, capacity: usize) -> Self {
+        let (versions, key_bytes) = Default::default();
+        Self { from, to, capacity, max_length: 2 * capacity, versions, key_bytes }
+    }
+
+    fn is_in_interval(&self, version_key: &[u8]) -> bool {
+        let commit_ts = get_commit_ts(version_key);
+        self.from < commit_ts && commit_ts <= self.to
+    }
+
+    fn add_version(&mut self, version_key: &[u8]) {
+        if self.is_in_interval(version_key) {
+            let start = self.key_bytes.len();
+            self.key_bytes.extend_from_slice(version_key);
+            self.versions.push((get_commit_ts(version_key), start..self.key_bytes.len()));
+            if self.versions.len() >= self.max_length {
+                self.discard_latest();
+            }
+        }
+    }
+
+    /// Keeps `capacity` versions, and the others of the last one's transaction.
+    fn discard_latest(&mut self) {
+        if self.versions.len() <= self.capacity {
+            return;
+        }
+        self.to = self.versions.select_nth_unstable_by_key(self.capacity - 1, |it| it.0).1.0;
+        self.versions.retain(|(commit_ts, _)| *commit_ts <= self.to);
+        self.max_length = 2 * self.versions.len();
+        let mut kept_bytes = Vec::with_capacity(self.key_bytes.len());
+        for (_, position) in &mut self.versions {
+            let start = kept_bytes.len();
+            kept_bytes.extend_from_slice(&self.key_bytes[position.clone()]);
+            *position = start..kept_bytes.len();
+        }
+        self.key_bytes = kept_bytes;
+    }
+
+    /// Returns the distinct version keys, ascending by commit timestamp and then by key.
+    fn list_keys(&self) -> Vec<&[u8]> {
+        let to_key = |(commit_ts, position): &(Timestamp, Range<usize>)| {
+            (*commit_ts, &self.key_bytes[position.clone()])
+        };
+        let mut keys = Vec::from_iter(self.versions.iter().map(to_key));
+        keys.sort_unstable();
+        keys.dedup();
+        keys.into_iter().map(|(_, key)| key).collect()
+    }
+}
 
 impl View<'_> {
-    /// Costs a step for each version in `range` of a buffer that overlaps the interval, two seeks for
-    /// each group of the change index in the page's interval, and a get for each version returned.
+    /// Costs a step for each version in `range` of a buffer or of a bucket of the change index that
+    /// overlaps the page's interval, two seeks for each group, and a lookup for each version returned.
     pub fn read_changes(
         &self,
         range: &KeyRange,
@@ -31,53 +97,58 @@ impl View<'_> {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        let bounds = Bounds::from_range(VERSION_SPACE, range);
-        let directory = self.database.get_directory();
-        let mut txns =
-            FirstEntries::<Timestamp, BTreeSet<Vec<u8>>>::new(byte_limit, MIN_WRITE_BYTES);
-        let add_change = |txns: &mut FirstEntries<_, BTreeSet<_>>, version_key: &[u8]| {
-            let commit_ts = get_commit_ts(version_key);
-            if from < commit_ts
-                && commit_ts <= to
-                && let Some(keys) = txns.get_or_insert(commit_ts)
-            {
-                keys.insert(version_key.to_vec());
-            }
-        };
-        let to_bucket = |timestamp: &Timestamp| get_bucket(timestamp.physical_ms());
-        let mut reader =
-            PackReader::new(self.database, Family::Changes, to_bucket(&from)..=to_bucket(&to));
-        while let Some((bucket, _)) = reader.get_group()
-            && txns.get_ceiling().is_none_or(|ceiling| bucket <= to_bucket(ceiling))
-        {
-            reader.read_group(&bounds, |key, value| {
-                let hash = value.try_into().map_err(|_| FormatError("change index entry"));
-                if shard.contains(u32::from_be_bytes(hash.or_abort(directory))) {
-                    add_change(&mut txns, key);
-                }
-            });
-        }
-        for buffer in self.iterate_buffers().filter(|buffer| buffer.may_have_versions(from, to)) {
-            buffer.visit_versions(&bounds, |key, version| {
-                if shard == Shard::ALL
-                    || shard.contains(decode_partition_hash(version).or_abort(directory))
-                {
-                    add_change(&mut txns, key);
-                }
-            });
-        }
-
+        let capacity = byte_limit / ASSUMED_VERSION_BYTES + 1;
+        let mut versions = EarliestVersions::new(from, to, capacity);
+        self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
+        let version_keys = versions.list_keys();
+        let lookups = version_keys.chunks(VERSIONS_PER_LOOKUP);
+        let mut parts = lookups.flat_map(|keys| self.read_parts(keys)).peekable();
         let mut writes = Vec::new();
         let mut page_bytes = 0;
-        for (commit_ts, version_keys) in txns.entries {
-            let Some(write) = self.read_write(&version_keys) else { continue };
+        while let Some(mut write) = parts.next() {
+            let commit_ts = write.commit_ts;
+            while let Some(part) = parts.next_if(|part| part.commit_ts == commit_ts) {
+                write.mutations.extend(part.mutations);
+            }
             page_bytes += write.count_bytes();
             writes.push(Arc::new(write));
             if page_bytes > byte_limit {
                 return ChangePage { writes, to: commit_ts };
             }
         }
-        ChangePage { writes, to }
+        ChangePage { writes, to: versions.to }
+    }
+
+    fn find_changes(&self, bounds: &Bounds, shard: Shard, versions: &mut EarliestVersions) {
+        let directory = self.database.get_directory();
+        let to_bucket = |timestamp: Timestamp| get_bucket(timestamp.physical_ms());
+        let buckets = to_bucket(versions.from)..=to_bucket(versions.to);
+        let mut reader = PackReader::new(self.database, Family::Changes, buckets);
+        while reader.get_group().is_some_and(|(bucket, _)| bucket <= to_bucket(versions.to)) {
+            reader.read_group(bounds, |key, value| {
+                let hash = value.try_into().map_err(|_| FormatError("change index entry"));
+                if shard.contains(u32::from_be_bytes(hash.or_abort(directory))) {
+                    versions.add_version(key);
+                }
+            });
+            versions.discard_latest();
+        }
+        for buffer in self.iterate_buffers().rev() {
+            if !buffer.may_have_versions(versions.from, versions.to) {
+                continue;
+            }
+            buffer.visit_versions(bounds, |key, version| {
+                let is_in_shard = || {
+                    shard == Shard::ALL
+                        || shard.contains(decode_partition_hash(version).or_abort(directory))
+                };
+                // Reading the version is a cache miss, so its timestamp is compared first.
+                if versions.is_in_interval(key) && is_in_shard() {
+                    versions.add_version(key);
+                }
+            });
+            versions.discard_latest();
+        }
     }
 
     /// Costs a seek for each group of the change index, and a step for each buffered version.
@@ -98,35 +169,36 @@ impl View<'_> {
     }
 
     pub fn find_partition_hash(&self, version_key: &[u8]) -> Option<u32> {
-        let hash = self.read_version(version_key, decode_partition_hash)?;
+        let hash = self.read_buffered(version_key, decode_partition_hash).or_else(|| {
+            self.database.read_value(Family::Versions, version_key, decode_partition_hash)
+        })?;
         Some(hash.or_abort(self.database.get_directory()))
     }
 
-    /// Decodes the version that has exactly this key.
-    fn read_version<T>(&self, key: &[u8], decode: impl Fn(&[u8]) -> T + Copy) -> Option<T> {
+    /// Decodes the buffered version that has exactly this key.
+    fn read_buffered<T>(&self, key: &[u8], decode: impl Fn(&[u8]) -> T + Copy) -> Option<T> {
         let decode_exact = |found: &[u8], version: &[u8]| (found == key).then(|| decode(version));
         let commit_ts = get_commit_ts(key);
         self.iterate_buffers()
             .filter(|buffer| buffer.may_have_versions(commit_ts.previous(), commit_ts))
             .find_map(|buffer| buffer.find_version(key, decode_exact)?)
-            .or_else(|| self.database.read_value(Family::Versions, key, decode))
     }
 
-    /// Joins versions of one transaction. Returns `None` if all have been collected.
-    fn read_write(&self, version_keys: &BTreeSet<Vec<u8>>) -> Option<CommittedWrite> {
-        version_keys.iter().filter_map(|key| self.read_part(key)).reduce(|mut write, part| {
-            write.mutations.extend(part.mutations);
-            write
-        })
-    }
-
-    fn read_part(&self, key: &[u8]) -> Option<CommittedWrite> {
-        let check_absence = || {
-            let is_needed = get_commit_ts(key) > self.collection_point.get_point().history_ts;
-            is_needed.then_some(Err(FormatError("change index: an entry has no version")))
+    /// Returns each version that has not been collected, as a write of one mutation.
+    fn read_parts(&self, version_keys: &[&[u8]]) -> Vec<CommittedWrite> {
+        let read_buffered = |&key: &&[u8]| self.read_buffered(key, |it| decode_write(key, it));
+        let buffered = Vec::from_iter(version_keys.iter().map(read_buffered));
+        let flushed_keys =
+            version_keys.iter().zip(&buffered).filter(|(_, part)| part.is_none()).map(|it| *it.0);
+        let mut flushed = self.database.read_versions(flushed_keys.collect(), decode_write);
+        let read_part = |(key, buffered): (&&[u8], Option<_>)| {
+            let check_absence = || {
+                let is_needed = get_commit_ts(key) > self.collection_point.get_point().history_ts;
+                is_needed.then_some(Err(FormatError("change index: an entry has no version")))
+            };
+            let part = buffered.or_else(|| flushed.next().flatten()).or_else(check_absence);
+            Some(part?.or_abort(self.database.get_directory()))
         };
-        let part =
-            self.read_version(key, |version| decode_write(key, version)).or_else(check_absence);
-        Some(part?.or_abort(self.database.get_directory()))
+        version_keys.iter().zip(buffered).filter_map(read_part).collect()
     }
 }

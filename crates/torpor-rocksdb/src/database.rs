@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::{fs, mem};
 
 use rocksdb::{
-    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, ErrorKind, FlushOptions, ReadOptions,
-    ReadTier, WriteBatch, properties,
+    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBPinnableSlice, ErrorKind, FlushOptions,
+    ReadOptions, ReadTier, WriteBatch, properties,
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
@@ -120,6 +120,20 @@ impl Database {
     ) -> Option<T> {
         let value = self.db.get_pinned_cf(self.get_handle(family), key);
         Some(decode(&value.or_abort(self.get_directory())?))
+    }
+
+    /// Yields the decoded version of each of `keys`, in order. Keys in one block share its lookup.
+    pub fn read_versions<'a, T>(
+        &'a self,
+        keys: Vec<&'a [u8]>,
+        decode: impl Fn(&[u8], &[u8]) -> T + 'a,
+    ) -> impl Iterator<Item = Option<T>> + 'a {
+        let handle = self.get_handle(Family::Versions);
+        let values = self.db.batched_multi_get_cf(handle, keys.iter().copied(), false);
+        let decode_value = move |(key, value): (_, Result<Option<DBPinnableSlice>, _>)| {
+            Some(decode(key, &value.or_abort(self.get_directory())?))
+        };
+        keys.into_iter().zip(values).map(decode_value)
     }
 
     /// Returns an unpositioned cursor over `[start, end)`.

@@ -6,6 +6,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
+use torpor_proto::txn::Mutation;
 use torpor_proto::{Timestamp, Value};
 use torpor_store::engine::Version;
 
@@ -134,7 +135,9 @@ impl RowCache {
     }
 
     /// Must be called after the version has become visible to reads that miss this cache.
-    pub fn record_write(&self, key: &[u8], commit_ts: Timestamp, value: Option<&Value>) {
+    /// With `is_bulk`, it only updates a row that is already cached.
+    pub fn record_write(&self, mutation: &Mutation, commit_ts: Timestamp, is_bulk: bool) {
+        let (key, value) = (mutation.key(), mutation.value());
         let (set, tag) = self.find_set(key);
         let set = &mut *set.lock();
         set.write_count += 1;
@@ -146,7 +149,7 @@ impl RowCache {
                 set.rows.remove(index);
                 index
             }
-            None if is_newest => set.get_entry_index(),
+            None if is_newest && !is_bulk => set.get_entry_index(),
             _ => return,
         };
         if let Some(row) = Row::new(tag, key, commit_ts, value) {
@@ -163,12 +166,24 @@ mod tests {
     fn write_between_miss_and_fill_prevents_the_fill() {
         let cache = RowCache::new(SET_BYTES, Timestamp(1));
         let permit = cache.get_newest(b"a").unwrap_err();
-        cache.record_write(b"a", Timestamp(1), None);
+        cache.record_write(&Mutation::Delete { key: "a".into() }, Timestamp(1), false);
         cache.fill_row(permit, b"a", None);
         let permit = cache.get_newest(b"a").unwrap_err();
         let version = Version { commit_ts: Timestamp(1), value: None };
         cache.fill_row(permit, b"a", Some(&version));
         assert_eq!(cache.get_newest(b"a").ok(), Some(Some(version)));
+    }
+
+    #[test]
+    fn bulk_write_updates_a_cached_row_and_adds_none() {
+        let cache = RowCache::new(SET_BYTES, Timestamp(1));
+        cache.fill_row(cache.get_newest(b"a").unwrap_err(), b"a", None);
+        for (key, commit_ts) in [("a", 2), ("b", 3)] {
+            cache.record_write(&Mutation::Delete { key: key.into() }, Timestamp(commit_ts), true);
+        }
+        let version = Version { commit_ts: Timestamp(2), value: None };
+        assert_eq!(cache.get_newest(b"a").ok(), Some(Some(version)));
+        assert!(cache.get_newest(b"b").is_err());
     }
 
     #[test]

@@ -21,6 +21,9 @@ use crate::pack::{get_first_live_bucket, remove_entries};
 use crate::row_cache::RowCache;
 use crate::view::View;
 
+/// A write of this many keys, such as a batch of an import, adds no row to the row cache.
+const MIN_BULK_KEYS: usize = 128;
+
 pub struct Storage {
     pub row_cache: RowCache,
     layers: RwLock<Arc<Layers>>,
@@ -78,8 +81,9 @@ impl Storage {
         // The lock is held throughout, so a flush takes all of the batch or none of it.
         self.layers.read().buffers[0].insert_batch(&mut batch);
         for write in &batch.writes {
+            let is_bulk = write.mutations.len() >= MIN_BULK_KEYS;
             for mutation in &write.mutations {
-                self.row_cache.record_write(mutation.key(), write.commit_ts, mutation.value());
+                self.row_cache.record_write(mutation, write.commit_ts, is_bulk);
             }
         }
     }

@@ -28,6 +28,7 @@ pub struct BulkPlan {
     pub byte_count: u64,
     pub is_shuffled: bool,
     pub is_csv: bool,
+    pub has_delete: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -36,7 +37,7 @@ pub struct BulkReport {
     pub import: CommandFigures,
     pub export: CommandFigures,
     pub backup: CommandFigures,
-    pub delete: CommandFigures,
+    pub delete: Option<CommandFigures>,
     pub restore: CommandFigures,
 }
 
@@ -180,7 +181,10 @@ pub async fn run_bulk(
     let export = source.measure_command(&["export", "--output"], &file).await?;
     check_export(&file, &checksum)?;
     let backup = source.measure_command(&["backup"], &backup_directory).await?;
-    let delete = source.measure_command(&["delete", "--yes", "--prefix"], "bench/").await?;
+    let delete = match plan.has_delete {
+        true => Some(source.measure_command(&["delete", "--yes", "--prefix"], "bench/").await?),
+        false => None,
+    };
     drop(source);
 
     let target_shape = ClusterShape { region_count: 1, ..shape.clone() };

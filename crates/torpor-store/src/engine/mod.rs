@@ -93,7 +93,7 @@ pub trait Engine: Send + Sync {
     fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64));
 
     /// Returns `shard`'s writes to `range` in `(from, page.to]`, at a cost that follows their number.
-    /// `page.to` is `to`, or less once the page has passed `byte_limit`, but always above `from`.
+    /// `page.to` is above `from` and at most `to`. Only the page's last write can pass `byte_limit`.
     fn read_changes(
         &self,
         range: &KeyRange,

@@ -162,6 +162,9 @@ pub struct BulkArgs {
     /// The format of the import and the export
     #[arg(long, default_value = "csv", value_parser = ["csv", "jsonl"])]
     format: String,
+    /// Do not measure delete --prefix
+    #[arg(long)]
+    skip_delete: bool,
     #[command(flatten)]
     shape: ShapeArgs,
 }
@@ -191,11 +194,12 @@ pub async fn run(scenario: Scenario) -> Result<()> {
             failover.report.ensure_correct().and(print_result)
         }
         Scenario::Operation(scenario) => operation_scenario::run(*scenario).await,
-        Scenario::Bulk(BulkArgs { size, shuffle, format, shape }) => {
+        Scenario::Bulk(BulkArgs { size, shuffle, format, skip_delete, shape }) => {
             let plan = BulkPlan {
                 byte_count: size.as_u64(),
                 is_shuffled: shuffle,
                 is_csv: format == "csv",
+                has_delete: !skip_delete,
             };
             let shape = shape.build_shape()?;
             print_json(
