@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
 use torpor_proto::named_feed::FeedUpdate;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 
@@ -27,12 +28,14 @@ pub(crate) enum Command {
         finalized: Vec<AttemptId>,
     },
     Directory(DirectoryCommand),
-    /// The named feeds can lower the point.
+    /// Each named feed lowers the point of every key. Only a log of an earlier release has it.
     Collect(CollectionPoint),
     UpdateFeed {
         name: String,
         update: FeedUpdate,
     },
+    /// Each named feed lowers the point of its own keys.
+    CollectSpans(CollectionPoint),
 }
 
 impl Command {
@@ -56,6 +59,7 @@ pub(crate) enum Chunk {
     Regions(Vec<(PageId, Page)>),
     Feeds(FeedTable),
     Gap(Gap),
+    SpanPoints(SpanPoints),
 }
 
 pub(crate) struct State {
@@ -64,6 +68,7 @@ pub(crate) struct State {
     pub decisions: DecisionTable,
     /// The history that stores may drop. `decisions` has a collection point of its own.
     pub store_collection_point: CollectionPoint,
+    pub span_points: SpanPoints,
     pub directory: Directory,
     pub feeds: FeedTable,
 }
@@ -74,6 +79,7 @@ impl Default for State {
             timestamp_bound: Timestamp::ZERO,
             decisions: DecisionTable::new(Timestamp::ZERO),
             store_collection_point: CollectionPoint::default(),
+            span_points: SpanPoints::default(),
             directory: Directory::default(),
             feeds: FeedTable::default(),
         }
@@ -92,18 +98,29 @@ impl State {
                 finalized.into_iter().for_each(|attempt| self.decisions.finalize(attempt));
             }
             Command::Directory(command) => self.directory.apply_command(command),
-            Command::Collect(point) => {
-                let point = self.feeds.limit_collection(point, self.timestamp_bound);
-                self.store_collection_point = self.store_collection_point.merge(point);
+            Command::Collect(point) => self.raise_store_point(point),
+            Command::CollectSpans(point) => {
+                self.raise_store_point(point);
+                let span_points = self.feeds.limit_span_points(point.history_ts);
+                self.span_points = self.span_points.merge(&span_points);
             }
             Command::UpdateFeed { name, update } => {
-                self.feeds.apply_update(name, &update, self.get_history());
+                self.feeds.apply_update(name, &update, &self.get_history());
             }
         }
     }
 
+    fn raise_store_point(&mut self, point: CollectionPoint) {
+        let point = self.feeds.limit_collection(point, self.timestamp_bound);
+        self.store_collection_point = self.store_collection_point.merge(point);
+    }
+
     pub fn get_history(&self) -> History {
-        History { collection_point: self.store_collection_point, current_ts: self.timestamp_bound }
+        History {
+            collection_point: self.store_collection_point,
+            span_points: self.span_points.clone(),
+            current_ts: self.timestamp_bound,
+        }
     }
 
     /// Takes a consistent image, at the cost of one pointer per page.
@@ -127,6 +144,7 @@ impl State {
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
+        chunks.push_back(Chunk::SpanPoints(self.span_points.clone()));
         chunks.push_back(Chunk::Feeds(self.feeds.clone()));
         Image(chunks)
     }
@@ -147,6 +165,7 @@ impl State {
             }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
+            Chunk::SpanPoints(points) => self.span_points = points,
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {

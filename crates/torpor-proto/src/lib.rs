@@ -17,6 +17,7 @@ pub mod raft;
 pub mod read;
 pub mod region;
 pub mod request;
+pub mod span_points;
 pub mod time;
 mod topology;
 pub mod txn;

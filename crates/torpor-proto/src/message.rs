@@ -7,6 +7,7 @@ use crate::check::CheckMessage;
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement};
 use crate::raft::{LogPosition, RaftMessage};
 use crate::request::{Reply, Request};
+use crate::span_points::SpanPoints;
 use crate::txn::{CommittedWrite, RetryRecord};
 use crate::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 
@@ -81,12 +82,13 @@ pub enum RegionBody {
         state: Bytes,
     },
     SnapshotPull(Box<SnapshotPull>),
-    /// `chunk` is `None` if the sender cannot serve the pull. `collection_point` is the sender's, as of
-    /// a moment after it read the chunk.
+    /// `chunk` is `None` if the sender cannot serve the pull. The points are the sender's, as of a
+    /// moment after it read the chunk. `span_points` is restricted to the pulled range.
     SnapshotChunk {
         id: QueryId,
         chunk: Option<Box<DataChunk>>,
         collection_point: CollectionPoint,
+        span_points: Option<SpanPoints>,
     },
     /// The addressed replica does not exist yet. It needs a snapshot, or its store's split.
     ReplicaMissing,

@@ -7,6 +7,7 @@ use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse};
 use crate::region::{RegionCommand, RegionDescriptor};
+use crate::span_points::SpanPoints;
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
@@ -96,6 +97,8 @@ pub enum FromPlacement {
     Commands(Vec<RegionCommand>),
     /// Replicated before it is sent. It should move no more often than every few seconds.
     CollectionPoint(CollectionPoint),
+    /// Follows a collection point that a named feed holds back.
+    SpanPoints(SpanPoints),
 }
 
 /// Never reused by one store, also across restarts.

@@ -11,7 +11,8 @@ use torpor_store::engine::ChangePage;
 use crate::database::Family;
 use crate::error::OrAbort;
 use crate::format::{
-    Bounds, FormatError, VERSION_SPACE, decode_partition_hash, decode_write, get_commit_ts,
+    Bounds, FormatError, VERSION_SPACE, decode_partition_hash, decode_user_key, decode_write,
+    get_commit_ts,
 };
 use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
 use crate::view::View;
@@ -193,7 +194,10 @@ impl View<'_> {
         let mut flushed = self.database.read_versions(flushed_keys.collect(), decode_write);
         let read_part = |(key, buffered): (&&[u8], Option<_>)| {
             let check_absence = || {
-                let is_needed = get_commit_ts(key) > self.collection_point.get_point().history_ts;
+                let user_key = decode_user_key(key).or_abort(self.database.get_directory());
+                let span_ts = self.span_points.get_points().get_key_ts(&user_key);
+                let history_ts = self.collection_point.get_point().history_ts;
+                let is_needed = get_commit_ts(key) > history_ts.max(span_ts);
                 is_needed.then_some(Err(FormatError("change index: an entry has no version")))
             };
             let part = buffered.or_else(|| flushed.next().flatten()).or_else(check_absence);

@@ -26,6 +26,9 @@ pub struct Collector {
     storage: Arc<Storage>,
     /// Versions that the point has not passed yet, as in `FlushState`.
     future_garbage: Vec<(Timestamp, u64)>,
+    /// Versions that the highest span point has passed, and the collection point has not. Their keys
+    /// are unknown, so they count as garbage at both moments.
+    held_garbage: Vec<(Timestamp, u64)>,
     /// An upper estimate. It starts at zero, so garbage from before a restart waits for an ordinary
     /// compaction, or for RocksDB's periodic one.
     garbage_count: u64,
@@ -51,8 +54,14 @@ fn is_fully_expired(family: Family, summary: Summary, point: CollectionPoint) ->
 
 impl Collector {
     pub fn new(storage: Arc<Storage>) -> Self {
-        let future_garbage = Vec::new();
-        Self { storage, future_garbage, garbage_count: 0, emptied_flush_numbers: [0; 2] }
+        let (future_garbage, held_garbage) = Default::default();
+        Self {
+            storage,
+            future_garbage,
+            held_garbage,
+            garbage_count: 0,
+            emptied_flush_numbers: [0; 2],
+        }
     }
 
     /// Does no I/O once all flushed data has been collected.
@@ -62,6 +71,7 @@ impl Collector {
         let summary = storage.open_view().layers.summary;
         self.future_garbage.append(&mut state.future_garbage);
         let is_idle = self.future_garbage.is_empty()
+            && self.held_garbage.is_empty()
             && self.emptied_flush_numbers == [summary.flush_number; 2];
         if state.is_closing || is_idle {
             return;
@@ -89,13 +99,21 @@ impl Collector {
 
     fn compact_garbage(&mut self, history_ts: Timestamp) {
         let database = &self.storage.database;
-        let expired = self.future_garbage.extract_if(.., |(timestamp, _)| *timestamp <= history_ts);
+        let span_ts = history_ts.max(database.filter_state.durable_span_points.get_max_ts());
+        for garbage in self.future_garbage.extract_if(.., |(timestamp, _)| *timestamp <= span_ts) {
+            self.garbage_count += if garbage.0 > history_ts { garbage.1 } else { 0 };
+            self.held_garbage.push(garbage);
+        }
+        let expired = self.held_garbage.extract_if(.., |(timestamp, _)| *timestamp <= history_ts);
         self.garbage_count += expired.map(|(_, version_count)| version_count).sum::<u64>();
         let dropped_count = &database.filter_state.dropped_count;
         self.garbage_count = self.garbage_count.saturating_sub(dropped_count.swap(0, Relaxed));
         if self.garbage_count > database.estimate_version_count() / GARBAGE_DIVISOR {
             database.compact_family(Family::Versions);
             database.compact_family(Family::Deletions);
+            if span_ts > history_ts {
+                database.compact_family(Family::Changes);
+            }
             dropped_count.store(0, Relaxed);
             self.garbage_count = 0;
         }

@@ -73,7 +73,10 @@ impl Database {
         let marker = read_marker(directory)?;
         fs::create_dir_all(directory).map_err(|source| OpenError::Io { path: path(), source })?;
         let filter_state = Arc::new(FilterState::default());
-        filter_state.durable_point.raise_to(marker.unwrap_or_default().collection_point);
+        if let Some(marker) = &marker {
+            filter_state.durable_point.raise_to(marker.collection_point);
+            filter_state.durable_span_points.raise_to(&marker.span_points);
+        }
         let mut options = build_database_options(budget);
         options.create_if_missing(marker.is_none());
         options.create_missing_column_families(marker.is_none());
@@ -93,7 +96,7 @@ impl Database {
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
             .map_or_else(Summary::default, |summary| summary.or_abort(directory));
         match marker {
-            None => write_marker(directory, Marker::default())?,
+            None => write_marker(directory, &Marker::default())?,
             Some(Marker { flush_number: expected, .. }) if summary.flush_number < expected => {
                 let actual = summary.flush_number;
                 let cause = format!("its MANIFEST ends at flush {actual} of {expected}");

@@ -1,4 +1,4 @@
-//! The compaction filters, which drop what the durable collection point makes unnecessary.
+//! The compaction filters, which drop what the durable collection points make unnecessary.
 
 use std::ffi::CStr;
 use std::sync::Arc;
@@ -12,7 +12,8 @@ use torpor_proto::placement::CollectionPoint;
 
 use crate::database::Family;
 use crate::format::{get_commit_ts, get_flush_number, get_row_prefix};
-use crate::pack::get_first_live_bucket;
+use crate::pack::{get_bucket, get_first_live_bucket, is_every_key};
+use crate::span_points::{SharedSpanPoints, VersionPoints};
 
 #[derive(Default)]
 pub struct AtomicCollectionPoint {
@@ -37,6 +38,7 @@ impl AtomicCollectionPoint {
 #[derive(Default)]
 pub struct FilterState {
     pub durable_point: AtomicCollectionPoint,
+    pub durable_span_points: SharedSpanPoints,
     /// The versions dropped since the collector last took this count.
     pub dropped_count: AtomicU64,
 }
@@ -51,7 +53,8 @@ pub struct Filter {
     family: Family,
     state: Arc<FilterState>,
     point: CollectionPoint,
-    /// The prefix of the last row that had a version at or below the point.
+    version_points: VersionPoints,
+    /// The prefix of the last row that had a version at or below its point.
     complete_row: Vec<u8>,
     /// The latest flush among those versions of `complete_row`.
     flush_number: u64,
@@ -62,10 +65,12 @@ impl CompactionFilterFactory for FilterFactory {
 
     fn create(&mut self, _: CompactionFilterContext) -> Filter {
         let point = self.state.durable_point.get_point();
+        let span_points = self.state.durable_span_points.get_points();
         Filter {
             family: self.family,
             state: self.state.clone(),
             point,
+            version_points: VersionPoints::new(point.history_ts, &span_points),
             complete_row: Vec::new(),
             flush_number: 0,
         }
@@ -77,6 +82,21 @@ impl CompactionFilterFactory for FilterFactory {
 }
 
 impl Filter {
+    fn is_below_point(&self, version_key: &[u8]) -> bool {
+        let commit_ts = get_commit_ts(version_key);
+        commit_ts <= self.version_points.max_ts
+            && commit_ts <= self.version_points.get_point(version_key)
+    }
+
+    /// A pack of the change index also expires once the span points have passed all of its entries.
+    fn is_pack_obsolete(&self, key: &[u8], entries: &[u8]) -> bool {
+        let is_before = |bucket: u64| *key < bucket.to_be_bytes()[..];
+        is_before(get_first_live_bucket(self.family, self.point))
+            || (self.family == Family::Changes
+                && is_before(get_bucket(self.version_points.max_ts.physical_ms()))
+                && is_every_key(key, entries, |version_key| self.is_below_point(version_key)))
+    }
+
     /// A row's newest version at or below the point stays even if it is a deletion, because files
     /// outside this compaction can hold older versions. The collector removes deletions.
     ///
@@ -84,7 +104,7 @@ impl Filter {
     /// filled again since. So a version replaces only those that were flushed no later than itself:
     /// if it has been removed, so have they.
     fn is_version_obsolete(&mut self, key: &[u8], version: &[u8]) -> bool {
-        let is_below_point = get_commit_ts(key) <= self.point.history_ts;
+        let is_below_point = self.is_below_point(key);
         let Some(flush_number) = get_flush_number(version).filter(|_| is_below_point) else {
             return false;
         };
@@ -102,7 +122,7 @@ impl CompactionFilter for Filter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> Decision {
         let is_obsolete = match self.family {
             Family::Versions => self.is_version_obsolete(key, value),
-            family => *key < get_first_live_bucket(family, self.point).to_be_bytes()[..],
+            _ => self.is_pack_obsolete(key, value),
         };
         if is_obsolete { Decision::Remove } else { Decision::Keep }
     }

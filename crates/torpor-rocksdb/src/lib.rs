@@ -18,6 +18,7 @@ mod marker;
 mod options;
 mod pack;
 mod row_cache;
+mod span_points;
 mod storage;
 mod view;
 
@@ -31,6 +32,7 @@ use rocksdb::ReadTier;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{Outcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
@@ -181,6 +183,16 @@ impl Engine for RocksEngine {
         if is_pass_due(self.storage.collection_point.raise_to(point), point) {
             self.collector.request_run();
         }
+    }
+
+    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
+        let points = &self.storage.span_points;
+        (points.get_max_ts() > timestamp).then(|| points.get_points())
+    }
+
+    /// The next pass of the collector uses them.
+    fn raise_span_points(&self, points: &SpanPoints) {
+        self.storage.span_points.raise_to(points);
     }
 
     fn has_data(&self, range: &KeyRange) -> bool {

@@ -1,4 +1,4 @@
-//! The marker file, which holds the format version, the last flush and the collection point.
+//! The marker file, which holds the format version, the last flush and the collection points.
 //!
 //! It is outside RocksDB for three reasons. An unknown format is refused before RocksDB modifies any
 //! file. RocksDB takes a damaged end of its MANIFEST for a torn write, and then silently opens an
@@ -11,16 +11,20 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use torpor_proto::codec;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 
 use crate::OpenError;
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
+/// It differs only in a marker without span points.
+const PREVIOUS_FORMAT_VERSION: u32 = 3;
 const FILE_NAME: &str = "TORPOR-ENGINE";
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Marker {
     pub flush_number: u64,
     pub collection_point: CollectionPoint,
+    pub span_points: SpanPoints,
 }
 
 /// Returns `None` if `directory` has no marker.
@@ -37,19 +41,25 @@ pub fn read_marker(directory: &Path) -> Result<Option<Marker>, OpenError> {
         .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_be_bytes(**checksum))
         .and_then(|(body, _)| body.split_first_chunk())
         .map(|(version, marker)| (u32::from_be_bytes(*version), marker));
-    match fields {
-        Some((FORMAT_VERSION, marker)) => codec::decode(marker)
-            .map(Some)
-            .map_err(|error| OpenError::Corrupt { path, cause: error.to_string() }),
-        Some((version, _)) => Err(OpenError::UnsupportedFormat { path, version }),
-        None => Err(OpenError::Corrupt { path, cause: "checksum mismatch".into() }),
-    }
+    let marker = match fields {
+        Some((FORMAT_VERSION, marker)) => codec::decode(marker),
+        Some((PREVIOUS_FORMAT_VERSION, marker)) => {
+            codec::decode(marker).map(|(flush_number, collection_point)| Marker {
+                flush_number,
+                collection_point,
+                span_points: SpanPoints::default(),
+            })
+        }
+        Some((version, _)) => return Err(OpenError::UnsupportedFormat { path, version }),
+        None => return Err(OpenError::Corrupt { path, cause: "checksum mismatch".into() }),
+    };
+    marker.map(Some).map_err(|error| OpenError::Corrupt { path, cause: error.to_string() })
 }
 
 /// Replaces the marker atomically and durably.
-pub fn write_marker(directory: &Path, marker: Marker) -> Result<(), OpenError> {
+pub fn write_marker(directory: &Path, marker: &Marker) -> Result<(), OpenError> {
     let mut content = FORMAT_VERSION.to_be_bytes().to_vec();
-    codec::encode_into(&marker, &mut content);
+    codec::encode_into(marker, &mut content);
     content.extend(crc32fast::hash(&content).to_be_bytes());
     let path = directory.join(FILE_NAME);
     replace_file(directory, &path, &content).map_err(|source| OpenError::Io { path, source })

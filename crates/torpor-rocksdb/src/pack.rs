@@ -177,6 +177,16 @@ fn visit_entries(mut entries: &[u8], directory: &Path, mut visit: impl FnMut(&[u
     }
 }
 
+/// Returns whether this is a well-formed pack, not a group's size, whose keys all pass `is_match`.
+pub fn is_every_key(pack_key: &[u8], mut entries: &[u8], is_match: impl Fn(&[u8]) -> bool) -> bool {
+    let mut key = Vec::new();
+    let mut is_every_match = pack_key.len() > 2 * size_of::<u64>();
+    while is_every_match && !entries.is_empty() {
+        is_every_match = take_entry(&mut entries, &mut key).is_some() && is_match(&key);
+    }
+    is_every_match
+}
+
 /// Removes the entries in `bounds` from `first_bucket` on. A shortened pack keeps its key, which is
 /// still at or above its own entries and below those of the next pack.
 pub fn remove_entries(

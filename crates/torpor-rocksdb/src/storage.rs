@@ -19,6 +19,7 @@ use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
 use crate::pack::{get_first_live_bucket, remove_entries};
 use crate::row_cache::RowCache;
+use crate::span_points::SharedSpanPoints;
 use crate::view::View;
 
 /// A write of this many keys, such as a batch of an import, adds no row to the row cache.
@@ -29,6 +30,7 @@ pub struct Storage {
     layers: RwLock<Arc<Layers>>,
     pub database: Database,
     pub collection_point: AtomicCollectionPoint,
+    pub span_points: SharedSpanPoints,
     flush_state: Mutex<FlushState>,
     /// Serializes range deletions, since two can rewrite the same pack.
     deletion_lock: Mutex<()>,
@@ -58,11 +60,14 @@ impl Storage {
         let layers = Layers { buffers: vec![Arc::new(buffer)], summary };
         let collection_point = AtomicCollectionPoint::default();
         collection_point.raise_to(database.filter_state.durable_point.get_point());
+        let span_points = SharedSpanPoints::default();
+        span_points.raise_to(&database.filter_state.durable_span_points.get_points());
         Ok(Self {
             row_cache: RowCache::new(budget.row_cache_bytes, summary.max_commit_ts),
             layers: RwLock::new(Arc::new(layers)),
             database,
             collection_point,
+            span_points,
             flush_state: Mutex::default(),
             deletion_lock: Mutex::default(),
         })
@@ -70,7 +75,8 @@ impl Storage {
 
     pub fn open_view(&self) -> View<'_> {
         let layers = self.layers.read().clone();
-        View { layers, database: &self.database, collection_point: &self.collection_point }
+        let Self { database, collection_point, span_points, .. } = self;
+        View { layers, database, collection_point, span_points }
     }
 
     pub fn get_active_bytes(&self) -> usize {
@@ -119,12 +125,15 @@ impl Storage {
         }
     }
 
-    /// Makes the collection point durable, and then lets compactions use it.
+    /// Makes the collection points durable, and then lets compactions use them.
     pub fn store_marker(&self, _: &MutexGuard<FlushState>) {
         let flush_number = self.layers.read().summary.flush_number;
         let collection_point = self.collection_point.get_point();
         let directory = self.database.get_directory();
-        write_marker(directory, Marker { flush_number, collection_point }).or_abort(directory);
+        let span_points = self.span_points.get_points();
+        let marker = Marker { flush_number, collection_point, span_points };
+        write_marker(directory, &marker).or_abort(directory);
+        self.database.filter_state.durable_span_points.raise_to(&marker.span_points);
         self.database.filter_state.durable_point.raise_to(collection_point);
     }
 

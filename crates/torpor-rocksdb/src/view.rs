@@ -20,6 +20,7 @@ use crate::format::{
     get_row_end, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket};
+use crate::span_points::SharedSpanPoints;
 use crate::storage::Layers;
 
 /// Holds every write that ended before its creation: a buffer leaves the layers only when all its
@@ -28,6 +29,7 @@ pub struct View<'a> {
     pub layers: Arc<Layers>,
     pub database: &'a Database,
     pub collection_point: &'a AtomicCollectionPoint,
+    pub span_points: &'a SharedSpanPoints,
 }
 
 /// A row prefix, and the row's newest visible version in one layer.

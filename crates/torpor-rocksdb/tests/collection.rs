@@ -11,7 +11,9 @@ use std::{fs, thread};
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use torpor_proto::feed::Shard;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader};
 use torpor_proto::{Key, KeyRange, Timestamp, TxnId};
 use torpor_rocksdb::RocksEngine;
@@ -91,6 +93,41 @@ fn idle_engine_drops_overwritten_versions() {
     for key in (0..ROW_COUNT).map(format_key) {
         assert_eq!(engine.get(&key, Timestamp::MAX).unwrap().commit_ts, to_timestamp(20));
     }
+}
+
+#[test]
+fn span_points_drop_the_history_of_other_keys_and_survive_a_restart() {
+    const HELD_ROW_COUNT: u64 = 10;
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_history(directory.path(), 20);
+    let held_range = KeyRange::new(format_key(200), format_key(200 + HELD_ROW_COUNT));
+    let held_ranges = std::slice::from_ref(&held_range);
+    let points = SpanPoints::from_ranges(held_ranges, Timestamp::ZERO, to_timestamp(30));
+    engine.raise_span_points(&points);
+    let max_bytes = (ROW_COUNT + 20 * HELD_ROW_COUNT) * VALUE_BYTES * 5 / 4;
+    let (start, mut point) = (Instant::now(), CollectionPoint::default());
+    while count_table_bytes(directory.path()) > max_bytes {
+        assert!(start.elapsed() < TIMEOUT, "the table files exceed {max_bytes} bytes");
+        point.first_try_ms += 10_000;
+        engine.raise_collection_point(point);
+        thread::sleep(Duration::from_millis(10));
+    }
+    drop(engine);
+
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    assert_eq!(engine.get_span_points_above(to_timestamp(29)), Some(points));
+    assert_eq!(engine.get_span_points_above(to_timestamp(30)), None);
+    for key in (0..ROW_COUNT).map(format_key) {
+        assert_eq!(engine.get(&key, Timestamp::MAX).unwrap().commit_ts, to_timestamp(20));
+        assert_eq!(engine.get(&key, to_timestamp(1)).is_some(), held_range.contains(&key));
+    }
+    // A region can have both kinds of keys, and index entries whose versions are gone.
+    let (range, end_ts) = (KeyRange::default(), to_timestamp(20));
+    let page = engine.read_changes(&range, Shard::ALL, Timestamp::ZERO, end_ts, 1 << 30);
+    let count_held = |write: &Arc<CommittedWrite>| {
+        write.mutations.iter().filter(|mutation| held_range.contains(mutation.key())).count() as u64
+    };
+    assert_eq!(Vec::from_iter(page.writes.iter().map(count_held)), [HELD_ROW_COUNT; 20]);
 }
 
 #[test]

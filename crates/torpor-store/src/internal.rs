@@ -10,6 +10,7 @@ use torpor_proto::placement::{
     CollectionPoint, Decision, DecisionRequest, RegionReport, StoreReport,
 };
 use torpor_proto::region::{RegionCommand, RegionDescriptor};
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
 
@@ -102,6 +103,7 @@ pub(crate) struct RoundInput {
     pub liveness: Arc<Liveness>,
     /// For one worker to pass to the engine.
     pub collection_point: Option<CollectionPoint>,
+    pub span_points: Option<SpanPoints>,
     pub vacancy_request: VacancyRequest,
     /// The sessions that have ended.
     pub closed_sessions: Vec<NodeId>,

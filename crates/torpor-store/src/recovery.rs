@@ -129,6 +129,7 @@ impl Recovery {
                     self.replay_tombstone(region, tombstone)
                 }
                 LogItem::Release(range) => self.released_ranges.push(range),
+                LogItem::SpanPoints(points) => self.engine.raise_span_points(&points),
             }
         }
         Ok(())

@@ -150,7 +150,9 @@ impl Export {
             let collection_point = engine.get_collection_point();
             let chunk = engine.export_chunk(&range, since, &cursor, self.byte_limit).map(Box::new);
             if engine.get_collection_point() == collection_point {
-                break RegionBody::SnapshotChunk { id, chunk, collection_point };
+                let span_points = engine.get_span_points_above(collection_point.history_ts);
+                let span_points = span_points.map(|points| points.restrict_to(&range));
+                break RegionBody::SnapshotChunk { id, chunk, collection_point, span_points };
             }
         };
         let message =

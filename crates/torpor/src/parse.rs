@@ -17,6 +17,14 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     duration.map_err(|cause| format!("{cause}; expected a duration such as 500ms or 10s"))
 }
 
+/// Parses how long history is kept. A bare number is ambiguous there, and too little loses history.
+pub fn parse_retention(text: &str) -> Result<Duration, String> {
+    match text.parse::<f64>() {
+        Ok(number) if number != 0.0 => Err(format!("expected a unit, as in {text}d or {text}h")),
+        _ => parse_duration(text),
+    }
+}
+
 /// Parses the length of a measurement.
 pub fn parse_period(text: &str) -> Result<Duration, String> {
     let bounds = Duration::from_millis(1)..=Duration::from_secs(30 * 24 * 3600);

@@ -77,7 +77,10 @@ fn parse_line(line: &str) -> Result<Mutation> {
         return Err(invalid_argument(format!("the line is not a JSON object; {EXPECTATION}")));
     }
     let row: InputRow = serde_json::from_str(line).map_err(|error| {
-        let cause = error.to_string().replace(" at line 1 column ", " at column ");
+        let cause = match line.contains("}\r") {
+            true => "the lines end with CR alone, not with LF or CRLF".into(),
+            false => error.to_string().replace(" at line 1 column ", " at column "),
+        };
         invalid_argument(format!("{cause}; {EXPECTATION}"))
     })?;
     fn build_field<'a>(text: &'a Option<Text>, base64: &'a Option<Text>) -> Field<'a> {

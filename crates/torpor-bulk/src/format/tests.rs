@@ -84,6 +84,7 @@ fn malformed_row_is_refused_with_its_line_number() {
         ("\n{\"key\":\"a\",\"value\":null}", "line 2: the row has no value"),
         ("{\"key\":\"a\",\"value\":1}", "line 1: invalid type: integer `1`"),
         ("{\"key\":\"a\",\"value\":\"\"}\n{\"key\":\"a\",\"val", "line 2: EOF while parsing"),
+        ("{\"key\":\"a\",\"value\":\"1\"}\r{}", "line 1: the lines end with CR alone"),
         ("[{\"key\":\"a\",\"value\":\"1\"}]", "line 1: the line is not a JSON object"),
     ] {
         let error = parse(input).unwrap_err();

@@ -1,9 +1,9 @@
 //! The named feeds, which hold the stores' collection point back.
 //!
-//! Invariant: the collection point is at or below `retained_ts` of every shard that has not failed.
-//! Both sides of it are checked when a log entry is *applied*: an update is refused if it needs
-//! history below the point, and a new point is lowered to the feeds. So no order of the two entries,
-//! and no leader change, can break it.
+//! Invariant: the collection point, and the span points of a feed's keys, are at or below
+//! `retained_ts` of each of its shards that has not failed. Both sides of it are checked when a log
+//! entry is *applied*: an update is refused if it needs history below a point, and new points are
+//! lowered to the feeds. So no order of the two entries, and no leader change, can break it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::feed::Shard;
+use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::{
     ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS, NamedFeed,
     ShardState,
 };
 use torpor_proto::placement::CollectionPoint;
-use torpor_proto::{Error, Key, Timestamp};
+use torpor_proto::span_points::SpanPoints;
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 #[cfg(test)]
 mod tests;
@@ -27,9 +29,9 @@ mod tests;
 const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
 
 /// The timestamps that a feed can be positioned at.
-#[derive(Clone, Copy)]
 pub(crate) struct History {
     pub collection_point: CollectionPoint,
+    pub span_points: SpanPoints,
     /// At least every issued timestamp, and replicated.
     pub current_ts: Timestamp,
 }
@@ -66,7 +68,7 @@ impl FeedTable {
         &self,
         name: &str,
         update: &FeedUpdate,
-        history: History,
+        history: &History,
     ) -> Result<Option<Change>, Error> {
         let shards = match update {
             FeedUpdate::Create { request_ts, definition, start_ts, allows_existing } => {
@@ -108,7 +110,7 @@ impl FeedTable {
     }
 
     /// An update that has become invalid since it was proposed changes nothing.
-    pub fn apply_update(&mut self, name: String, update: &FeedUpdate, history: History) {
+    pub fn apply_update(&mut self, name: String, update: &FeedUpdate, history: &History) {
         match self.plan_update(&name, update, history) {
             Ok(Some(Change::Create(feed))) => drop(self.feeds.insert(name, Arc::new(feed))),
             Ok(Some(Change::Drop(request_ts))) => {
@@ -144,6 +146,18 @@ impl FeedTable {
         point
     }
 
+    /// Returns `history_ts` for each key, lowered to what the feeds of that key hold.
+    pub fn limit_span_points(&self, history_ts: Timestamp) -> SpanPoints {
+        let mut points = SpanPoints::from_ranges(&[KeyRange::default()], history_ts, history_ts);
+        for feed in self.list_feeds() {
+            let live_shards = feed.shards.iter().filter(|shard| shard.failed_ts.is_none());
+            if let Some(retained_ts) = live_shards.map(|shard| shard.retained_ts).min() {
+                points = points.limit_ranges(&list_held_ranges(&feed.definition), retained_ts);
+            }
+        }
+        points
+    }
+
     /// A request that began before the feed was created was meant for an earlier one of that name.
     fn get_feed_as_of(&self, name: &str, request_ts: Timestamp) -> Result<&NamedFeed, Error> {
         Some(self.get_feed(name)?).filter(|feed| feed.created_ts < request_ts).ok_or_else(|| {
@@ -176,7 +190,7 @@ impl FeedTable {
 }
 
 impl History {
-    fn check_issued(self, timestamp: Timestamp) -> Result<(), Error> {
+    fn check_issued(&self, timestamp: Timestamp) -> Result<(), Error> {
         if timestamp > self.current_ts {
             return Err(Error::InvalidArgument(format!(
                 "timestamp {timestamp} is in the future; the cluster's current timestamp is {}",
@@ -187,9 +201,12 @@ impl History {
     }
 
     /// Checks that a feed with `definition` can hold the history above `start_ts`.
-    fn check_start(self, definition: &FeedDefinition, start_ts: Timestamp) -> Result<(), Error> {
+    fn check_start(&self, definition: &FeedDefinition, start_ts: Timestamp) -> Result<(), Error> {
         self.check_issued(start_ts)?;
         self.collection_point.check_history(start_ts)?;
+        for range in list_held_ranges(definition) {
+            self.span_points.check_history(&range, start_ts)?;
+        }
         let limit_ts = get_hold_limit(definition, self.current_ts);
         if start_ts < limit_ts {
             return Err(Error::TooOld(format!(
@@ -198,6 +215,14 @@ impl History {
             )));
         }
         Ok(())
+    }
+}
+
+/// Returns sorted and disjoint ranges.
+fn list_held_ranges(definition: &FeedDefinition) -> Vec<KeyRange> {
+    match definition.ranges.is_empty() {
+        true => vec![KeyRange::default()],
+        false => merge_ranges(definition.ranges.clone()),
     }
 }
 
@@ -305,7 +330,7 @@ fn plan_attachment(
     feed: &NamedFeed,
     consumer: ConsumerId,
     start: Option<&FeedTarget>,
-    history: History,
+    history: &History,
 ) -> Result<(usize, ShardState), Error> {
     let index = consumer.shard.index as usize;
     if feed.shards[index].session >= consumer.session {
@@ -329,7 +354,7 @@ fn plan_acknowledgement(
     feed: &NamedFeed,
     consumer: ConsumerId,
     position: &FeedPosition,
-    history: History,
+    history: &History,
 ) -> Result<(usize, ShardState), Error> {
     let mut shard = check_consumer(feed, consumer)?.clone();
     history.check_issued(position.timestamp)?;
@@ -344,7 +369,7 @@ fn plan_seek(
     request_ts: Timestamp,
     shard_index: Option<u32>,
     target: &FeedTarget,
-    history: History,
+    history: &History,
 ) -> Result<Vec<(usize, ShardState)>, Error> {
     let target_ts = target.position.timestamp;
     let mut shards = Vec::new();

@@ -29,7 +29,7 @@ impl Fixture {
     /// Applies `update` as a log entry, and returns what the leader then answers.
     fn apply_update(&mut self, update: &FeedUpdate) -> Result<(), ErrorCode> {
         self.state.apply_command(Command::UpdateFeed { name: NAME.into(), update: update.clone() });
-        let plan = self.state.feeds.plan_update(NAME, update, self.state.get_history());
+        let plan = self.state.feeds.plan_update(NAME, update, &self.state.get_history());
         plan.map(|change| assert!(change.is_none())).map_err(|error| error.get_code())
     }
 
@@ -72,7 +72,7 @@ impl Fixture {
     /// Applies a collection point, and returns the one that stores get, both in seconds.
     fn collect_history(&mut self, seconds: u64) -> u64 {
         let point = CollectionPoint { history_ts: build_ts(seconds), first_try_ms: 0 };
-        self.state.apply_command(Command::Collect(point));
+        self.state.apply_command(Command::CollectSpans(point));
         self.state.store_collection_point.history_ts.physical_ms() / 1000
     }
 
@@ -186,4 +186,23 @@ fn image_keeps_the_feeds() {
         fixture.state.load_chunk(&chunk).unwrap();
     }
     assert_eq!(fixture.collect_history(500), 100);
+}
+
+#[test]
+fn feed_holds_only_its_own_keys() {
+    let define_feed = |prefix: &[u8]| FeedDefinition {
+        ranges: vec![KeyRange::from_prefix(prefix)],
+        ..FeedDefinition::default()
+    };
+    let mut fixture = Fixture::new();
+    fixture.create_feed(100, define_feed(b"b")).unwrap();
+    assert_eq!(fixture.collect_history(500), 100);
+    let points = [b"a", b"b", b"c"].map(|key| fixture.state.span_points.get_key_ts(key));
+    assert_eq!(points, [500, 100, 500].map(build_ts));
+
+    let request_ts = fixture.issue_request_ts();
+    fixture.apply_update(&FeedUpdate::Drop { request_ts }).unwrap();
+    assert_eq!(fixture.create_feed(499, define_feed(b"a")), Err(ErrorCode::TooOld));
+    assert_eq!(fixture.create_feed(499, FeedDefinition::default()), Err(ErrorCode::TooOld));
+    assert_eq!(fixture.create_feed(100, define_feed(b"b1")), Ok(()));
 }

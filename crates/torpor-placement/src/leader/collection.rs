@@ -32,7 +32,7 @@ impl Leadership {
             get_collectable_point(state, last_issued.saturating_sub(tuning.collection_interval));
         if current.merge(delayed) != current && raft.get_applied().index >= self.directory_index {
             self.proposed_collection_point = get_collectable_point(state, last_issued);
-            raft.propose(Command::Collect(self.proposed_collection_point).encode());
+            raft.propose(Command::CollectSpans(self.proposed_collection_point).encode());
         }
     }
 }

@@ -76,7 +76,7 @@ impl FeedPipeline {
                 FeedResponse::Done
             }
             FeedRequest::Update { name, update } => {
-                if feeds.plan_update(name, update, state.get_history())?.is_some() {
+                if feeds.plan_update(name, update, &state.get_history())?.is_some() {
                     return Ok(None);
                 }
                 self.finish_update(name, update, feeds)?

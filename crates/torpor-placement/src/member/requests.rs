@@ -52,8 +52,13 @@ impl Member {
         let point = self.state.store_collection_point;
         let reported = self.store_reports.record(self.clock.monotonic, store, report);
         if std::mem::replace(&mut reported.sent_collection_point, point) != point {
-            let message = NodeMessage::FromPlacement(FromPlacement::CollectionPoint(point));
-            self.actions.push(Action::Send { to: store, lane: Lane::Interactive, message });
+            let span_points = &self.state.span_points;
+            let span_message = (span_points.get_max_ts() > point.history_ts)
+                .then(|| FromPlacement::SpanPoints(span_points.clone()));
+            for message in [FromPlacement::CollectionPoint(point)].into_iter().chain(span_message) {
+                let message = NodeMessage::FromPlacement(message);
+                self.actions.push(Action::Send { to: store, lane: Lane::Interactive, message });
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{Outcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
@@ -92,6 +93,14 @@ impl Engine for RecordingEngine {
 
     fn raise_collection_point(&self, point: CollectionPoint) {
         self.inner.raise_collection_point(point);
+    }
+
+    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
+        self.inner.get_span_points_above(timestamp)
+    }
+
+    fn raise_span_points(&self, points: &SpanPoints) {
+        self.inner.raise_span_points(points);
     }
 
     fn has_data(&self, range: &KeyRange) -> bool {

@@ -21,6 +21,7 @@ use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport};
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::failure_detector::FailureDetector;
@@ -81,6 +82,7 @@ pub struct Control {
     placement: PlacementClient,
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
+    new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
     round: u64,
     phase: Phase,
@@ -118,6 +120,7 @@ impl Control {
             closed_sessions: Vec::new(),
             reporter: Reporter::default(),
             new_collection_point: None,
+            new_span_points: None,
             vacancy_request: VacancyRequest::default(),
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
@@ -290,6 +293,7 @@ impl Control {
                 }
             }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
+            FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
             FromPlacement::Timestamps { id, first } => {
                 let served =
                     self.placement.handle_timestamps(now, from, id, first, &mut self.output);
@@ -360,6 +364,7 @@ impl Control {
                 running_time,
                 liveness: Arc::clone(&self.liveness),
                 collection_point: self.new_collection_point.take(),
+                span_points: self.new_span_points.take(),
                 vacancy_request: vacancy_request.clone(),
                 closed_sessions: closed_sessions.clone(),
                 sessions: Vec::new(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{
     CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, slice_mutations,
 };
@@ -38,6 +39,7 @@ enum Update {
     DeleteRange(KeyRange),
     /// Collects at once, which is the least that a caller may rely on.
     Collect(CollectionPoint),
+    CollectSpans(SpanPoints),
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +50,7 @@ struct Tables {
     retry_records: BTreeMap<RetryKey, RetryRecord>,
     region_records: BTreeMap<RegionId, Vec<u8>>,
     collection_point: CollectionPoint,
+    span_points: SpanPoints,
 }
 
 /// The first item that an export has not returned. Versions come before retry records.
@@ -121,6 +124,7 @@ impl Tables {
                 });
             }
             Update::Collect(point) => self.collect(*point),
+            Update::CollectSpans(points) => self.collect_spans(points),
         }
     }
 
@@ -137,6 +141,19 @@ impl Tables {
             !history.is_empty()
         });
         self.writes.retain(|ts, _| *ts > point.history_ts || needed_timestamps.contains(ts));
+    }
+
+    fn collect_spans(&mut self, points: &SpanPoints) {
+        self.span_points = points.clone();
+        for (key, history) in &mut self.versions {
+            let Some(newest) = find_version(history, points.get_key_ts(key)) else { continue };
+            let needed = history.split_off(&newest.commit_ts);
+            for commit_ts in std::mem::replace(history, needed).into_keys() {
+                let write = self.writes.get_mut(&commit_ts).expect("each version has a write");
+                Arc::make_mut(write).mutations.retain(|mutation| mutation.key() != key);
+            }
+        }
+        self.writes.retain(|_, write| !write.mutations.is_empty());
     }
 
     fn apply_batch(&mut self, batch: &WriteBatch) {
@@ -257,6 +274,19 @@ impl Engine for MemoryEngine {
         let point = point.merge(state.visible.collection_point);
         if point != state.visible.collection_point {
             state.add_update(Update::Collect(point));
+        }
+    }
+
+    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints> {
+        let points = &self.state.read().visible.span_points;
+        (points.get_max_ts() > timestamp).then(|| points.clone())
+    }
+
+    fn raise_span_points(&self, points: &SpanPoints) {
+        let mut state = self.state.write();
+        let points = points.merge(&state.visible.span_points);
+        if points != state.visible.span_points {
+            state.add_update(Update::CollectSpans(points));
         }
     }
 

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
@@ -108,7 +109,7 @@ pub trait Engine: Send + Sync {
     /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps above
     /// `since`. Following `next_cursor` from an empty cursor returns all that were written before
     /// the first call, each key's newest version first, except versions that have a newer one at or
-    /// below the collection point. A malformed cursor gives `None`.
+    /// below the collection point, and possibly the span points. A malformed cursor gives `None`.
     fn export_chunk(
         &self,
         range: &KeyRange,
@@ -123,6 +124,14 @@ pub trait Engine: Send + Sync {
     /// Lets the engine drop, in the background, the versions, changes and retry records that the point
     /// makes unnecessary. The point is durable before anything is dropped, and after the next flush.
     fn raise_collection_point(&self, point: CollectionPoint);
+
+    /// Returns the span points, unless they are all at or below `timestamp`, which is cheap. They
+    /// never decrease. A caller that reads history checks them *after* the read.
+    fn get_span_points_above(&self, timestamp: Timestamp) -> Option<SpanPoints>;
+
+    /// Lets the engine drop the overwritten versions and the changes at or below `points`. They become
+    /// durable as the collection point does.
+    fn raise_span_points(&self, points: &SpanPoints);
 
     /// Returns whether `range` holds any version or retry record that is not collected.
     fn has_data(&self, range: &KeyRange) -> bool;

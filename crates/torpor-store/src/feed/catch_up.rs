@@ -67,9 +67,9 @@ impl CatchUp {
                 break;
             }
             let Interval { region, from, to, .. } = interval;
+            let range = interval.range.clone();
             let page = reader.read_interval(interval);
-            // The collection point never falls, so a check after the reads also covers them.
-            match engine.get_collection_point().check_history(from).and(page) {
+            match self.selection.check_history(&range, from, engine).and(page) {
                 Ok(page) => {
                     result.has_more |= page.to < to;
                     result.batches.push(FeedBatch {

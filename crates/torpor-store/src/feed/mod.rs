@@ -95,11 +95,7 @@ impl Worker {
         }
         match self.context.feeds.admit_poll(&mut poll, self.context.now) {
             Ok(subscription) => {
-                subscription.apply_poll(
-                    poll,
-                    &self.replicas,
-                    self.context.engine.get_collection_point(),
-                );
+                subscription.apply_poll(poll, &self.replicas, &*self.context.engine);
                 subscription.poll_state = PollState::AwaitingRound(token);
             }
             Err(error) => return self.context.reply(token, Err(error)),

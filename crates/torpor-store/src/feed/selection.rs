@@ -5,7 +5,7 @@ use std::sync::Arc;
 use torpor_proto::feed::FeedFilter;
 use torpor_proto::limits::MAX_OLD_VALUE_BYTES;
 use torpor_proto::txn::{CommittedWrite, slice_mutations};
-use torpor_proto::{Error, KeyRange};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use crate::engine::Engine;
 
@@ -17,6 +17,28 @@ pub(super) struct Selection {
 }
 
 impl Selection {
+    /// Refuses to continue above `from` if the history of a subscribed key in `region_range` may be
+    /// incomplete. The collection points never fall, so a check after a read also covers the read.
+    pub fn check_history(
+        &self,
+        region_range: &KeyRange,
+        from: Timestamp,
+        engine: &dyn Engine,
+    ) -> Result<(), Error> {
+        engine.get_collection_point().check_history(from)?;
+        let Some(points) = engine.get_span_points_above(from) else { return Ok(()) };
+        let ranges = self.get_overlapping_ranges(region_range).iter();
+        ranges
+            .filter_map(|range| range.intersect(region_range))
+            .try_for_each(|range| points.check_history(&range, from))
+    }
+
+    fn get_overlapping_ranges(&self, region_range: &KeyRange) -> &[KeyRange] {
+        let first_index = self.ranges.partition_point(|it| !it.ends_after(&region_range.start));
+        let ranges = &self.ranges[first_index..];
+        &ranges[..ranges.partition_point(|it| region_range.ends_after(&it.start))]
+    }
+
     /// Narrows the writes of a region with `region_range` to the subscribed transactions and keys.
     pub fn select_writes<'a>(
         &self,
@@ -24,9 +46,7 @@ impl Selection {
         region_range: &KeyRange,
     ) -> Vec<Arc<CommittedWrite>> {
         let writes = writes.filter(|write| self.filter.is_selected(&write.header));
-        let first_index = self.ranges.partition_point(|it| !it.ends_after(&region_range.start));
-        let ranges = &self.ranges[first_index..];
-        let ranges = &ranges[..ranges.partition_point(|it| region_range.ends_after(&it.start))];
+        let ranges = self.get_overlapping_ranges(region_range);
         if ranges.first().is_some_and(|range| range.contains_range(region_range)) {
             return writes.cloned().collect();
         }

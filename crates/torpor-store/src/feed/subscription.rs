@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId, RegionSubscription};
-use torpor_proto::placement::CollectionPoint;
 use torpor_proto::{Epoch, Error, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
 use super::selection::Selection;
 use crate::StoreConfig;
+use crate::engine::Engine;
 use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
 use crate::replica::Replica;
@@ -80,12 +80,7 @@ impl Subscription {
         }
     }
 
-    pub fn apply_poll(
-        &mut self,
-        poll: FeedPoll,
-        replicas: &Replicas,
-        collection_point: CollectionPoint,
-    ) {
+    pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &dyn Engine) {
         self.ceiling = poll.ceiling;
         for region in poll.removed.into_iter().chain(poll.added.iter().map(|added| added.region)) {
             if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
@@ -94,7 +89,11 @@ impl Subscription {
             self.cursors.remove(&region);
         }
         for RegionSubscription { region, epoch, from } in poll.added {
-            match collection_point.check_history(from) {
+            // The next frame drops a region that has no replica here.
+            let check_history = |replica: &Replica| {
+                self.selection.check_history(&replica.state.descriptor.range, from, engine)
+            };
+            match replicas.get(&region).map_or(Ok(()), |replica| check_history(replica)) {
                 Ok(()) => drop(
                     self.cursors
                         .insert(region, Cursor { epoch, sent_ts: from, has_left_group: false }),

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use torpor_proto::message::{DataChunk, QueryId};
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{RegionId, codec};
 
 use crate::engine::{Engine, WriteBatch};
@@ -17,6 +18,8 @@ pub(crate) struct Import {
     pub requested_point: CollectionPoint,
     /// The point by which the sender filtered the chunk.
     pub collection_point: CollectionPoint,
+    /// The chunk can also lack the overwritten versions at or below these.
+    pub span_points: Option<SpanPoints>,
 }
 
 #[derive(Debug)]
@@ -29,14 +32,14 @@ pub(crate) struct ImportResult {
 
 #[derive(Debug)]
 pub(crate) struct ImportedChunk {
-    /// An encoded [`LogItem::Import`].
-    pub log_item: Vec<u8>,
+    /// An encoded [`LogItem::Import`], after the encoded span points, if there are any.
+    pub log_items: Vec<Vec<u8>>,
     pub next_cursor: Option<Bytes>,
 }
 
 impl Import {
     pub fn run(self, engine: &dyn Engine) -> ImportResult {
-        let Self { region, id, mut chunk, requested_point, collection_point } = self;
+        let Self { region, id, mut chunk, requested_point, collection_point, span_points } = self;
         let next_cursor = chunk.next_cursor.take();
         let item = LogItem::Import { region, chunk, collection_point };
         let log_item = codec::encode(&item);
@@ -47,7 +50,13 @@ impl Import {
             return ImportResult { region, id, imported: None };
         }
         engine.raise_collection_point(collection_point);
+        let mut log_items = Vec::new();
+        if let Some(points) = span_points {
+            engine.raise_span_points(&points);
+            log_items.push(codec::encode(&LogItem::SpanPoints(points)));
+        }
+        log_items.push(log_item);
         engine.write(WriteBatch::from_chunk(*chunk));
-        ImportResult { region, id, imported: Some(ImportedChunk { log_item, next_cursor }) }
+        ImportResult { region, id, imported: Some(ImportedChunk { log_items, next_cursor }) }
     }
 }

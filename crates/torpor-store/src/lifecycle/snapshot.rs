@@ -12,6 +12,7 @@ use torpor_proto::message::{DataChunk, QueryId, RegionBody, RegionMessage, Snaps
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, codec};
 use torpor_raft::{HardState, RaftGroup};
 
@@ -169,7 +170,8 @@ impl Context {
 }
 
 pub(super) fn refuse_pull(pull: &SnapshotPull) -> RegionBody {
-    RegionBody::SnapshotChunk { id: pull.id, chunk: None, collection_point: pull.collection_point }
+    let SnapshotPull { id, collection_point, .. } = *pull;
+    RegionBody::SnapshotChunk { id, chunk: None, collection_point, span_points: None }
 }
 
 impl Replica {
@@ -424,6 +426,7 @@ impl Worker {
         id: QueryId,
         chunk: Option<Box<DataChunk>>,
         collection_point: CollectionPoint,
+        span_points: Option<SpanPoints>,
     ) {
         let context = &mut self.context;
         let Some(pull) = context.pulls.pulls.get_mut(&region) else { return };
@@ -440,7 +443,7 @@ impl Worker {
         pull.import = Some(id);
         context.pulls.in_flight_count += 1;
         let requested_point = request.collection_point;
-        let import = Import { region, id, chunk, requested_point, collection_point };
+        let import = Import { region, id, chunk, requested_point, collection_point, span_points };
         context.run_task(Job::Import(import));
     }
 
@@ -452,16 +455,16 @@ impl Worker {
         let pull = context.pulls.pulls.get_mut(&region);
         let Some(pull) = pull.filter(|pull| pull.import == Some(id)) else { return };
         pull.import = None;
-        let Some(ImportedChunk { log_item, next_cursor }) = imported else {
+        let Some(ImportedChunk { log_items, next_cursor }) = imported else {
             return context.pulls.get_queue(region).push_front(region);
         };
         context.counters.increment(Counter::SnapshotChunks);
         let cost = pull
             .offer
             .get_urgency(&context.liveness)
-            .get_cost(log_item.len(), &context.config.tuning);
+            .get_cost(log_items.iter().map(Vec::len).sum(), &context.config.tuning);
         context.pulls.rate_limit.take_tokens(cost - pull.reserved_cost);
-        context.log.encoded_items.push(log_item);
+        context.log.encoded_items.extend(log_items);
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
             pull.timeout_doublings = pull.timeout_doublings.saturating_sub(1);

@@ -108,14 +108,23 @@ impl Lookup {
         self.check_response(response, engine)
     }
 
-    /// The collection point never falls, so a check after the read also covers the read.
+    /// The collection points never fall, so a check after the read also covers the read.
     fn check_response(
         &self,
         response: ReadResponse,
         engine: &dyn Engine,
     ) -> Result<ReadResponse, Error> {
-        self.read_ts
-            .map_or(Ok(()), |read_ts| engine.get_collection_point().check_history(read_ts))?;
+        let Some(read_ts) = self.read_ts else { return Ok(response) };
+        engine.get_collection_point().check_history(read_ts)?;
+        if let Some(points) = engine.get_span_points_above(read_ts) {
+            let check_range = |range: &KeyRange| points.check_history(range, read_ts);
+            match &self.target {
+                ReadTarget::Keys(keys) => {
+                    keys.iter().try_for_each(|key| check_range(&KeyRange::from_key(key)))?;
+                }
+                ReadTarget::Scan { range, .. } => check_range(range)?,
+            }
+        }
         Ok(response)
     }
 

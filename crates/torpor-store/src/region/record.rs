@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term};
 use torpor_raft::{HardState, LogAppend};
 
@@ -98,4 +99,6 @@ pub(crate) enum LogItem {
     },
     /// Nothing needs the data in this range any more.
     Release(KeyRange),
+    /// Precedes an import whose sender may have collected up to these points.
+    SpanPoints(SpanPoints),
 }

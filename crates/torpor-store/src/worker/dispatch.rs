@@ -74,8 +74,8 @@ impl Worker {
                     self.handle_snapshot_offer(offer);
                 }
             }
-            RegionBody::SnapshotChunk { id, chunk, collection_point } => {
-                self.handle_snapshot_chunk(region, id, chunk, collection_point);
+            RegionBody::SnapshotChunk { id, chunk, collection_point, span_points } => {
+                self.handle_snapshot_chunk(region, id, chunk, collection_point, span_points);
             }
             _ => self.handle_message_without_replica(from, message),
         }

@@ -41,6 +41,9 @@ impl Worker {
         if let Some(collection_point) = round.collection_point {
             self.context.engine.raise_collection_point(collection_point);
         }
+        if let Some(span_points) = &round.span_points {
+            self.context.engine.raise_span_points(span_points);
+        }
         self.handle_vacancy_request(&round.vacancy_request);
         self.wake_leaders_with_work(elapsed);
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.

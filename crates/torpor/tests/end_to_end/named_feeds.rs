@@ -127,6 +127,27 @@ async fn feed_holds_its_history_until_it_is_dropped_or_exceeds_max_hold() {
 }
 
 #[tokio::test]
+async fn feed_holds_only_the_history_of_its_own_keys() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    cluster.put("a", "0").await;
+    cluster.put("held/1", "0").await;
+    cluster.run_json("feed create held --prefix held/").await;
+    let first_ts = cluster.put("held/1", "1").await;
+    cluster.put("a", "1").await;
+    let last_ts = cluster.put("held/1", "2").await;
+    client.update_settings(vec![Setting::HistoryRetention(Duration::from_secs(5))]).await.unwrap();
+    wait_for_collection(&client, last_ts).await;
+
+    let lines = cluster.run_json(&format!("feed --name held --old-values --until {last_ts}")).await;
+    assert_eq!(list_values(&lines), json!(["1", "2"]));
+    cluster.run_json(&format!("feed create second --prefix held/ --from {first_ts}")).await;
+    for command in ["feed create wider --from", "feed --prefix a --from", "scan --at"] {
+        cluster.run(&format!("{command} {first_ts}")).await.assert_error(&["[too_old]"]);
+    }
+}
+
+#[tokio::test]
 async fn status_tells_a_late_cluster_from_a_late_consumer() {
     let cluster = TestCluster::start().await;
     cluster.run_json("feed create billing --prefix c").await;
