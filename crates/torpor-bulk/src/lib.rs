@@ -21,6 +21,7 @@ mod format;
 mod hold;
 mod import;
 mod loader;
+mod pacer;
 mod progress;
 mod snapshot;
 mod writer;

@@ -14,6 +14,7 @@ use torpor_client::{
 };
 
 use crate::Progress;
+use crate::pacer::ReplicaPacer;
 
 /// The memory of a window. A larger one gives each region larger batches if keys are scattered.
 const WINDOW_BYTES: usize = 32 << 20;
@@ -104,6 +105,7 @@ impl Writer {
             let committer = self.committer.clone();
             self.tasks.spawn(async move {
                 let written_count = committer.commit_batch(batch).await?;
+                committer.pacer.wait_for_replicas(&committer.client, &first_key).await;
                 Ok(BatchResult { first_key, row_count, byte_count, written_count })
             });
         }
@@ -138,6 +140,7 @@ impl Writer {
 pub(crate) struct Committer {
     client: Client,
     origin: Bytes,
+    pacer: ReplicaPacer,
     /// Set for `is_if_absent`. Each transaction has its own commit timestamp, so these identify the
     /// values that an earlier mutation of the same sequence wrote.
     own_commits: Option<Mutex<FxHashSet<Timestamp>>>,
@@ -147,7 +150,8 @@ impl Committer {
     /// With `is_if_absent`, a key keeps any value that this committer did not write.
     pub fn new(client: &Client, origin: &'static str, is_if_absent: bool) -> Arc<Self> {
         let own_commits = is_if_absent.then(Mutex::default);
-        Arc::new(Self { client: client.clone(), origin: origin.into(), own_commits })
+        let pacer = ReplicaPacer::default();
+        Arc::new(Self { client: client.clone(), origin: origin.into(), pacer, own_commits })
     }
 
     /// Returns the number of mutations that were committed.

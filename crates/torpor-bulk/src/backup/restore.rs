@@ -139,12 +139,14 @@ async fn write_layers(
     let remaining_bytes = manifest.list_chunks().filter(is_remaining).map(|chunk| chunk.byte_count);
     progress.start_stage("Restoring", Some(remaining_bytes.sum()));
     marker.save().await?;
+    let committer = Committer::new(&marker.client, RESTORE_ORIGIN, false);
     for (layer_index, layer) in manifest.layers.iter().enumerate() {
         // Only the chunks of the snapshot have disjoint keys, and so may be written in any order.
         let is_snapshot = layer_index == 0;
         let parallel_count = if is_snapshot { PARALLEL_CHUNKS } else { 1 };
         let loader = Arc::new(ChunkLoader {
             client: marker.client.clone(),
+            committer: committer.clone(),
             directory: directory.into(),
             progress: progress.clone(),
             is_snapshot,
@@ -164,6 +166,7 @@ async fn write_layers(
 
 struct ChunkLoader {
     client: Client,
+    committer: Arc<Committer>,
     directory: Arc<Path>,
     progress: Progress,
     is_snapshot: bool,
@@ -177,8 +180,7 @@ impl ChunkLoader {
         if self.is_snapshot {
             split_before(&self.client, &mutations).await;
         }
-        let committer = Committer::new(&self.client, RESTORE_ORIGIN, false);
-        let mut writer = Writer::new(&committer, &self.progress);
+        let mut writer = Writer::new(&self.committer, &self.progress);
         writer.write_sorted(mutations).await?;
         writer.flush().await.map(drop)
     }

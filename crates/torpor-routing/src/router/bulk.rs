@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use torpor_proto::limits::{MAX_READ_KEYS, check_key};
 use torpor_proto::txn::{Mutation, Outcome};
-use torpor_proto::{Error, Key, KeyRange};
+use torpor_proto::{Error, Key, KeyRange, NodeId};
 
 use super::{CommitRequest, ReadOptions, Router, Scan};
 use crate::Network;
@@ -21,6 +21,16 @@ impl<N: Network> Router<N> {
     /// Returns the cached range of the region that holds `key`. The region may have changed since.
     pub async fn get_region_range(&self, key: &[u8], timeout: Duration) -> Result<KeyRange, Error> {
         Ok(self.locate_region(Position::At(key), self.compute_deadline(timeout)).await?.1)
+    }
+
+    /// Returns the cached stores of the region that holds `key`.
+    pub async fn list_region_stores(
+        &self,
+        key: &[u8],
+        timeout: Duration,
+    ) -> Result<Vec<NodeId>, Error> {
+        let deadline = self.compute_deadline(timeout);
+        Ok(self.locate_region(Position::At(key), deadline).await?.0.stores.into())
     }
 
     /// Removes the next batch from `mutations`, which are ascending by key. The batch is empty only
