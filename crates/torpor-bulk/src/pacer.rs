@@ -11,9 +11,11 @@ use rustc_hash::FxHashMap;
 use torpor_client::{Client, Key, ReadOptions};
 use torpor_proto::NodeId;
 
-const REPLICA_TIMEOUT: Duration = Duration::from_secs(3);
-/// A store that has timed out is not awaited for this long, so one that is down costs a tenth.
-const EXCLUSION_DURATION: Duration = Duration::from_secs(27);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The further wait for a store that answers, which is enough for the snapshots of a few regions.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A store that has timed out is not awaited for this long.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct ReplicaPacer {
@@ -25,7 +27,7 @@ impl ReplicaPacer {
     /// Waits until the replicas of `key`'s region have applied every acknowledged write. A failure
     /// only ends the wait.
     pub async fn wait_for_replicas(&self, client: &Client, key: &Key) {
-        if let Ok(stores) = client.get_router().list_region_stores(key, REPLICA_TIMEOUT).await {
+        if let Ok(stores) = client.get_router().list_region_stores(key, REQUEST_TIMEOUT).await {
             join_all(stores.into_iter().map(|store| self.wait_for_store(client, key, store))).await;
         }
     }
@@ -37,8 +39,14 @@ impl ReplicaPacer {
         }
         // A replica answers a fresh read only after it has applied its leader's commit index.
         let options = ReadOptions { store: Some(store), ..ReadOptions::default() };
-        let result = client.get_router().get(key.clone(), options, REPLICA_TIMEOUT).await;
-        if result.is_err_and(|error| error.is_retryable()) {
+        let router = client.get_router();
+        let is_read_late = async |timeout| {
+            router.get(key.clone(), options, timeout).await.is_err_and(|it| it.is_retryable())
+        };
+        if is_read_late(REQUEST_TIMEOUT).await
+            && (!router.is_store_answering(store, REQUEST_TIMEOUT).await
+                || is_read_late(CATCH_UP_TIMEOUT).await)
+        {
             self.timeout_times.lock().insert(store, Instant::now());
         }
     }

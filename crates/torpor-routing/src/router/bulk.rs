@@ -33,6 +33,10 @@ impl<N: Network> Router<N> {
         Ok(self.locate_region(Position::At(key), deadline).await?.0.stores.into())
     }
 
+    pub async fn is_store_answering(&self, store: NodeId, timeout: Duration) -> bool {
+        self.probe_store(store, self.compute_deadline(timeout)).await
+    }
+
     /// Removes the next batch from `mutations`, which are ascending by key. The batch is empty only
     /// at their end. It lies in one region, unless the route is stale, which costs only time.
     pub async fn take_batch(
