@@ -32,19 +32,6 @@ impl Replica {
             && !context.liveness.is_unfit_to_lead(peer.store)
     }
 
-    /// A successor keeps only one round of entries, so a follower that is further behind would need a
-    /// snapshot from it.
-    fn has_lagging_follower(&self, context: &Context) -> bool {
-        self.get_awake().is_some_and(|awake| {
-            self.get_links().iter().any(|link| {
-                context.liveness.can_replicate_to(link.peer.store)
-                    && self.state.descriptor.has_voter(link.peer.replica)
-                    && awake.group.get_matched_index(link.peer.replica)
-                        < awake.previous_round_applied_index
-            })
-        })
-    }
-
     pub(super) fn choose_successor(&mut self, context: &Context) -> Option<Peer> {
         let failed_successor = self.get_administration()?.failed_successor;
         let candidates = self.state.descriptor.voters.iter().copied();
@@ -101,7 +88,6 @@ impl Replica {
             && context.sessions.is_trusted(preferred.store)
             && self.can_succeed(preferred, context)
             && self.can_begin_change(context)
-            && !self.has_lagging_follower(context)
         {
             context.leader_return_budget -= 1.0;
             self.start_transfer(preferred, context);
