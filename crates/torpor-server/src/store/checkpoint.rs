@@ -14,12 +14,19 @@ const MAX_LOG_AGE: Duration = Duration::from_secs(60);
 /// A smaller log replays in milliseconds, so an idle store does not flush its engine for it.
 const MIN_OLD_LOG_BYTES: u64 = 1 << 20;
 
+/// A log that grows by less than `MAX_IDLE_GROWTH_BYTES` in this time is truncated whatever its age.
+/// That frees the engine's write buffer once a burst of writes or elections has ended.
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
+const MAX_IDLE_GROWTH_BYTES: u64 = 4 << 10;
+
 struct CheckpointState {
     /// A request during a checkpoint starts another one after it.
     is_requested: bool,
     is_running: bool,
     started_count: u64,
     last_start_time: Instant,
+    /// When the log last changed by `MAX_IDLE_GROWTH_BYTES`, and its size then.
+    last_growth: (Instant, u64),
     ready_worker_count: usize,
     are_segments_deleted: bool,
     /// Each worker's last append that the log thread has written.
@@ -40,6 +47,7 @@ impl Checkpointer {
             is_running: false,
             started_count: 0,
             last_start_time: Instant::now(),
+            last_growth: (Instant::now(), 0),
             ready_worker_count: 0,
             are_segments_deleted: false,
             synced_sequences: vec![0; worker_count],
@@ -84,8 +92,13 @@ impl Checkpointer {
         for position in positions {
             state.synced_sequences[position.writer_index] = position.sequence;
         }
-        let is_old =
-            segment_bytes >= MIN_OLD_LOG_BYTES && state.last_start_time.elapsed() >= MAX_LOG_AGE;
+        let now = Instant::now();
+        if segment_bytes.abs_diff(state.last_growth.1) >= MAX_IDLE_GROWTH_BYTES {
+            state.last_growth = (now, segment_bytes);
+        }
+        let is_old = segment_bytes >= MIN_OLD_LOG_BYTES
+            && (now - state.last_start_time >= MAX_LOG_AGE
+                || now - state.last_growth.0 >= IDLE_PERIOD);
         if !state.is_running && (is_old || segment_bytes >= self.checkpoint_bytes) {
             state.is_requested = true;
             self.changed.notify_one();
