@@ -54,12 +54,11 @@ impl Frontier {
         // A region leaves its old group before that advances, and joins the new one after.
         let mut joined_slots = Vec::new();
         for (group, regions) in frame.joined {
-            for region in regions {
-                if let Some((id, slot_index)) = self.find_active_slot(store, region) {
-                    self.make_slot_solo(id, slot_index);
-                    joined_slots.push((id, slot_index, group));
-                }
-            }
+            let slots = regions.into_iter().filter_map(|it| self.find_active_slot(store, it));
+            joined_slots.extend(slots.map(|(id, slot_index)| (id, slot_index, group)));
+        }
+        for &(id, slot_index, _) in &joined_slots {
+            self.make_slot_solo(id, slot_index);
         }
         let source = Source { store, progress_ts };
         self.get_stream_mut(store).groups.values_mut().for_each(|group| group.is_reported = false);

@@ -156,11 +156,11 @@ impl Frontier {
         let removed = &mut self.get_stream_mut(store).removed;
         poll.removed = removed.split_off(removed.len().saturating_sub(MAX_CHANGES_PER_POLL));
         // Additions wait until no removal remains, because one region can be in both.
-        while poll.removed.len() + poll.added.len() < MAX_CHANGES_PER_POLL
-            && let Some(&id) = self.streams[&store].queued.first()
-        {
-            let span = &self.spans[id];
-            let (route, from) = (span.get_route(), self.get_resolved_ts(id));
+        let ids = self.streams[&store].queued.iter().take(MAX_CHANGES_PER_POLL - poll.removed.len());
+        // In a loop of their own, the cache misses of the spans and their routes overlap.
+        let routes: Vec<_> = ids.map(|id| (*id, self.spans[*id].get_route())).collect();
+        for (id, route) in routes {
+            let (span, from) = (&self.spans[id], self.get_resolved_ts(id));
             let slot_index = span.find_slot(store).expect("the span is queued at this store");
             if !span.has_active_slot() {
                 self.record_progress(id);

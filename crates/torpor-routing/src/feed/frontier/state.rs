@@ -2,6 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
@@ -10,6 +11,9 @@ use torpor_proto::feed::GroupId;
 use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
 
 use crate::route_page::{REPLICA_COUNT, Route, RoutePage};
+
+const SPANS_PER_CHUNK: usize = 4096;
+const REGIONS_PER_INDEX_ENTRY: u64 = 8;
 
 /// A count of ticks. It wraps after three years, which at worst delays one stall check.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,8 +30,27 @@ impl Tick {
 }
 
 /// Reused after its span is removed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct SpanId(u32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct SpanId(NonZeroU32);
+
+impl SpanId {
+    fn from_index(index: usize) -> Self {
+        let number = u32::try_from(index + 1).ok().and_then(NonZeroU32::new);
+        Self(number.expect("the span count is below 2^32"))
+    }
+
+    /// Returns the index of its chunk, and its index in that chunk.
+    fn get_position(self) -> (usize, usize) {
+        let index = self.0.get() as usize - 1;
+        (index / SPANS_PER_CHUNK, index % SPANS_PER_CHUNK)
+    }
+}
+
+impl Default for SpanId {
+    fn default() -> Self {
+        Self::from_index(0)
+    }
+}
 
 /// A span's subscription at one of its replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,27 +156,70 @@ impl Span {
     }
 }
 
+/// Maps regions to spans. Neighboring regions often have consecutive IDs, which share one entry and
+/// so one cache miss.
+#[derive(Default)]
+struct RegionIndex(FxHashMap<u64, [Option<SpanId>; REGIONS_PER_INDEX_ENTRY as usize]>);
+
+impl RegionIndex {
+    fn split_id(region: RegionId) -> (u64, usize) {
+        (region.0 / REGIONS_PER_INDEX_ENTRY, (region.0 % REGIONS_PER_INDEX_ENTRY) as usize)
+    }
+
+    fn find_span(&self, region: RegionId) -> Option<SpanId> {
+        let (key, index) = Self::split_id(region);
+        self.0.get(&key)?[index]
+    }
+
+    fn set_span(&mut self, region: RegionId, id: Option<SpanId>) {
+        let (key, index) = Self::split_id(region);
+        let entry = self.0.entry(key).or_default();
+        entry[index] = id;
+        if entry.iter().all(Option::is_none) {
+            self.0.remove(&key);
+        }
+    }
+}
+
 /// The spans, whose ranges are disjoint, indexed by region and by key.
 #[derive(Default)]
 pub(super) struct SpanTable {
-    spans: Vec<Option<Span>>,
+    /// In chunks, since growing one vector would briefly take three times the memory.
+    chunks: Vec<Vec<Option<Span>>>,
     free_ids: Vec<SpanId>,
-    by_region: FxHashMap<RegionId, SpanId>,
+    by_region: RegionIndex,
     /// The start key of each run of spans that are consecutive in one page.
     runs: BTreeMap<Key, Arc<LoadedPage>>,
 }
 
 impl SpanTable {
     pub fn get(&self, id: SpanId) -> Option<&Span> {
-        self.spans[id.0 as usize].as_ref()
+        let (chunk_index, index) = id.get_position();
+        self.chunks[chunk_index][index].as_ref()
+    }
+
+    fn get_entry_mut(&mut self, id: SpanId) -> &mut Option<Span> {
+        let (chunk_index, index) = id.get_position();
+        &mut self.chunks[chunk_index][index]
+    }
+
+    fn count_entries(&self) -> usize {
+        self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * SPANS_PER_CHUNK + last.len())
+    }
+
+    fn add_entry(&mut self) -> SpanId {
+        let index = self.count_entries();
+        self.chunks.resize_with(index / SPANS_PER_CHUNK + 1, Vec::new);
+        self.chunks[index / SPANS_PER_CHUNK].push(None);
+        SpanId::from_index(index)
     }
 
     pub fn list_ids(&self) -> impl Iterator<Item = SpanId> {
-        (0..self.spans.len() as u32).map(SpanId).filter(|id| self.get(*id).is_some())
+        (0..self.count_entries()).map(SpanId::from_index).filter(|id| self.get(*id).is_some())
     }
 
     pub fn find_region(&self, region: RegionId) -> Option<SpanId> {
-        self.by_region.get(&region).copied()
+        self.by_region.find_span(region)
     }
 
     pub fn find_overlap(&self, range: &KeyRange) -> BTreeSet<SpanId> {
@@ -173,19 +239,16 @@ impl SpanTable {
         if previous_index.and_then(|index| self.find_in_page(&span.loaded, index)).is_none() {
             self.runs.insert(span.get_range().start, span.loaded.clone());
         }
-        let id = self.free_ids.pop().unwrap_or_else(|| {
-            self.spans.push(None);
-            SpanId(u32::try_from(self.spans.len() - 1).expect("the span count is below 2^32"))
-        });
-        self.by_region.insert(span.get_route().region, id);
-        self.spans[id.0 as usize] = Some(span);
+        let id = self.free_ids.pop().unwrap_or_else(|| self.add_entry());
+        self.by_region.set_span(span.get_route().region, Some(id));
+        *self.get_entry_mut(id) = Some(span);
         id
     }
 
     pub fn remove_span(&mut self, id: SpanId) -> Span {
-        let span = self.spans[id.0 as usize].take().expect("the span exists");
+        let span = self.get_entry_mut(id).take().expect("the span exists");
         self.free_ids.push(id);
-        self.by_region.remove(&span.get_route().region);
+        self.by_region.set_span(span.get_route().region, None);
         let range = span.get_range();
         self.runs.remove(&range.start);
         if self.find_in_page(&span.loaded, span.page_index as usize + 1).is_some() {
@@ -210,7 +273,7 @@ impl Index<SpanId> for SpanTable {
 
 impl IndexMut<SpanId> for SpanTable {
     fn index_mut(&mut self, id: SpanId) -> &mut Span {
-        self.spans[id.0 as usize].as_mut().expect("the span exists")
+        self.get_entry_mut(id).as_mut().expect("the span exists")
     }
 }
 
@@ -307,7 +370,7 @@ pub(super) struct SpanRing {
 impl SpanRing {
     pub fn pop_next(&mut self) -> Option<SpanId> {
         let id = *self.ids.range(self.cursor..).next().or(self.ids.first())?;
-        self.cursor = SpanId(id.0.wrapping_add(1));
+        self.cursor = SpanId(id.0.saturating_add(1));
         self.ids.take(&id)
     }
 }
