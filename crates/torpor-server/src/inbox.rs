@@ -5,6 +5,9 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
+/// The capacity that is kept after a burst.
+const RETAINED_ITEM_COUNT: usize = 4096;
+
 /// The size of a queue's content.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
@@ -56,6 +59,7 @@ impl<T> Inbox<T> {
     /// Waits for an item or for `deadline`, then moves every item into the empty `batch`.
     pub fn take_items(&self, batch: &mut Vec<T>, deadline: Option<Instant>) {
         assert!(batch.is_empty(), "the previous batch still has {} items", batch.len());
+        batch.shrink_to(RETAINED_ITEM_COUNT);
         let mut content = self.content.lock();
         let is_empty = |content: &mut (Vec<T>, usize)| content.0.is_empty();
         match deadline {

@@ -4,10 +4,13 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use torpor_proto::NodeId;
+use torpor_proto::limits::MAX_TXN_BYTES;
 use torpor_store::Tuning;
 use torpor_tls::Credentials;
 
 const MIB: usize = 1 << 20;
+/// The code, the stacks, the allocator's own memory, and the requests in progress on a busy store.
+const PROCESS_OVERHEAD_BYTES: usize = 80 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -57,14 +60,25 @@ impl NodeOptions {
     }
 }
 
-/// The engine gets 5/8 of the memory, recent writes 1/8, and the rest is left for regions and queues.
 impl StoreOptions {
     pub fn get_worker_count(&self) -> usize {
         self.worker_count.unwrap_or_else(|| self.node.get_thread_count())
     }
 
+    /// Returns what the engine and the recent writes share. A quarter of the memory is left for the
+    /// replicas, the queues and fragmentation. A budget too small for the process keeps some caches.
+    fn get_cache_bytes(&self) -> usize {
+        let memory_bytes = self.node.memory_bytes;
+        (memory_bytes / 4 * 3).saturating_sub(PROCESS_OVERHEAD_BYTES).max(memory_bytes / 4)
+    }
+
     pub fn get_engine_bytes(&self) -> usize {
-        self.node.memory_bytes / 8 * 5
+        self.get_cache_bytes() / 6 * 5
+    }
+
+    /// Returns the budget of each worker's inbox and of the log's. It holds two of the largest writes.
+    pub fn get_queue_bytes(&self) -> usize {
+        (self.node.memory_bytes / 8 / (self.get_worker_count() + 1)).max(2 * MAX_TXN_BYTES)
     }
 
     pub fn get_checkpoint_bytes(&self) -> usize {
@@ -74,7 +88,7 @@ impl StoreOptions {
     pub fn get_sized_tuning(&self) -> Tuning {
         let memory_bytes = self.node.memory_bytes;
         Tuning {
-            recent_write_bytes: memory_bytes / 8 / self.get_worker_count(),
+            recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
             max_log_tail_bytes: self.tuning.max_log_tail_bytes.min(memory_bytes / 32),
             ..self.tuning.clone()
         }

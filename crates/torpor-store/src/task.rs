@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use torpor_proto::message::{RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::read::ReadTarget;
 use torpor_proto::region::Peer;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::{Error, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
@@ -117,6 +118,14 @@ impl Task {
     /// up these.
     pub fn is_client_read(&self) -> bool {
         matches!(self.job, Job::Read { .. } | Job::Prefetch(_) | Job::MeasureHistory { .. })
+    }
+
+    /// Returns whether the task reads keys that the worker could not take from the engine's caches.
+    pub fn is_cache_miss(&self) -> bool {
+        match &self.job {
+            Job::Read { lookup, .. } => matches!(lookup.target, ReadTarget::Keys(_)),
+            job => matches!(job, Job::Prefetch(_)),
+        }
     }
 
     /// Returns whether a feed's frame, and so its resolved timestamp, waits for the task.

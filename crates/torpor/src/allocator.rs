@@ -23,16 +23,27 @@ pub fn start_background_purging() {
 ///
 /// Huge pages avoid most TLB misses in a large cache. But they cost each thread several megabytes,
 /// and tens of milliseconds at the start, so only long-running, busy processes should use them.
-/// jemalloc reads its configuration before `main`, from the environment.
 pub fn restart_with_huge_pages() {
+    restart_with_configuration("thp:always,metadata_thp:auto");
+}
+
+/// Replaces this process with one whose allocator holds little unused memory, unless it is that one.
+///
+/// By default freed pages stay resident for 10 s, and each thread has its own arena. On a busy store
+/// that is over 100 MB, which a small memory budget cannot spare.
+pub fn restart_with_small_footprint() {
+    restart_with_configuration("dirty_decay_ms:500,narenas:2,tcache_max:4096");
+}
+
+/// jemalloc reads its configuration before `main`, from the environment.
+fn restart_with_configuration(configuration: &str) {
     const VARIABLE: &str = "MALLOC_CONF";
     let mut arguments = env::args_os();
     if let (None, Ok(binary), Some(name)) =
         (env::var_os(VARIABLE), env::current_exe(), arguments.next())
     {
         let mut command = Command::new(binary);
-        let error =
-            command.arg0(name).args(arguments).env(VARIABLE, "thp:always,metadata_thp:auto").exec();
-        tracing::debug!(%error, "continuing without huge pages");
+        let error = command.arg0(name).args(arguments).env(VARIABLE, configuration).exec();
+        tracing::debug!(%error, "continuing with the allocator's defaults");
     }
 }

@@ -69,15 +69,21 @@ pub struct WorkerLoad {
     pub log: Backlog,
     /// The window's size, less the requests that the worker has taken and not answered.
     pub free_window: usize,
+    /// The memory budget of each queue. It lowers the limits, and requests may fill half of it.
+    pub queue_bytes: usize,
 }
 
 impl WorkerLoad {
     /// Every item in the inbox counts against the window, messages too.
     pub fn get_admission(&self) -> Admission {
-        let inbox_limit = Backlog { item_count: self.free_window, ..REQUEST_BACKLOG_LIMIT };
-        if self.inbox.reaches(MESSAGE_BACKLOG_LIMIT) || self.log.reaches(MESSAGE_BACKLOG_LIMIT) {
+        let lower_limit =
+            |limit: Backlog, bytes| Backlog { bytes: limit.bytes.min(bytes), ..limit };
+        let message_limit = lower_limit(MESSAGE_BACKLOG_LIMIT, self.queue_bytes);
+        let request_limit = lower_limit(REQUEST_BACKLOG_LIMIT, self.queue_bytes / 2);
+        let inbox_limit = Backlog { item_count: self.free_window, ..request_limit };
+        if self.inbox.reaches(message_limit) || self.log.reaches(message_limit) {
             Admission::Nothing
-        } else if self.inbox.reaches(inbox_limit) || self.log.reaches(REQUEST_BACKLOG_LIMIT) {
+        } else if self.inbox.reaches(inbox_limit) || self.log.reaches(request_limit) {
             Admission::Internal
         } else {
             Admission::Everything
@@ -108,12 +114,23 @@ mod tests {
         let get_admission = |item_count, log_bytes| {
             let inbox = Backlog { item_count, bytes: 0 };
             let log = Backlog { item_count: 1, bytes: log_bytes };
-            WorkerLoad { inbox, log, free_window: 100 }.get_admission()
+            WorkerLoad { inbox, log, free_window: 100, queue_bytes: usize::MAX }.get_admission()
         };
         assert_eq!(get_admission(99, 0), Admission::Everything);
         assert_eq!(get_admission(100, 0), Admission::Internal);
         assert_eq!(get_admission(0, 64 << 20), Admission::Internal);
         assert_eq!(get_admission(131_072, 0), Admission::Nothing);
         assert_eq!(get_admission(0, 256 << 20), Admission::Nothing);
+    }
+
+    #[test]
+    fn memory_budget_lowers_the_byte_limits() {
+        let get_admission = |bytes| {
+            let inbox = Backlog { item_count: 1, bytes };
+            WorkerLoad { inbox, free_window: 100, queue_bytes: 1000, ..WorkerLoad::default() }
+                .get_admission()
+        };
+        let expected = [Admission::Everything, Admission::Internal, Admission::Nothing];
+        assert_eq!([499, 500, 1000].map(get_admission), expected);
     }
 }

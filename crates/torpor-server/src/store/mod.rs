@@ -45,6 +45,8 @@ struct Store {
     /// Runs the gateway, and client reads on its blocking pool.
     client_runtime: Handle,
     task_pools: TaskPools,
+    /// The memory budget of each worker's inbox, and of the log's.
+    queue_bytes: usize,
     disk_use: Mutex<DiskUse>,
 }
 

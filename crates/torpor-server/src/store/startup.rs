@@ -95,6 +95,7 @@ async fn start_store(
         checkpointer: Checkpointer::new(options.get_checkpoint_bytes(), workers.len()),
         client_runtime: process.client_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
+        queue_bytes: options.get_queue_bytes(),
         disk_use: Default::default(),
         node,
     });

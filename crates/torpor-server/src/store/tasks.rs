@@ -1,12 +1,13 @@
-//! Runs the workers' blocking tasks. Client reads, feed catch-up, imports and long tasks have separate
-//! thread pools, so that snapshots, measurements and deletions delay neither a read nor a feed, and
-//! an import that waits for a flush delays no export.
+//! Runs the workers' blocking tasks. Cache misses, other client reads, feed catch-up, imports and long
+//! tasks have separate thread pools. So a get that waits for the disk delays no scan of cached rows,
+//! snapshots, measurements and deletions delay neither a read nor a feed, and an import that waits for
+//! a flush delays no export.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use torpor_store::{Task, TaskOutput, WorkerInput};
 
 use super::Store;
@@ -20,11 +21,15 @@ const READS_PER_THREAD: usize = 8;
 /// A deletion occupies a thread for a whole engine flush, so even one worker needs several.
 const MIN_LONG_TASK_THREAD_COUNT: usize = 4;
 
-/// Client reads run on the blocking pool of the client runtime.
+/// These threads mostly wait for the disk, so their number does not follow the cores.
+const CACHE_MISS_THREAD_COUNT: usize = 16;
+
+/// Client reads other than cache misses run on the blocking pool of the client runtime.
 pub struct TaskPools {
     /// The client reads that are queued or running.
     read_count: AtomicUsize,
-    /// Only the blocking pools of these three are used. The workers bound the number of their tasks.
+    /// Only the blocking pools of these four are used. The workers bound the number of their tasks.
+    cache_miss_runtime: Runtime,
     catch_up_runtime: Runtime,
     import_runtime: Runtime,
     long_task_runtime: Runtime,
@@ -33,7 +38,7 @@ pub struct TaskPools {
 impl TaskPools {
     pub fn new(worker_count: usize) -> Result<Self> {
         let thread_count = worker_count.max(MIN_LONG_TASK_THREAD_COUNT);
-        let create_pool = |name: &str| {
+        let create_pool = |name: &str, thread_count| {
             Builder::new_current_thread()
                 .thread_name(name)
                 .max_blocking_threads(thread_count)
@@ -41,9 +46,10 @@ impl TaskPools {
         };
         Ok(Self {
             read_count: AtomicUsize::new(0),
-            catch_up_runtime: create_pool("catch-up")?,
-            import_runtime: create_pool("import")?,
-            long_task_runtime: create_pool("long-task")?,
+            cache_miss_runtime: create_pool("cache-miss", CACHE_MISS_THREAD_COUNT)?,
+            catch_up_runtime: create_pool("catch-up", thread_count)?,
+            import_runtime: create_pool("import", thread_count)?,
+            long_task_runtime: create_pool("long-task", thread_count)?,
         })
     }
 
@@ -57,16 +63,9 @@ impl Store {
         self.node.metrics.add(Metric::BlockingTasks, tasks.len() as u64);
         let (reads, long_tasks): (Vec<_>, _) = tasks.into_iter().partition(Task::is_client_read);
         self.task_pools.read_count.fetch_add(reads.len(), Ordering::Relaxed);
-        let mut reads = reads.into_iter();
-        while reads.len() > 0 {
-            let batch: Vec<_> = reads.by_ref().take(READS_PER_THREAD).collect();
-            let store = self.clone();
-            self.client_runtime.spawn_blocking(move || {
-                let read_count = batch.len();
-                store.run_tasks(worker_index, batch);
-                store.task_pools.read_count.fetch_sub(read_count, Ordering::Relaxed);
-            });
-        }
+        let (cache_misses, other_reads) = reads.into_iter().partition(Task::is_cache_miss);
+        self.spawn_reads(self.task_pools.cache_miss_runtime.handle(), worker_index, cache_misses);
+        self.spawn_reads(&self.client_runtime, worker_index, other_reads);
         for task in long_tasks {
             let (store, pools) = (self.clone(), &self.task_pools);
             let runtime = if task.is_feed_catch_up() {
@@ -77,6 +76,19 @@ impl Store {
                 &pools.long_task_runtime
             };
             runtime.spawn_blocking(move || store.run_tasks(worker_index, [task]));
+        }
+    }
+
+    fn spawn_reads(self: &Arc<Self>, runtime: &Handle, worker_index: usize, reads: Vec<Task>) {
+        let mut reads = reads.into_iter();
+        while reads.len() > 0 {
+            let batch: Vec<_> = reads.by_ref().take(READS_PER_THREAD).collect();
+            let store = self.clone();
+            runtime.spawn_blocking(move || {
+                let read_count = batch.len();
+                store.run_tasks(worker_index, batch);
+                store.task_pools.read_count.fetch_sub(read_count, Ordering::Relaxed);
+            });
         }
     }
 

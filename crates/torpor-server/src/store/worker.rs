@@ -87,6 +87,7 @@ impl Store {
         let unanswered_count = worker.targets.lock().count_waiters();
         WorkerLoad {
             inbox: worker.inbox.get_backlog(),
+            queue_bytes: self.queue_bytes,
             log: self.node.log_commands.get_backlog(),
             free_window: worker
                 .window_size

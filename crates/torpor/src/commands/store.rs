@@ -18,6 +18,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     node_args::start_logging(&settings);
     if options.node.memory_bytes >= MIN_HUGE_PAGE_MEMORY_BYTES {
         allocator::restart_with_huge_pages();
+    } else {
+        allocator::restart_with_small_footprint();
     }
     allocator::start_background_purging();
     match torpor_server::run_store(&options)? {}
