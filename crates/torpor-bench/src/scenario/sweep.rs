@@ -21,10 +21,13 @@ use crate::session::{Progress, ProgressCallback};
 
 const CONCURRENCY: usize = 1024;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A store writes a checkpoint a few seconds after a burst, which is no idle cost.
+const SETTLING_TIME: Duration = Duration::from_secs(8);
 const RESTARTED_STORE: &str = "store-1";
 
 #[derive(Debug, Serialize)]
 pub struct SweepReport {
+    pub idle_when_new: IdleReport,
     pub read_every_region: Step,
     pub write_every_region: Step,
     pub idle_after_writes: IdleReport,
@@ -72,7 +75,7 @@ pub async fn run_sweep(
     let extras = ClusterExtras { split_keys_file: split_keys_path, has_proxy: false };
     let mut cluster = TemporaryCluster::start_with_extras(shape, extras, &on_progress).await?;
     let client = cluster.connect().await?.with_timeout(RECOVERY_TIMEOUT);
-    cluster.wait_for_hibernation().await?;
+    let idle_when_new = measure_idle(&cluster, shape, duration, &on_progress).await?;
 
     on_progress(Progress::Stage("Reading every region"));
     let reads = visit_keys(&keys, async |key| client.get(key).await.map(drop));
@@ -80,7 +83,7 @@ pub async fn run_sweep(
     on_progress(Progress::Stage("Writing every region"));
     let writes = visit_keys(&keys, async |key| client.put(key, "written").await.map(drop));
     let write_every_region = measure_step(&cluster, writes).await?;
-    let idle_after_writes = measure_idle(&cluster, shape, duration, &on_progress).await?;
+    let idle_after_writes = measure_settled_idle(&cluster, shape, duration, &on_progress).await?;
 
     on_progress(Progress::Stage("Restarting one store"));
     let restart_one_store = restart_store(&mut cluster, &client, &keys).await?;
@@ -88,13 +91,14 @@ pub async fn run_sweep(
     let before = cluster.scrape_metrics().await;
     let restart_every_node_s = restart_cluster(&mut cluster, &client).await?.as_secs_f64();
     let restart_every_node_events = EventCounts::new(&before, &cluster.scrape_metrics().await);
-    let idle_after_restart = measure_idle(&cluster, shape, duration, &on_progress).await?;
+    let idle_after_restart = measure_settled_idle(&cluster, shape, duration, &on_progress).await?;
     on_progress(Progress::Stage("Running torpor feed"));
     let ordered_consumer = measure_consumer(&cluster, shape, Delivery::Ordered, duration).await?;
     let per_region_consumer =
         measure_consumer(&cluster, shape, Delivery::PerRegion, duration).await?;
     let status_time = cluster.run_command(shape, &["status"], &[])?;
     Ok(SweepReport {
+        idle_when_new,
         read_every_region,
         write_every_region,
         idle_after_writes,
@@ -106,6 +110,16 @@ pub async fn run_sweep(
         per_region_consumer,
         status_s: status_time.as_secs_f64(),
     })
+}
+
+async fn measure_settled_idle(
+    cluster: &TemporaryCluster,
+    shape: &ClusterShape,
+    duration: Duration,
+    on_progress: &ProgressCallback,
+) -> Result<IdleReport> {
+    tokio::time::sleep(SETTLING_TIME).await;
+    measure_idle(cluster, shape, duration, on_progress).await
 }
 
 async fn visit_keys(keys: &[Key], visit: impl AsyncFn(Key) -> Result<(), Error>) -> Result<()> {
