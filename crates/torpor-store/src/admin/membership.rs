@@ -91,6 +91,7 @@ impl Replica {
         }
         let descriptor = &self.state.descriptor;
         let Role::Leader { links } = &mut self.role else { return };
+        let mut links = std::mem::take(links).into_vec();
         links.retain(|link| {
             let is_member = descriptor.find_store(link.peer.replica).is_some();
             if !is_member {
@@ -103,5 +104,6 @@ impl Replica {
                 links.push(FollowerLink::new(peer, LogIndex(0)));
             }
         }
+        self.role = Role::Leader { links: links.into() };
     }
 }

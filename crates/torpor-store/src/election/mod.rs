@@ -94,7 +94,14 @@ impl Replica {
     ///
     /// A timer that is not restarted here is started again by a change of claim or of liveness.
     pub(crate) fn handle_campaign_timeout(&mut self, context: &mut Context) {
-        if self.take_missing_voter_report()
+        let (now, duration) = (context.now, context.config.tuning.election_duration);
+        // A hibernated replica has heard from no candidate, so no election of its region has failed.
+        if self.get_awake().is_none()
+            && let Some(delay) = context.campaigns.get_backlog_delay(now, duration)
+            && !self.get_rank_delay(context).is_zero()
+        {
+            context.campaigns.schedule(self.get_region_id(), now + delay);
+        } else if self.take_missing_voter_report()
             || self.lacks_leader(context, |store| context.liveness.is_answering(store))
         {
             self.campaign(context);

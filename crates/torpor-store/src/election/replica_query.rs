@@ -35,7 +35,7 @@ impl Replica {
     /// The campaign waits for a snapshot now, so it need not keep another from starting.
     pub(crate) fn handle_missing_voter(&mut self, context: &mut Context) {
         let region = self.get_region_id();
-        context.campaigns.finish_campaign(region);
+        context.campaigns.finish_campaign(region, context.now);
         if self.is_unclaimed_voter() {
             self.wake(context).has_missing_voter = true;
             if !context.campaigns.is_scheduled(region) {

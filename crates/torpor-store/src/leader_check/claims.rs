@@ -106,11 +106,11 @@ impl Replica {
                 .sessions
                 .send_verdict(from, Verdict { region, term: claim.term, is_accepted: true });
         }
-        let accepted = AcceptedClaim { store: from, term: claim.term, indexes: claim.indexes };
+        let accepted = AcceptedClaim::new(from, claim.term, claim.indexes);
         self.set_claim(Some(accepted), context);
         if is_new {
             context.campaigns.cancel(region);
-            context.campaigns.finish_campaign(region);
+            context.campaigns.finish_campaign(region, context.now);
             self.consider_campaign(context);
         }
         self.observe_claimed_commit(context);
@@ -119,8 +119,10 @@ impl Replica {
     /// Also runs in every round of an awake follower: its entries can arrive after the claim, which
     /// is not sent again.
     pub(crate) fn observe_claimed_commit(&mut self, context: &mut Context) {
-        if let Some(AcceptedClaim { term, indexes: Some(indexes), .. }) = self.get_claim() {
-            self.observe_commit(LogPosition { index: indexes.commit, term }, context);
+        if let Some(claim) = self.get_claim()
+            && let Some(index) = claim.get_commit_index()
+        {
+            self.observe_commit(LogPosition { index, term: claim.term }, context);
         }
     }
 

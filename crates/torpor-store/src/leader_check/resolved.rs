@@ -54,7 +54,7 @@ impl Replica {
             Role::Leader { .. } => self.get_leader_attachment(),
             Role::Follower { claim } => {
                 let claim = claim?;
-                (claim.indexes?.last <= applied.index)
+                (claim.get_last_index()? <= applied.index)
                     .then_some(Attachment::Follower { leader: claim.store })
             }
         }
@@ -86,10 +86,10 @@ impl Replica {
             barriers.confirm(attachment.get_watermark(&context.sessions));
         }
         if let Some(claim) = claim
-            && let Some(indexes) = claim.indexes
+            && let Some(last_index) = claim.get_last_index()
         {
             barriers
-                .add_confirmed(context.sessions.get_watermarks(claim.store).received, indexes.last);
+                .add_confirmed(context.sessions.get_watermarks(claim.store).received, last_index);
         }
         let barrier_ts = barriers.advance(awake.group.get_applied().index);
         self.resolved_ts = self.resolved_ts.max(self.state.clamp_below_locks(barrier_ts));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use thin_vec::ThinVec;
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{AttemptId, CommittedWrite, Outcome, RetryKey, RetryRecord};
@@ -65,7 +66,8 @@ pub(crate) struct RegionState {
     /// Every later `Write`, `Record` and `Lock` in the log is above its `newest_commit_ts`.
     pub summary: DataSummary,
     pub merge: Option<Box<MergeState>>,
-    pub locks: Vec<Lock>,
+    /// One word, since most replicas have no lock.
+    pub locks: ThinVec<Lock>,
 }
 
 impl Effects {
@@ -81,7 +83,7 @@ impl Effects {
 impl RegionState {
     pub fn new(descriptor: RegionDescriptor) -> Self {
         let (range_epoch, summary) = (descriptor.epoch, DataSummary::default());
-        Self { descriptor, range_epoch, summary, merge: None, locks: Vec::new() }
+        Self { descriptor, range_epoch, summary, merge: None, locks: ThinVec::new() }
     }
 
     pub fn get_estimated_bytes(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! Dropping an idle replica's Raft group, and building it again.
 
+use thin_vec::ThinVec;
 use torpor_proto::{LogIndex, Term, Timestamp};
 use torpor_raft::{DurableState, RaftGroup};
 
@@ -10,6 +11,8 @@ use crate::leader_check::Barriers;
 use crate::region::{LogItem, RegionRecord};
 use crate::txn::Pipeline;
 use crate::worker::Context;
+
+const MASS_WAKEUP_DELAY_DIVISOR: u32 = 8;
 
 impl Replica {
     /// Builds a replica at the store's start. It is hibernated unless it has locks, a merge, or entries
@@ -32,11 +35,15 @@ impl Replica {
         if is_initial_leader {
             replica.take_leader_role(applied.index, context);
         }
-        if log.is_some() || !replica.state.locks.is_empty() || replica.state.merge.is_some() {
-            replica.build_group(log.unwrap_or(DurableState::new(hard_state, applied)), context);
-            if replica.is_quiescent(context) {
-                replica.hibernate(context);
-            }
+        if log.is_some() {
+            context.dirty_regions.insert(replica.get_region_id());
+        }
+        let log = log.unwrap_or(DurableState::new(hard_state, applied));
+        replica.activity =
+            Activity::Hibernated { hard_state: log.hard_state, applied: log.applied };
+        let state = &replica.state;
+        if !log.entries.is_empty() || !state.locks.is_empty() || state.merge.is_some() {
+            replica.build_group(log, context);
         }
         replica
     }
@@ -44,9 +51,7 @@ impl Replica {
     pub fn take_leader_role(&mut self, matched_index: LogIndex, context: &mut Context) {
         let followers = self.state.descriptor.list_peers().filter(|peer| peer.replica != self.id);
         let links = followers.map(|peer| FollowerLink::new(peer, matched_index));
-        let mut links: Vec<_> = links.collect();
-        links.shrink_to_fit();
-        self.role = Role::Leader { links };
+        self.role = Role::Leader { links: links.collect() };
         context.leader_count += 1;
     }
 
@@ -121,8 +126,16 @@ impl Replica {
     }
 
     pub fn is_past_hibernation_delay(&self, context: &Context) -> bool {
-        let delay = context.config.tuning.hibernation_delay;
-        self.get_awake().is_some_and(|awake| context.now - awake.last_active_at >= delay)
+        let Some(awake) = self.get_awake() else { return false };
+        let tuning = &context.config.tuning;
+        let mut delay = tuning.hibernation_delay;
+        // An awake replica takes about 3 KB and a visit in every round. One that only an election or
+        // a catch-up has woken expects no write, and holds nothing that a feed needs.
+        let is_mass_wakeup = context.awake_regions.len() > tuning.max_campaigns;
+        if is_mass_wakeup && awake.recent_writes.get_bytes() == 0 {
+            delay /= MASS_WAKEUP_DELAY_DIVISOR;
+        }
+        context.now - awake.last_active_at >= delay
     }
 
     fn is_quiescent(&self, context: &Context) -> bool {
@@ -155,7 +168,7 @@ impl Replica {
                 context.sessions.add_displaced_region(link.peer.store, region);
             }
         }
-        self.state.locks = Vec::new();
+        self.state.locks = ThinVec::new();
         self.activity = Activity::Hibernated { hard_state: self.get_hard_state(), applied };
         context.awake_regions.remove(&region);
     }

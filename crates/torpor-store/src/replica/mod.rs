@@ -31,13 +31,16 @@ pub(crate) struct Replica {
     pub activity: Activity,
 }
 
+// The allocator's next size class would add 64 bytes to every replica.
+const _: () = assert!(size_of::<Replica>() <= 256);
+
 pub(crate) enum Role {
     /// Includes candidates. A claim is held only while it is accepted.
     Follower {
         claim: Option<AcceptedClaim>,
     },
     Leader {
-        links: Vec<FollowerLink>,
+        links: Box<[FollowerLink]>,
     },
 }
 
@@ -46,7 +49,29 @@ pub(crate) enum Role {
 pub(crate) struct AcceptedClaim {
     pub store: NodeId,
     pub term: Term,
-    pub indexes: Option<ClaimIndexes>,
+    // An `Option<ClaimIndexes>` would take 24 bytes, where these three take 11.
+    has_indexes: bool,
+    last_index: LogIndex,
+    uncommitted_count: u16,
+}
+
+impl AcceptedClaim {
+    pub fn new(store: NodeId, term: Term, indexes: Option<ClaimIndexes>) -> Self {
+        let (last_index, commit) = indexes.map(|it| (it.last, it.commit)).unwrap_or_default();
+        let uncommitted_count =
+            last_index.0.saturating_sub(commit.0).try_into().unwrap_or(u16::MAX);
+        Self { store, term, has_indexes: indexes.is_some(), last_index, uncommitted_count }
+    }
+
+    pub fn get_last_index(self) -> Option<LogIndex> {
+        self.has_indexes.then_some(self.last_index)
+    }
+
+    /// Also returns `None` if `uncommitted_count` has saturated. The leader's appends then carry it.
+    pub fn get_commit_index(self) -> Option<LogIndex> {
+        let last_index = self.get_last_index().filter(|_| self.uncommitted_count < u16::MAX)?;
+        Some(LogIndex(last_index.0 - u64::from(self.uncommitted_count)))
+    }
 }
 
 /// What a leader knows about one follower.

@@ -79,7 +79,7 @@ impl Replica {
         if leader == Some(self.id) {
             self.win_election(context);
         } else if leader.is_some() {
-            context.campaigns.finish_campaign(region);
+            context.campaigns.finish_campaign(region, context.now);
             // A delayed append from a failed leader does not postpone its replacement.
             let store = leader.and_then(|leader| self.find_replica(leader)).map(|peer| peer.store);
             let is_silent = store.is_some_and(|store| !context.liveness.is_answering(store));

@@ -30,8 +30,7 @@ impl Replica {
 
     fn find_blocker(&self, context: &Context) -> Option<ResolvedBlocker> {
         let expected_ts = context.newest_ts.saturating_sub(context.get_rounds(LATE_ROUNDS));
-        let claimed_index =
-            self.get_claim().and_then(|claim| claim.indexes).map(|indexes| indexes.commit);
+        let claimed_index = self.get_claim().and_then(|claim| claim.get_commit_index());
         if !self.has_answering_majority(context) {
             Some(ResolvedBlocker::NoMajority)
         } else if context.liveness.health == Health::NoTimestamps {

@@ -227,6 +227,14 @@ impl Context {
         }
     }
 
+    /// Once a round: frees the capacity that a burst has left behind.
+    pub fn shrink_buffers(&mut self) {
+        const RETAINED_LENGTH: usize = 1024;
+        self.actions.shrink_to(RETAINED_LENGTH);
+        self.log.items.shrink_to(RETAINED_LENGTH);
+        self.touched_regions.shrink_to(RETAINED_LENGTH);
+    }
+
     pub fn flush_engine_batch(&mut self) {
         if !self.engine_batch.is_empty() {
             self.engine.write(mem::take(&mut self.engine_batch));

@@ -72,7 +72,7 @@ impl Replica {
                 write!(text, " leader accepted_by={:?}", list_stores(&mut accepting))
             }
             Role::Follower { claim: Some(claim) } => {
-                let has_indexes = claim.indexes.is_some();
+                let has_indexes = claim.get_last_index().is_some();
                 write!(
                     text,
                     " follows=n{} term={} indexes={has_indexes}",

@@ -54,6 +54,7 @@ impl Worker {
         self.check_pulls();
         self.check_doubts();
         self.send_feed_frames();
+        self.context.shrink_buffers();
         let report = RoundReport {
             sessions: self.context.sessions.take_reports(),
             sync_wait: self.context.log.get_sync_wait(round.running_time),

@@ -156,7 +156,8 @@ impl Frontier {
         let removed = &mut self.get_stream_mut(store).removed;
         poll.removed = removed.split_off(removed.len().saturating_sub(MAX_CHANGES_PER_POLL));
         // Additions wait until no removal remains, because one region can be in both.
-        let ids = self.streams[&store].queued.iter().take(MAX_CHANGES_PER_POLL - poll.removed.len());
+        let ids =
+            self.streams[&store].queued.iter().take(MAX_CHANGES_PER_POLL - poll.removed.len());
         // In a loop of their own, the cache misses of the spans and their routes overlap.
         let routes: Vec<_> = ids.map(|id| (*id, self.spans[*id].get_route())).collect();
         for (id, route) in routes {
