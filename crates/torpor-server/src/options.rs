@@ -10,7 +10,7 @@ use torpor_tls::Credentials;
 
 const MIB: usize = 1 << 20;
 /// The code, the stacks, the allocator's own memory, and the requests in progress on a busy store.
-const PROCESS_OVERHEAD_BYTES: usize = 80 * MIB;
+const PROCESS_OVERHEAD_BYTES: usize = 112 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
