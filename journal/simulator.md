@@ -128,6 +128,48 @@ was before the fixes to the consumer's stalls. With those, 3 of seeds 0 to 2,999
 - **Chunk size.** 300-byte chunks at 20 ms each made one snapshot take 2 s, five times as many chunks
   as a full region takes by default. The smallest chunk now grows with the round trip.
 
+### The last failures of the long run
+
+The 44 failing seeds were traced with a new line in `replay --region`: each replica's role, claim, timer and pull, and each
+store's view of its neighbors, whenever one changes. Messages alone had not explained the seeds in which a region sent
+none. The seeds in brackets are as of commit 330c77f or of the run that found them; each fix shifts some schedules.
+
+34. **A flapping session cancelled every campaign** (105, 19321). The timer fired while the third store was
+    unsynchronized. Starting a timer still needs synchronized sessions, but firing it needs only answering ones.
+35. **Nobody could campaign** (1933, 15270, 24742, 27869, 37044). Two voters were cut from each other, and the third, which
+    alone could tell that neither leads, had missed the split. The first idea, campaigning whenever a majority answers,
+    would wake a third of a restarted store's regions under one cut link. A query in the check message wakes none.
+36. **An outdated parent blocked the child** (23438, 31227), and had itself no leader to update it. It is now dropped, if its log
+    has no unapplied change. Pulling the child on top of the parent's data was rejected without being built: a late
+    entry of the parent could bring back a version whose deletion had been collected. The first version dropped a parent
+    in the middle of its own election, and then two stores blocked each other (37264). It now spares an active one. That
+    deadlock is still possible when the only other reachable parent has the split in its log and has forgotten its commit;
+    closing it needs the split's position in the child's state.
+37. **A discarded replica refused the only source** (48125, 49424, 49950), which had the floor's entry and did not know that it was
+    committed. The tombstone now says so.
+38. **A leader with held appends was elected again** (4820, 27107, 36873, 47793), since it had the longest log and the best rank, and
+    its abstention was per replica and in memory. The store now tells its neighbors, which remember it for 5 s. Making the
+    store suspect itself was rejected: one stalled region would move thousands of leaders.
+39. **Endless transfers** (18693, 20894, 23614, 40436, 48557) to a follower that was "caught up" within 64 entries and
+    acknowledged nothing, or that was a pre-candidate, to which `raft-rs` gives no transfer. Appends are blocked meanwhile.
+40. **A sequence of changes starved a lock** (28652): each new epoch reset the lock's age, and blocked its decision. The general rule,
+    no change while the resolved timestamp is late, also bounds bug 39.
+41. **An election every 70 ms** (23029). The only voter with timestamps was pulling a snapshot. Its pre-votes forced the other two to
+    campaign in turn, and each term restarted its pull.
+42. **Releases kept a leader without timestamps ahead** (6398, 11681), so that no follower's log was ever long enough.
+43. **Late timestamps** (2639, 13532). A placement leader with a round trip of 500 ms counted as responsive, and then no store was stable
+    enough to replace a leader with no timestamps at all. Both rules changed. The first version of the store's rule counted a
+    timestamp from before an outage, and caused elections after it in 12 of 18,000 seeds, and in a script.
+44. **A commit index that overtook its entry** (39445) was never observed again, since an unchanged claim is not resent. The follower stayed
+    one entry behind until the next write. It showed as P5, because that entry was a split.
+45. **Opinions from before a pause** started an election after it (35759).
+46. **The consumer waited for a poll with a timeout of 4 s** before it hedged a region that was queued behind it (4890).
+47. **The lock convoy** (seven recovery failures) was mostly not in the locks. A request that waited longer than 250 ms looked like a silent node.
+    The caller suspected the leader, went round the followers and sent duplicates, and its releases queued behind the suspected path.
+    A wait is now answered within 150 ms. With that, a coordinator also learns of a wound, and an attempt that validation will refuse
+    no longer waits. All seven seeds pass. One more (20271) starved a one-key write, which now goes first. Wait-die and ordered
+    locking were considered, and not built once the trace showed the cause.
+
 ## Does it catch bugs?
 
 Fourteen rules were removed one at a time, for up to 600 seeds each with fixed regions. Six were caught

@@ -4,7 +4,7 @@ use torpor_proto::{Epoch, KeyRange, RegionId, codec};
 
 use crate::region::Command;
 use crate::replica::Replica;
-use crate::worker::Worker;
+use crate::worker::{Context, Worker};
 
 /// The most ranges that one round clears. Each costs a pass over the replicas in doubt.
 const MAX_URGENT_RANGES: usize = 16;
@@ -30,6 +30,13 @@ impl VacancyRequest {
 }
 
 impl Replica {
+    /// An election or a snapshot in progress will update the replica without dropping its data.
+    fn may_catch_up(&self, context: &Context) -> bool {
+        let idle_duration = self.get_awake().map(|awake| context.now - awake.last_active_at);
+        context.pulls.contains(self.get_region_id())
+            || idle_duration.is_some_and(|idle| idle < context.config.tuning.leader_timeout)
+    }
+
     fn has_unapplied_change(&self) -> bool {
         let entries = self.get_awake().map(|awake| awake.group.get_unapplied_append().entries);
         entries.iter().flatten().any(|entry| {
@@ -75,6 +82,7 @@ impl Worker {
                     && descriptor.range.intersect(range).is_some()
                     && replica.state.merge.is_none()
                     && replica.is_in_doubt(&self.context)
+                    && !replica.may_catch_up(&self.context)
                     && !replica.has_unapplied_change()
             })
         };
