@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rand::Rng;
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
 use torpor_proto::txn::{Mutation, ReadSet};
@@ -17,6 +18,11 @@ use crate::key_space::{KeySpace, RowIndex, Target};
 use crate::measurements::Recorder;
 use crate::store::{Locality, Scan, Store};
 use crate::value::{Header, ValueEncoder, WriteId};
+
+/// A conflict is retried as the client library's transactions do it. Without a backoff, the retries
+/// of one contended row would load its store more than the whole workload does.
+const MIN_CONFLICT_BACKOFF: Duration = Duration::from_millis(2);
+const MAX_CONFLICT_BACKOFF: Duration = Duration::from_millis(128);
 
 /// What the threads of one process share.
 pub struct RunContext {
@@ -114,10 +120,14 @@ impl<S: Store> Shard<S> {
         operation: Operation,
         scheduled_time: Instant,
     ) -> Result<(), Error> {
+        let mut backoff_limit = MIN_CONFLICT_BACKOFF;
         loop {
             match self.try_transaction(client, operation).await {
                 Err(Error::Conflict) if scheduled_time.elapsed() < self.context.timeout => {
                     self.recorder.lock().counts.conflicts += 1;
+                    let factor = self.value_rng.borrow_mut().random_range(0.5..1.0);
+                    tokio::time::sleep(backoff_limit.mul_f64(factor)).await;
+                    backoff_limit = (2 * backoff_limit).min(MAX_CONFLICT_BACKOFF);
                 }
                 result => return result,
             }
