@@ -43,7 +43,6 @@ def compute_figures(columns: dict[str, list[tuple[float, float]]]) -> dict[str, 
             continue
         if name == "round_trip_ms":
             figures["round_trip_median_ms"] = statistics.median(values)
-            figures["round_trip_max_ms"] = max(values)
         elif name.endswith(("_total", "_ticks")) or name.startswith("sent_"):
             figures[name.removesuffix("_total") + "/s"] = compute_rate(samples)
         else:
@@ -57,9 +56,14 @@ def compute_figures(columns: dict[str, list[tuple[float, float]]]) -> dict[str, 
 def main() -> None:
     start, end = float(sys.argv[1]), float(sys.argv[2])
     by_role: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    round_trips = []
     for path in map(Path, sys.argv[3:]):
-        for name, value in compute_figures(read_columns(path, start, end)).items():
+        columns = read_columns(path, start, end)
+        round_trips += [value for _, value in columns["round_trip_ms"]]
+        for name, value in compute_figures(columns).items():
             by_role[path.name.split(".")[0]][name].append(value)
+    percentiles = statistics.quantiles(round_trips, n=100)
+    print("round trip, ms:", *(f"p{rank} {percentiles[rank - 1]:.2f}" for rank in (50, 90, 99)))
     for role, figures in sorted(by_role.items()):
         heading = f"{role}: {len(figures['machine_cpu_percent'])} machines"
         print(f"{heading:36}", *(f"{name:>14}" for name in ("min", "median", "mean", "max")))

@@ -90,6 +90,7 @@ pub struct NodeConfig {
     /// The stores that share a region with this one.
     pub neighbors: Vec<NodeId>,
     pub leader_timeout: Duration,
+    pub send_interval: Duration,
 }
 
 pub struct Node {
@@ -115,7 +116,7 @@ impl Node {
         config: NodeConfig,
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
-        let NodeConfig { membership, topology, neighbors, leader_timeout } = config;
+        let NodeConfig { membership, topology, neighbors, leader_timeout, send_interval } = config;
         let witness_config = WitnessConfig {
             node: membership.node,
             placement_members: list_members(&topology),
@@ -141,6 +142,7 @@ impl Node {
                 topology.clone(),
                 metrics.clone(),
                 runtime,
+                send_interval,
             ),
             metrics,
             topology,

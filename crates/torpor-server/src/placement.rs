@@ -28,7 +28,7 @@ use crate::node::{Core, Node, NodeConfig, ReceivedMessage, ReceivedRequest, Reco
 use crate::options::NodeOptions;
 use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 use crate::placement_gauges;
-use crate::process::{self, Process, StartupPhase};
+use crate::process::{self, Process, StartupPhase, ThreadCounts};
 use crate::shutdown::{StopMode, wait_for_hand_over};
 
 const HAND_OVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -45,7 +45,10 @@ pub fn run_placement(options: &NodeOptions, split_bytes: u64) -> Result<Infallib
         let node = start_node(process, peer_listener, endpoints, options.replaces).await?;
         start_member(process, node, split_bytes)
     };
-    process::run_node(options, NodeRole::Placement, options.get_thread_count().min(2), start)
+    // A member's work is reading and writing the sockets of a third of all stores.
+    let count = options.get_thread_count();
+    let thread_counts = ThreadCounts { peer: count.min(4), client: count.min(2) };
+    process::run_node(options, NodeRole::Placement, thread_counts, start)
 }
 
 /// A node that its witnesses have confirmed, and what its member starts from.
@@ -83,7 +86,8 @@ async fn start_node(
     let stores = topology.list_nodes(NodeRole::Store).filter(|_| is_successor);
     let neighbors = stores.map(|info| info.id).collect();
     let leader_timeout = torpor_store::Tuning::default().leader_timeout;
-    let config = NodeConfig { membership, topology, neighbors, leader_timeout };
+    let send_interval = Duration::ZERO;
+    let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
     let node = Node::start(process, log, config, peer_listener)?;
     membership::confirm_membership(process, endpoints, &node).await;
     Ok(ConfirmedNode { node, founders, recovery })

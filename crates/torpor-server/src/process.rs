@@ -64,17 +64,24 @@ pub struct Process {
     node: OnceLock<Arc<Node>>,
 }
 
+/// The threads that serve the connections of other nodes, and those of clients.
+pub struct ThreadCounts {
+    pub peer: usize,
+    pub client: usize,
+}
+
 /// Runs `start` on the calling thread, where it may block, then serves until a signal ends the
 /// process. Returns only if the node cannot start.
 pub fn run_node(
     options: &NodeOptions,
     role: NodeRole,
-    thread_count: usize,
+    thread_counts: ThreadCounts,
     start: impl AsyncFnOnce(&Arc<Process>, std::net::TcpListener) -> Result<()>,
 ) -> Result<Infallible> {
     fatal::install_panic_hook();
-    let peer_runtime = create_runtime("peer", thread_count.div_ceil(4), 4)?;
-    let client_runtime = create_runtime("client", thread_count, (2 * thread_count).max(4))?;
+    let ThreadCounts { peer, client } = thread_counts;
+    let peer_runtime = create_runtime("peer", peer, 4)?;
+    let client_runtime = create_runtime("client", client, (2 * client).max(4))?;
     let result = client_runtime.block_on(async {
         let (signals, binary) = (StopSignals::register()?, std::env::current_exe()?);
         let (process, peer_listener) = Process::open(options, role, peer_runtime.handle()).await?;

@@ -132,6 +132,11 @@ struct TuningTable {
     /// The most leaderships that one worker moves back per second
     #[arg(long, env = "TORPOR_LEADER_RETURNS_PER_SECOND", value_name = "COUNT")]
     leader_returns_per_second: Option<NonZeroU32>,
+    /// The least time between two small writes to one peer; a few milliseconds save packets
+    #[arg(long, env = "TORPOR_PEER_SEND_INTERVAL", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    peer_send_interval: Option<Duration>,
     /// The log size that starts a checkpoint
     #[arg(long, env = "TORPOR_CHECKPOINT_BYTES", value_name = "SIZE")]
     checkpoint_bytes: Option<ByteSize>,
@@ -171,6 +176,7 @@ impl TuningTable {
             leader_returns_per_second: self
                 .leader_returns_per_second
                 .or(file.leader_returns_per_second),
+            peer_send_interval: self.peer_send_interval.or(file.peer_send_interval),
             checkpoint_bytes: self.checkpoint_bytes.or(file.checkpoint_bytes),
             snapshot_bytes_per_second: self
                 .snapshot_bytes_per_second
@@ -295,12 +301,21 @@ impl NodeSettings {
             self.disk_capacity.is_none_or(|size| size >= MIN_DISK_CAPACITY),
             "disk_capacity must be at least 8MB, with its unit"
         );
+        let tuning = self.build_tuning()?;
+        let peer_send_interval = self.tuning.peer_send_interval.unwrap_or_default();
+        ensure!(
+            peer_send_interval <= tuning.round_interval / 4,
+            "peer_send_interval is {peer_send_interval:?}; it must be at most a quarter of \
+             round_interval, which is {:?}",
+            tuning.round_interval
+        );
         Ok(StoreOptions {
             node,
             disk_limit,
             worker_count: self.workers,
             checkpoint_bytes: self.tuning.checkpoint_bytes.map(|size| size.as_u64() as usize),
-            tuning: self.build_tuning()?,
+            peer_send_interval,
+            tuning,
         })
     }
 }

@@ -26,7 +26,7 @@ use crate::clock;
 use crate::data_directory::DataDirectory;
 use crate::node::{Node, NodeConfig, RecoveredLog};
 use crate::options::StoreOptions;
-use crate::process::{self, Process, StartupPhase};
+use crate::process::{self, Process, StartupPhase, ThreadCounts};
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
 pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
@@ -43,7 +43,8 @@ pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
     let start = async |process: &Arc<Process>, peer_listener| {
         start_store(process, peer_listener, options, endpoints).await
     };
-    process::run_node(&options.node, NodeRole::Store, worker_count, start)
+    let thread_counts = ThreadCounts { peer: worker_count.div_ceil(4), client: worker_count };
+    process::run_node(&options.node, NodeRole::Store, thread_counts, start)
 }
 
 async fn start_store(
@@ -74,7 +75,8 @@ async fn start_store(
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let placement_members = list_nearest_members(&topology, &options.node.zone);
     let (neighbors, leader_timeout) = (recovery.get_stores(), options.tuning.leader_timeout);
-    let config = NodeConfig { membership, topology, neighbors, leader_timeout };
+    let send_interval = options.peer_send_interval;
+    let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
     let node = Node::start(process, log, config, peer_listener)?;
     membership::confirm_membership(process, endpoints, &node).await;
 

@@ -6,7 +6,7 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use torpor_proto::message::Lane;
 use torpor_proto::{NodeId, codec};
 
 use super::frame::{self, MAX_PAYLOAD_BYTES};
+use super::send_interval::{SendDecision, SendInterval};
 use super::stream::{ByteStream, MAX_RETAINED_BUFFER_BYTES, WriteHalf};
 use super::{Transport, dialer, reader};
 use crate::metrics::Metric;
@@ -69,6 +70,7 @@ struct LinkState {
     queue: Vec<u8>,
     connection: Option<Connection>,
     generation: u64,
+    send_interval: SendInterval,
     is_dialing: bool,
     /// The latest dial failed, so frames are refused until the next one starts.
     is_unreachable: bool,
@@ -117,8 +119,32 @@ impl Link {
         true
     }
 
-    /// Starts to write the queued frames. It never blocks.
+    /// Starts to write the queued frames, now or at the end of the send interval. It never blocks.
     pub fn flush(self: &Arc<Self>) {
+        let interval = self.transport.send_interval;
+        if interval.is_zero() {
+            return self.write_queue();
+        }
+        let mut state = self.state.lock();
+        let queued_bytes = state.queue.len();
+        let decision = state.send_interval.decide(Instant::now(), interval, queued_bytes);
+        drop(state);
+        match decision {
+            SendDecision::WriteNow => self.write_queue(),
+            SendDecision::AlreadyDeferred => {}
+            SendDecision::DeferUntil(due_time) => {
+                self.transport.runtime.spawn(self.clone().write_deferred(due_time));
+            }
+        }
+    }
+
+    async fn write_deferred(self: Arc<Self>, due_time: Instant) {
+        tokio::time::sleep_until(due_time.into()).await;
+        self.state.lock().send_interval.record_deferred_write(Instant::now());
+        self.write_queue();
+    }
+
+    fn write_queue(self: &Arc<Self>) {
         let Some(mut writer) = self.take_writer(&mut self.state.lock()) else { return };
         for _ in 0..MAX_DIRECT_WRITES {
             match writer.write_frames().now_or_never() {

@@ -8,6 +8,7 @@ mod frame;
 mod handshake;
 mod link;
 mod reader;
+mod send_interval;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -57,6 +58,8 @@ pub struct Transport {
     node: NodeId,
     credentials: Option<Credentials>,
     runtime: Handle,
+    /// The least time between two small writes of one link.
+    send_interval: Duration,
     metrics: Arc<Metrics>,
     topology: Arc<TopologyCache>,
     handler: OnceLock<Arc<dyn FrameHandler>>,
@@ -74,12 +77,14 @@ impl Transport {
         topology: Arc<TopologyCache>,
         metrics: Arc<Metrics>,
         runtime: Handle,
+        send_interval: Duration,
     ) -> Arc<Self> {
         Arc::new(Self {
             cluster: membership.cluster,
             node: membership.node,
             credentials,
             runtime,
+            send_interval,
             metrics,
             topology,
             handler: OnceLock::new(),

@@ -59,6 +59,8 @@ impl TestNode {
             Arc::new(TopologyCache::new(topology)),
             Arc::default(),
             Handle::current(),
+            // Each test then covers both immediate and deferred writes.
+            if node == 2 { Duration::from_millis(2) } else { Duration::ZERO },
         );
         let (sender, received) = mpsc::unbounded_channel();
         transport.start(listener, Arc::new(Recorder(sender)), silence_timeout).unwrap();
