@@ -51,6 +51,19 @@ impl<N: Network> Router<N> {
         self.inspect_region(position, deadline, inspect).await
     }
 
+    /// Like `locate_region`, but a cache miss loads at most `page_length` regions.
+    pub(crate) async fn locate_with_page_length(
+        &self,
+        position: Position<'_>,
+        page_length: u32,
+        deadline: MonotonicTime,
+    ) -> Result<(Route, KeyRange), Error> {
+        if self.find_cached(position, |_, _| ()).is_none() {
+            Box::pin(self.fill_gap(position, page_length.min(CACHE_PAGE_LENGTH), deadline)).await?;
+        }
+        self.locate_region(position, deadline).await
+    }
+
     /// Calls `inspect` with the page and the index of the region at `position`. Unlike
     /// `locate_region`, it touches no reference count that other threads share.
     pub(super) async fn inspect_region<T>(
@@ -63,7 +76,7 @@ impl<N: Network> Router<N> {
             if let Some(output) = self.find_cached(position, &inspect) {
                 return Ok(output);
             }
-            Box::pin(self.fill_gap(position, deadline)).await?;
+            Box::pin(self.fill_gap(position, CACHE_PAGE_LENGTH, deadline)).await?;
         }
     }
 
@@ -134,7 +147,12 @@ impl<N: Network> Router<N> {
         is_outdated
     }
 
-    async fn fill_gap(&self, position: Position<'_>, deadline: MonotonicTime) -> Result<(), Error> {
+    async fn fill_gap(
+        &self,
+        position: Position<'_>,
+        limit: u32,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
         let gap_start = self.shared.routes.read().find_gap(position).start;
         let lock_index = crc32fast::hash(&gap_start) as usize % MAX_ROUTE_LOADS;
         let lock = self.shared.route_load_locks[lock_index].lock();
@@ -149,7 +167,6 @@ impl<N: Network> Router<N> {
             }
             routes.find_gap(position)
         };
-        let limit = CACHE_PAGE_LENGTH;
         let request = match position {
             Position::At(key) => {
                 let range = KeyRange::new(Key::copy_from_slice(key), gap.end);
