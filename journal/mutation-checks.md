@@ -86,7 +86,7 @@ By someone who wrote none of them. The measure was whether the script still give
 | Script | Repair | Finding |
 | --- | --- | --- |
 | `sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot` | A longer hibernation delay (202c2dd, aa7539c) | As strict. No assertion changed, and without the rule four checkers fail |
-| `write_commits_above_a_lock_that_was_resolved_while_its_timestamp_was_in_transit` | Waits for the follower's lock (69de317) | As strict, but no checker detected its mutation under all five sets of delays. A new script with a read lock violates serializability under all five |
+| `write_commits_above_a_lock_that_was_resolved_while_its_timestamp_was_in_transit` | Waits for the follower's lock (69de317) | As strict, but it does not reliably fail a checker without its rule. A new script with a read lock does, under every set of delays tried |
 | `deposed_placement_leader_issues_no_timestamp` | Waits for the successor (dc902a3) | Stricter: without the rule P2 fails |
 | `read_does_not_take_an_expired_attempt_for_an_aborted_one` | Retries its read, and `== 1` refusal became `> 0` (69de317, d3f4984) | **Weaker.** A timeout also counted as the refusal. And without the rule the read was still right, because the follower had resolved the lock. The script now holds that entry, and requires exactly one refusal, within 20 ms of the answer |
 
@@ -106,6 +106,9 @@ and 40 seeds showed only P4. Three more were detected by a checker only under th
 A mutation is left to the search only if at least one of 40 seeds detected it. At a true rate of 1 in 200,
 2,000 seeds would miss it with probability 0.00004.
 
+The 134 mutations that name a script were then run under eight more sets of delays. Four were missed under some.
+Three now name another script, one script was repaired, and all 134 are detected under all eight.
+
 ## Rules that had no mutation
 
 A comparison with the design added the rules of sessions, barriers across terms, lock conflicts, retries, merged
@@ -123,3 +126,11 @@ a claim. Their arguments are in the table, and are reasoning, not proof.
 Without a mutation: the checks in the server and in RocksDB, which the tool does not build; rules that are the
 absence of code (a vote request creates no replica, no leases); the scheduler's one replica per zone; the barrier of a query for
 one region's value; and most rules that only shorten a failover, such as ranks and the discount of a store's own pause.
+
+## Results
+
+212 mutations, none surviving. A checker detects 142 (115 in a script, 27 in a seed), a crate's test 34, and an
+assertion 25 (19 in a script, 6 in a seed). 11 are redundant. The longest search ended at seed 83.
+
+The full run took 3 min 21 s with 8 jobs, and 13 CPU minutes, including an incremental build (shared machine,
+load average about 90). The first build takes about 9 CPU minutes more.

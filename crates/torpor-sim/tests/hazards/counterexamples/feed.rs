@@ -95,7 +95,9 @@ fn store_sends_no_change_above_the_ceiling_of_a_stalled_ordered_consumer() {
         script.hold_all_messages(MESSAGES_OF_NEXT_REGION);
         script.start_commit(&[get_key(NEXT_REGION, 0)], "stalled");
         script.advance(2 * MAX_LAG);
-        script.put_value("above the ceiling");
+        // Only one frame of a step is captured, so the other consumer must not poll.
+        script.cut_links(script.consumer, NodeSet::ALL);
+        script.start_writer(script.key.clone());
 
         let (end_time, mut frame_count) = (script.get_time() + SECOND, 0);
         while script.get_time() < end_time {
