@@ -40,12 +40,9 @@ impl Layout {
         let pass_length = zones.iter().map(|stores| stores.len()).max().unwrap_or(0);
         let mut builder = LayoutBuilder::new(zones);
         let mut positions: Vec<usize> = (0..pass_length).collect();
-        // For the comparison of copyset widths in `journal/two-million-regions.md`.
-        let layer_count = std::env::var("EXPERIMENT_LAYER_COUNT").ok();
-        let layer_count = layer_count.and_then(|text| text.parse().ok()).unwrap_or(LAYER_COUNT);
-        for pass in 0..layer_count * REPETITION_COUNT {
-            let layer = pass % layer_count;
-            let offsets = [0, layer, 2 * layer % layer_count];
+        for pass in 0..LAYER_COUNT * REPETITION_COUNT {
+            let layer = pass % LAYER_COUNT;
+            let offsets = [0, layer, 2 * layer % LAYER_COUNT];
             positions.shuffle(&mut builder.rng);
             for position in &positions {
                 builder.push_slot(std::array::from_fn(|zone| {

@@ -166,7 +166,6 @@ impl Worker {
         context.sessions.remove_region(&replica.state.descriptor);
         context.campaigns.cancel(region);
         context.awake_regions.remove(&region);
-        context.kept_groups.as_mut().and_then(|groups| groups.remove(&region));
         context.dirty_regions.insert(region);
         // Recovery must write the same data as this process did: a merge's target relies on it.
         let index = replica.get_applied().index;

@@ -80,19 +80,13 @@ impl Replica {
 
     fn build_group(&mut self, state: DurableState, context: &mut Context) {
         let applied_index = state.applied.index;
-        let kept = context.kept_groups.as_mut().and_then(|it| it.remove(&self.get_region_id()));
-        let mut group = kept.map_or_else(
-            || RaftGroup::new(self.id, get_configuration(&self.state.descriptor), state),
-            |group| *group,
-        );
+        let mut group = RaftGroup::new(self.id, get_configuration(&self.state.descriptor), state);
         let (mut barriers, mut pipeline) = (Barriers::default(), None);
         if let Role::Leader { links } = &mut self.role {
             // Leadership is held only in memory, so this process led the term when it hibernated.
-            if !group.is_leader() {
-                group.restore_leadership(
-                    links.iter().map(|link| (link.peer.replica, link.matched_index)),
-                );
-            }
+            group.restore_leadership(
+                links.iter().map(|link| (link.peer.replica, link.matched_index)),
+            );
             for link in links.iter_mut().filter(|link| link.matched_index < applied_index) {
                 link.retransmit_at = Some(context.now);
             }
@@ -175,12 +169,7 @@ impl Replica {
             }
         }
         self.state.locks = ThinVec::new();
-        let hibernated = Activity::Hibernated { hard_state: self.get_hard_state(), applied };
-        if let Activity::Awake(awake) = std::mem::replace(&mut self.activity, hibernated)
-            && let Some(groups) = &mut context.kept_groups
-        {
-            groups.insert(region, Box::new(awake.group));
-        }
+        self.activity = Activity::Hibernated { hard_state: self.get_hard_state(), applied };
         context.awake_regions.remove(&region);
     }
 

@@ -84,9 +84,6 @@ pub(crate) struct Context {
     /// How many leaderships may move back to their preferred stores now.
     pub leader_return_budget: f64,
 
-    /// The Raft groups of hibernated replicas, if `EXPERIMENT_KEEP_RAFT_GROUPS` is set. It is for the
-    /// comparison in `journal/two-million-regions.md`.
-    pub kept_groups: Option<rustc_hash::FxHashMap<RegionId, Box<torpor_raft::RaftGroup>>>,
     pub awake_regions: BTreeSet<RegionId>,
     /// The awake replicas whose Raft group may have output.
     pub touched_regions: Vec<RegionId>,
@@ -145,8 +142,6 @@ impl Context {
             vacancy_request: VacancyRequest::default(),
             has_stalled_leader: false,
             region_reports: Vec::new(),
-            kept_groups: std::env::var_os("EXPERIMENT_KEEP_RAFT_GROUPS")
-                .map(|_| Default::default()),
             awake_regions: BTreeSet::new(),
             touched_regions: Vec::new(),
             dirty_regions: BTreeSet::new(),
