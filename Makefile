@@ -27,7 +27,7 @@ test: prerequisites
 	$(CARGO) test --release --locked --workspace --no-fail-fast
 	$(MAKE) python-test
 
-# The long form of the fault suite, about 10 minutes. `make test` includes the short form.
+# The long form of the fault suite, about 12 minutes. `make test` includes the short form.
 fault-test: prerequisites
 	$(CARGO) build --release --locked -p torpor -p torpor-faults
 	target/release/torpor-faults run

@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
+use std::marker::PhantomData;
 use std::path::Path;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use torpor_client::Timestamp;
 
@@ -20,10 +22,10 @@ pub type TxnNumber = u64;
 pub type Writes = BTreeMap<String, Option<String>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Record {
+pub struct Record<E = Event> {
     /// Unix microseconds at the start of the recording, plus monotonic time. Strictly ascending.
     pub time_us: u64,
-    pub event: Event,
+    pub event: E,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,7 +238,8 @@ impl Reply {
     }
 }
 
-pub struct HistoryWriter {
+pub struct HistoryWriter<E = Event> {
+    event_type: PhantomData<fn(E)>,
     start: Instant,
     start_unix_us: u64,
     state: Mutex<WriterState>,
@@ -248,14 +251,19 @@ struct WriterState {
     first_error: Option<io::Error>,
 }
 
-impl HistoryWriter {
+impl<E: Serialize> HistoryWriter<E> {
     /// Fails if `path` exists.
     pub fn create(path: &Path) -> Result<Self> {
         let file = File::create_new(path)
             .with_context(|| format!("cannot create the history {}", path.display()))?;
         let state = WriterState { file: BufWriter::new(file), last_time_us: 0, first_error: None };
         let start_unix_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64;
-        Ok(Self { start: Instant::now(), start_unix_us, state: Mutex::new(state) })
+        Ok(Self {
+            event_type: PhantomData,
+            start: Instant::now(),
+            start_unix_us,
+            state: Mutex::new(state),
+        })
     }
 
     pub fn get_time_us(&self) -> u64 {
@@ -263,7 +271,7 @@ impl HistoryWriter {
     }
 
     /// Reads the clock under the lock, so the order of the records is their real-time order.
-    pub fn append(&self, event: Event) {
+    pub fn append(&self, event: E) {
         let mut state = self.state.lock();
         state.last_time_us = self.get_time_us().max(state.last_time_us + 1);
         let record = Record { time_us: state.last_time_us, event };
@@ -281,8 +289,8 @@ impl HistoryWriter {
     }
 }
 
-pub fn read_history(path: &Path) -> Result<Vec<Record>> {
-    let read_records = || -> Result<Vec<Record>> {
+pub fn read_history<E: DeserializeOwned>(path: &Path) -> Result<Vec<Record<E>>> {
+    let read_records = || -> Result<Vec<Record<E>>> {
         let records = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
         // A recorder that was killed leaves a partial last record.
         let records =

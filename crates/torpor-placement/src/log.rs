@@ -39,6 +39,14 @@ pub(crate) enum Record {
     Chunk(Bytes),
 }
 
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = vec![FORMAT_VERSION];
+        codec::encode_into(self, &mut bytes);
+        bytes
+    }
+}
+
 struct UnsyncedWrite {
     sequence: u64,
     written_at: RunningTime,
@@ -64,8 +72,7 @@ impl LogWriter {
         self.last_sequence += 1;
         let sequence = self.last_sequence;
         self.unsynced.push_back(UnsyncedWrite { sequence, written_at: now, last_position });
-        let mut bytes = vec![FORMAT_VERSION];
-        codec::encode_into(record, &mut bytes);
+        let bytes = record.encode();
         let byte_count = bytes.len();
         (Action::AppendLog { sequence, record: bytes }, byte_count)
     }

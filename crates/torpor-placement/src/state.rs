@@ -183,6 +183,10 @@ impl Image {
     pub fn encode_next_chunk(&mut self) -> Option<Bytes> {
         Some(codec::encode(&self.0.pop_front()?).into())
     }
+
+    pub fn encode_chunks(mut self) -> impl Iterator<Item = Bytes> {
+        std::iter::from_fn(move || self.encode_next_chunk())
+    }
 }
 
 /// Groups consecutive pages. A group exceeds `max_bytes` only if it has a single page.

@@ -1,9 +1,10 @@
-//! The recovery of regions that have lost their majority permanently, and the gaps that it leaves.
+//! The recovery from the permanent loss of a majority, and the gaps that it leaves.
 
 use serde::{Deserialize, Serialize};
 
+use crate::placement::Topology;
 use crate::region::RegionDescriptor;
-use crate::{Epoch, Key, KeyRange, Timestamp};
+use crate::{Epoch, Key, KeyRange, NodeId, Timestamp};
 
 /// A recovery adds this to a region's epoch, which supersedes every epoch that only the lost replicas
 /// had. Splits and merges only raise an epoch, so keys with a lower one have never been recovered.
@@ -12,6 +13,22 @@ pub const RECOVERY_EPOCH_STEP: u32 = 1 << 24;
 impl Epoch {
     pub fn may_follow_recovery(self) -> bool {
         self.0 >= RECOVERY_EPOCH_STEP
+    }
+}
+
+/// Each recovery of the placement service starts a *generation*, whose node IDs continue at the next
+/// multiple of this. That is above every ID that only the lost members knew.
+pub const GENERATION_NODE_IDS: u32 = 1_000_000;
+
+impl NodeId {
+    pub fn get_generation(self) -> u32 {
+        self.0 / GENERATION_NODE_IDS
+    }
+}
+
+impl Topology {
+    pub fn get_generation(&self) -> u32 {
+        self.nodes.last().map_or(0, |info| info.id.get_generation())
     }
 }
 

@@ -7,6 +7,7 @@ pub mod error;
 pub mod feed;
 pub mod ids;
 pub mod inspection;
+pub mod inventory;
 pub mod keys;
 pub mod limits;
 pub mod message;

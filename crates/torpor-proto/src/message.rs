@@ -33,6 +33,8 @@ pub enum NodeMessage {
         id: u64,
         reply: Box<Reply>,
     },
+    /// A recovery of the placement service has removed the receiver.
+    Fenced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,8 @@ use crate::feed::Shard;
 use crate::limits::{check_limit, check_range};
 use crate::{Error, Key, KeyRange, Timestamp};
 
+/// The feed with which a recovery of the placement service holds the history.
+pub const RECOVERY_FEED_NAME: &str = "placement-recovery";
 pub const MAX_FEEDS: usize = 64;
 pub const MAX_SHARDS: u32 = 256;
 const MAX_NAME_BYTES: usize = 64;

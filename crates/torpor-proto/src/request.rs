@@ -101,6 +101,12 @@ pub enum Response {
     Slowest(Option<Box<(SlowestReplica, RegionDescriptor)>>),
     Activity(Box<StoreActivity>),
     Survivor(Box<Survivor>),
+    /// Replaces `Feed` once the placement service has been recovered. The consumer must have listed
+    /// the gaps in this generation before it uses the frame.
+    FeedAfterRecovery {
+        generation: u32,
+        frame: Box<FeedFrame>,
+    },
 }
 
 pub type Reply = Result<Response, Error>;

@@ -6,7 +6,8 @@
 //! | `topology` | The addresses of the other nodes |
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
-//! | `set-aside-*/` | The files of an earlier identity whose disk was old. Nothing deletes them |
+//! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
+//! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them |
 //! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |
 //!
 //! The first two hold a line with the format version and a CRC-32, then JSON.
@@ -18,10 +19,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use torpor_log::{FileDisk, Log, Stream};
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::{ClusterId, NodeId};
 
 use crate::bootstrap::FoundingPlan;
+use crate::bootstrap::disaster::{Fence, Successor};
+use crate::clock;
 
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE: &str = "identity";
@@ -54,6 +58,10 @@ pub struct Identity {
     pub predecessor: Option<Membership>,
     /// Set once the disk is known to be old: the next start moves the files to this subdirectory.
     pub set_aside_name: Option<String>,
+    /// The member that this directory becomes once its files are set aside.
+    pub successor: Option<Successor>,
+    /// Set in a store that has been through a recovery of the placement service.
+    pub fence: Option<Fence>,
 }
 
 impl Identity {
@@ -68,8 +76,14 @@ impl Identity {
             is_bootstrapped: false,
             predecessor,
             set_aside_name: None,
+            successor: None,
+            fence: None,
         }
     }
+}
+
+pub fn name_set_aside_directory(node: NodeId) -> String {
+    format!("set-aside-node-{node}-{}", clock::get_unix_ms())
 }
 
 pub struct DataDirectory {
@@ -148,9 +162,48 @@ impl DataDirectory {
         };
         move_files().with_context(|| format!("cannot move files to {}", destination.display()))?;
         tracing::warn!("the old files are in {}; delete them to free space", destination.display());
-        let identity = Identity::new(identity.role, &identity.zone, identity.membership);
-        self.write_identity(&identity)?;
-        Ok(identity)
+        let mut new = Identity::new(identity.role, &identity.zone, identity.membership);
+        if let Some(Successor { token, membership, founders, topology }) = identity.successor {
+            self.write_topology(&topology)?;
+            (new.token, new.membership, new.founders) = (token, Some(membership), Some(founders));
+        }
+        self.write_identity(&new)?;
+        Ok(new)
+    }
+
+    /// Durably writes the log that `node` starts from, if this directory becomes that member.
+    pub fn write_successor_log(&self, node: NodeId, records: &[Vec<u8>]) -> Result<()> {
+        let path = self.get_successor_log_path(node);
+        if path.exists() {
+            fs::remove_dir_all(&path)
+                .with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+        let mut log = Log::open(FileDisk::open(&path)?, |_, _| Ok(()))?;
+        for record in records {
+            log.append(Stream::Data, record);
+            log.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Carries out what a recovery of the placement service has left to the next start.
+    pub fn complete_recovery(&self, identity: &Identity) -> Result<()> {
+        let log_path = identity.membership.map(|it| self.get_successor_log_path(it.node));
+        if let Some(path) = log_path.filter(|path| path.exists()) {
+            fs::rename(&path, self.get_log_path())
+                .and_then(|()| self.handle.sync_all())
+                .with_context(|| format!("cannot rename {}", path.display()))?;
+        }
+        if let (Some(fence), Some(known)) = (&identity.fence, self.read_topology()?)
+            && known.get_generation() < fence.topology.get_generation()
+        {
+            self.write_topology(&fence.topology)?;
+        }
+        Ok(())
+    }
+
+    fn get_successor_log_path(&self, node: NodeId) -> PathBuf {
+        self.path.join(format!("log-of-{node}"))
     }
 
     /// Makes later starts fail at once with `reason`. Without the file they learn it again.

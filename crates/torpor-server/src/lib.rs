@@ -41,8 +41,10 @@ mod store;
 mod topology;
 mod transport;
 
+pub use bootstrap::disaster::{PlacementRecovery, PlacementRecoveryOptions};
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use placement::run_placement;
 pub use store::run_store;
+pub use torpor_placement::{InDoubtTxn, RebuildReport};
 pub use torpor_store::Tuning;

@@ -12,12 +12,13 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use torpor_log::{FileDisk, Log, ReplayError, Stream, SyncPosition};
-use torpor_proto::NodeId;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::request::Request;
+use torpor_proto::{Error, NodeId, Timestamp};
 use torpor_witness::{Action, Status, Witness, WitnessConfig};
 
+use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
 use crate::inbox::Inbox;
@@ -60,6 +61,19 @@ pub trait Core: Send + Sync {
     fn collect_samples(&self) -> Vec<Sample>;
 
     fn collect_gauges(&self) -> Vec<Gauge>;
+
+    /// For a recovery of the placement service. The cost follows the region count.
+    fn export_state(&self) -> BoxFuture<'_, Result<CoreExport, Error>>;
+
+    /// Returns whether this is a store that the placement service currently answers.
+    fn has_timestamps(&self) -> bool {
+        false
+    }
+
+    /// Returns the newest timestamp that a store has received.
+    fn get_newest_timestamp(&self) -> Timestamp {
+        Timestamp::ZERO
+    }
 }
 
 /// A log that has been replayed.
@@ -104,6 +118,9 @@ pub struct Node {
     witness: Mutex<Witness>,
     witness_timer: Timer,
     confirmed: Notify,
+    fenced: Notify,
+    /// The generation of the placement service, which changes only with a restart.
+    generation: u32,
     is_stale: AtomicBool,
     core: OnceLock<Arc<dyn Core>>,
 }
@@ -124,7 +141,7 @@ impl Node {
             random_id: rand::random(),
             leader_timeout,
         };
-        let mut log = recovered.log;
+        let (mut log, generation) = (recovered.log, topology.get_generation());
         let (mut witness, record) =
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
         log.append(Stream::Witness, &record);
@@ -150,6 +167,8 @@ impl Node {
             witness: Mutex::new(witness),
             witness_timer: Timer::new(),
             confirmed: Notify::new(),
+            fenced: Notify::new(),
+            generation,
             is_stale: AtomicBool::new(false),
             core: OnceLock::new(),
         });
@@ -164,6 +183,11 @@ impl Node {
     /// Waits until the witnesses have confirmed this node's disk. An old disk restarts the process.
     pub async fn wait_for_confirmation(&self) {
         self.confirmed.notified().await;
+    }
+
+    /// Waits until a peer reports that a recovery of the placement service has removed this node.
+    pub async fn wait_until_fenced(&self) {
+        self.fenced.notified().await;
     }
 
     pub fn set_core(&self, core: Arc<dyn Core>) {
@@ -250,6 +274,12 @@ impl Node {
         outbox.send_output();
     }
 
+    /// Members of an earlier generation could form their old majority, and a lost store could hold a
+    /// commit that the recovery has rolled back.
+    fn is_peer_fenced(&self, peer: NodeId) -> bool {
+        peer.get_generation() < self.generation && self.topology.is_removed(peer)
+    }
+
     /// Passes the frame's witness messages to the witness. Returns whether it admits the others.
     fn admit_frame(&self, from: NodeId, frame: &Frame) -> bool {
         let now = clock::get_time();
@@ -280,12 +310,20 @@ impl FrameHandler for Node {
     }
 
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>) {
+        // Until this node serves, the recovery may still need the peer's state.
+        let is_fenced = self.is_peer_fenced(from);
+        if is_fenced && self.get_core().is_some() {
+            let mut outbox = self.create_outbox();
+            outbox.add_message(from, Lane::Interactive, &NodeMessage::Fenced);
+            return outbox.send_output();
+        }
         let message_count = frames.iter().map(|frame| frame.messages.len()).sum();
         let (mut messages, mut requests) = (Vec::with_capacity(message_count), Vec::new());
         let admitted_frames = frames.into_iter().filter(|frame| self.admit_frame(from, frame));
         for (message, encoded_bytes) in admitted_frames.flat_map(|frame| frame.messages) {
             match message {
                 NodeMessage::Witness(_) => {}
+                NodeMessage::Fenced => self.fenced.notify_one(),
                 NodeMessage::Reply { id, reply } => self.transport.complete_call(id, *reply),
                 NodeMessage::Request { id, request } => {
                     let target = ReplyTarget::Peer { node: from, lane, id };
@@ -295,6 +333,7 @@ impl FrameHandler for Node {
             }
         }
         if let Some(core) = self.get_core()
+            && !is_fenced
             && !(messages.is_empty() && requests.is_empty())
         {
             core.handle_batch(messages, requests);

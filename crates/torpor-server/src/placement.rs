@@ -10,15 +10,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use torpor_placement::{
     Action, Input, MEMBER_IDS, Member, MemberConfig, Recovery, SchedulerTuning, Token, Tuning,
 };
-use torpor_proto::message::NodeMessage;
+use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::request::Request;
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use crate::bootstrap::client::Endpoints;
+use crate::bootstrap::disaster::CoreExport;
 use crate::bootstrap::{join, membership};
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
@@ -30,8 +32,12 @@ use crate::outbox::{Outbox, ReplyTarget, TokenTable};
 use crate::placement_gauges;
 use crate::process::{self, Process, StartupPhase, ThreadCounts};
 use crate::shutdown::{StopMode, wait_for_hand_over};
+use crate::transport::FrameHandler;
 
 const HAND_OVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Every store reports to every member once a second.
+const STORE_SILENCE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_GREETED_STORES: usize = 8;
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
 /// `split_bytes` is the stores' setting, from which the sizes for merging follow.
@@ -137,10 +143,16 @@ fn start_member(process: &Arc<Process>, confirmed: ConfirmedNode, split_bytes: u
     };
     let member = recovery.finish(config, clock::get_time(), clock::get_unix_ms())?;
     node.topology.merge_topology(&member.get_topology());
-    let state = MemberState { member, targets: TokenTable::new(), outbox: node.create_outbox() };
+    let state = MemberState {
+        member,
+        targets: TokenTable::new(),
+        outbox: node.create_outbox(),
+        has_heard_store: false,
+    };
     let driver = MemberDriver { node: node.clone(), state: Mutex::new(state), timer: Timer::new() };
     let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
+    process.peer_runtime.spawn(driver.clone().greet_silent_stores());
     process.peer_runtime.clone().spawn(async move {
         let mut logged_leader = None;
         while !driver.state.lock().member.is_removed() {
@@ -162,6 +174,8 @@ struct MemberState {
     member: Member,
     targets: TokenTable<ReplyTarget>,
     outbox: Outbox,
+    /// Cleared at each `STORE_SILENCE_INTERVAL`.
+    has_heard_store: bool,
 }
 
 struct MemberDriver {
@@ -209,6 +223,28 @@ impl MemberDriver {
         unflushed.flush();
     }
 
+    /// The stores never contact a member that a recovery has replaced, as during a long pause. They
+    /// answer its greeting with [`NodeMessage::Fenced`].
+    async fn greet_silent_stores(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(STORE_SILENCE_INTERVAL).await;
+            if std::mem::take(&mut self.state.lock().has_heard_store) {
+                continue;
+            }
+            let (topology, mut outbox) =
+                (self.node.topology.get_topology(), self.node.create_outbox());
+            let stores = topology.list_nodes(NodeRole::Store);
+            for store in stores.choose_multiple(&mut rand::rng(), MAX_GREETED_STORES) {
+                outbox.add_message(
+                    store.id,
+                    Lane::Interactive,
+                    &self.node.create_greeting(store.id),
+                );
+            }
+            outbox.send_output();
+        }
+    }
+
     async fn hand_over_leadership(&self) {
         let is_leading = || {
             let member = &self.state.lock().member;
@@ -254,7 +290,10 @@ impl Core for MemberDriver {
         self.run_member(|state, (now, unix_ms)| {
             for ReceivedMessage { from, message, .. } in messages {
                 let input = match message {
-                    NodeMessage::ToPlacement(message) => Input::FromStore { from, message },
+                    NodeMessage::ToPlacement(message) => {
+                        state.has_heard_store = true;
+                        Input::FromStore { from, message }
+                    }
                     NodeMessage::Member(payload) => Input::FromMember { from, payload },
                     _ => continue,
                 };
@@ -276,6 +315,11 @@ impl Core for MemberDriver {
 
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
         Box::pin(wait_for_hand_over(mode, self.hand_over_leadership()))
+    }
+
+    fn export_state(&self) -> BoxFuture<'_, Result<CoreExport, Error>> {
+        let chunks = self.state.lock().member.export_image();
+        Box::pin(async move { Ok(CoreExport::Member(chunks.collect())) })
     }
 
     fn collect_gauges(&self) -> Vec<Gauge> {

@@ -16,6 +16,7 @@ use tonic_health::server::HealthReporter;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
 use torpor_tls::Credentials;
 
+use crate::bootstrap::disaster::RecoveryState;
 use crate::data_directory::{DataDirectory, Identity};
 use crate::listeners::Listeners;
 use crate::metrics::Metrics;
@@ -59,6 +60,7 @@ pub struct Process {
     pub identity_retired: Notify,
     /// The node still serves, but asks for no new clients.
     pub is_stopping: AtomicBool,
+    pub recovery_state: RecoveryState,
     identity: Mutex<Identity>,
     phase: Mutex<StartupPhase>,
     node: OnceLock<Arc<Node>>,
@@ -128,6 +130,7 @@ impl Process {
             None => DataDirectory::create(path, role, zone)?,
         };
         let identity = data_directory.set_old_files_aside(identity)?;
+        data_directory.complete_recovery(&identity)?;
         let process = Arc::new(Self {
             metrics: Arc::default(),
             peer_runtime: peer_runtime.clone(),
@@ -140,6 +143,7 @@ impl Process {
             identity_changed: Notify::new(),
             identity_retired: Notify::new(),
             is_stopping: AtomicBool::new(false),
+            recovery_state: RecoveryState::default(),
             identity: Mutex::new(identity),
             phase: Mutex::new(StartupPhase::Starting),
             node: OnceLock::new(),
@@ -180,6 +184,11 @@ impl Process {
     pub async fn confirm_node(self: &Arc<Self>, node: &Arc<Node>) {
         assert!(self.node.set(node.clone()).is_ok(), "the node is started twice");
         tokio::spawn(self.clone().save_topology_changes(node.topology.watch_changes()));
+        let (process, fenced_node) = (self.clone(), node.clone());
+        tokio::spawn(async move {
+            fenced_node.wait_until_fenced().await;
+            process.stop_removed_node(fenced_node.membership).await
+        });
         self.enter_phase(StartupPhase::AwaitingWitnesses);
         node.wait_for_confirmation().await;
         *self.phase.lock() = StartupPhase::Starting;

@@ -13,9 +13,9 @@ use anyhow::{Context, Result};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tonic_health::ServingStatus;
 
-use crate::data_directory::Membership;
+use crate::data_directory::{Membership, name_set_aside_directory};
+use crate::fatal;
 use crate::process::Process;
-use crate::{clock, fatal};
 
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -91,8 +91,7 @@ impl Process {
         tracing::warn!("{reason}; this node sets its files aside, and rejoins under a new ID");
         let result = self.update_identity(|identity| {
             let node = identity.membership.expect("only a joined node has data").node;
-            let unix_seconds = clock::get_unix_ms() / 1000;
-            identity.set_aside_name.get_or_insert(format!("set-aside-node-{node}-{unix_seconds}"));
+            identity.set_aside_name.get_or_insert(name_set_aside_directory(node));
         });
         result.unwrap_or_else(|error| fatal::stop_with_error(error));
         self.identity_retired.notify_one();

@@ -22,6 +22,10 @@ impl TopologyCache {
         self.topology.borrow().find_node(node).map(|info| info.addresses.peer.clone())
     }
 
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.topology.borrow().is_removed(node)
+    }
+
     pub fn merge_topology(&self, update: &Topology) {
         self.topology.send_if_modified(|topology| {
             let merged = topology.merge(update);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::inventory::Inventory;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::region::RegionDescriptor;
@@ -14,6 +15,7 @@ use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
 use torpor_raft::{DurableState, LogAppend, LogGap};
 
 use crate::engine::{Engine, WriteBatch};
+use crate::inventory::add_replica;
 use crate::lifecycle::{Coverage, RateLimit};
 use crate::region::{LogItem, RegionRecord, RegionState, StoredRegion, Tombstone};
 use crate::{Control, StoreConfig, Worker};
@@ -113,6 +115,17 @@ impl Recovery {
             stores.extend(record.state.descriptor.list_peers().map(|peer| peer.store));
         }
         stores.into_iter().collect()
+    }
+
+    /// Describes the replicas after the whole log has been replayed.
+    pub fn take_inventory(&self) -> Inventory {
+        let last_region_id = self.tombstones.keys().copied().next_back().unwrap_or_default();
+        let mut inventory = Inventory { last_region_id, ..Inventory::default() };
+        for (region, record) in &self.records {
+            let unapplied_entries = self.logs.get(region).map_or(&[][..], |log| &log.entries);
+            add_replica(&mut inventory, &record.state, record.applied, unapplied_entries);
+        }
+        inventory
     }
 
     /// Replays one record of the log. Records older than the engine's state are harmless.

@@ -49,7 +49,7 @@ enum Command {
     Backup(commands::backup::Args),
     /// Restore a backup into a new, empty cluster
     Restore(commands::restore::Args),
-    /// Recover the regions that have lost their majority permanently, at the cost of recent writes
+    /// Recover regions or the placement service from the permanent loss of a majority, at the cost of recent writes
     Recover(commands::recover::Args),
     /// Summarize the cluster's nodes and regions
     Status(commands::status::Args),

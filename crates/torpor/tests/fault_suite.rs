@@ -32,4 +32,6 @@ define_scenario_tests! {
     store_with_an_empty_disk_serves_nothing: EmptyStoreDisk,
     placement_member_with_an_old_disk_serves_nothing: OldPlacementDisk,
     placement_member_with_an_empty_disk_serves_nothing: EmptyPlacementDisk,
+    bulk_commands_are_exact_after_kills: BulkData,
+    placement_recovery_loses_only_what_it_reports: Disasters,
 }

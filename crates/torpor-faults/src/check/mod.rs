@@ -1,5 +1,7 @@
 //! Verifies a history against the promises.
 
+pub mod bulk;
+pub mod disaster;
 mod feed;
 mod lag;
 mod ledger;
@@ -41,6 +43,10 @@ pub enum Checker {
     Outage,
     /// Resolved timestamps lag by at most the limit.
     Lag,
+    /// An import, a deletion, an export or a restored backup agrees with the feed.
+    Bulk,
+    /// A disaster recovery loses only what it reports.
+    Loss,
 }
 
 #[derive(Debug, Default)]

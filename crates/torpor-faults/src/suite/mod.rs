@@ -1,7 +1,11 @@
 //! The fault suite. Each scenario creates a local cluster, injects its faults under load, and checks
 //! the history.
 
+mod bulk;
+mod command;
 mod damage;
+mod disaster;
+mod disaster_load;
 mod disruption;
 mod fault;
 mod old_disk;
@@ -10,18 +14,20 @@ mod silence;
 mod testbed;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use torpor_local::Role;
 
+use self::bulk::{BULK_HISTORY_FILE, BulkFault, BulkRun};
 use self::damage::Tear;
 use self::fault::Fault;
 use self::old_disk::DiskLoss;
 use self::region_changes::RegionChanges;
 use self::testbed::{HISTORY_FILE, Testbed};
+use crate::check::bulk::check_bulk_history;
 use crate::check::check_history;
 use crate::history::{Event, read_history};
 
@@ -61,6 +67,8 @@ pub enum Scenario {
     OldPlacementDisk,
     EmptyPlacementDisk,
     Silence,
+    BulkData,
+    Disasters,
 }
 
 impl Scenario {
@@ -142,6 +150,8 @@ impl Scenario {
             Self::OldPlacementDisk => (vec![LoseDisk(Role::Placement, DiskLoss::Old)], vec![]),
             Self::EmptyPlacementDisk => (vec![LoseDisk(Role::Placement, DiskLoss::Empty)], vec![]),
             Self::Silence => (vec![], vec![StayIdle]),
+            // These inject their own faults.
+            Self::BulkData | Self::Disasters => (vec![], vec![]),
         }
     }
 }
@@ -154,23 +164,58 @@ pub async fn run_scenario(scenario: Scenario, options: &SuiteOptions) -> Result<
     let directory =
         tempfile::Builder::new().prefix(&prefix).tempdir_in(&options.output_directory)?;
     let path = directory.path().canonicalize()?;
-    let result = async {
-        let testbed = Testbed::start(&path, scenario.get_store_count(), options).await?;
-        let recording = testbed.recording.clone();
-        // A stall can be the symptom of a wrong answer, so the history is checked in any case.
-        let run_result = run_faults(scenario, testbed, options.form).await;
-        recording.history.flush()?;
-        let lag_limit = (options.form == Form::Long).then_some(LAG_LIMIT);
-        let report = check_history(&read_history(&path.join(HISTORY_FILE))?, lag_limit)?;
-        print!("{report}");
-        run_result?;
-        ensure!(report.violations.is_empty(), "the history has violations");
-        Ok(())
+    let result = match scenario {
+        Scenario::Disasters => disaster::run_disasters(&path, options).await,
+        _ => run_and_check(scenario, &path, options).await,
     };
-    result.await.with_context(|| {
+    result.with_context(|| {
         let (seed, path) = (options.seed, directory.keep());
         format!("scenario {scenario} failed with seed {seed}; see {}", path.display())
     })
+}
+
+async fn run_and_check(scenario: Scenario, directory: &Path, options: &SuiteOptions) -> Result<()> {
+    let testbed = Testbed::start(directory, scenario.get_store_count(), options).await?;
+    let recording = testbed.recording.clone();
+    // A stall can be the symptom of a wrong answer, so the history is checked in any case.
+    let run_result = match scenario {
+        Scenario::BulkData => run_bulk_commands(testbed, directory, options).await,
+        _ => run_faults(scenario, testbed, options.form).await,
+    };
+    recording.history.flush()?;
+    let lag_limit = (options.form == Form::Long).then_some(LAG_LIMIT);
+    let mut report = check_history(&read_history(&directory.join(HISTORY_FILE))?, lag_limit)?;
+    if scenario == Scenario::BulkData && run_result.is_ok() {
+        check_bulk_history(&read_history(&directory.join(BULK_HISTORY_FILE))?, &mut report);
+    }
+    print!("{report}");
+    run_result?;
+    ensure!(report.violations.is_empty(), "the history has violations");
+    Ok(())
+}
+
+async fn run_bulk_commands(
+    mut testbed: Testbed,
+    directory: &Path,
+    options: &SuiteOptions,
+) -> Result<()> {
+    testbed.disable_balancing().await?;
+    // Six commands meet each fault, and a failover takes about a second.
+    testbed.fault_duration = testbed.fault_duration.min(Duration::from_secs(3));
+    let mut run = BulkRun::start(&testbed, directory, options).await?;
+    let faults: &[_] = match options.form {
+        Form::Short => &[BulkFault::KillNodes],
+        Form::Long => &[BulkFault::KillNodes, BulkFault::PauseAll],
+    };
+    for fault in faults {
+        let start = Instant::now();
+        testbed.record_event(Event::Fault(format!("{fault} during bulk commands")));
+        let result = run.run_commands(&mut testbed, *fault).await;
+        testbed.check_no_node_has_exited().and(result).with_context(|| format!("fault {fault}"))?;
+        println!("{}: {fault:?} took {:.1?}", Scenario::BulkData, start.elapsed());
+    }
+    run.finish(testbed.recording.start_ts).await?;
+    testbed.recorder.finish().await
 }
 
 async fn run_faults(scenario: Scenario, mut testbed: Testbed, form: Form) -> Result<()> {

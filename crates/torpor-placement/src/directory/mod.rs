@@ -5,6 +5,7 @@ mod join;
 mod layout;
 mod membership;
 mod page;
+mod rebuild;
 mod record;
 mod request;
 mod split_keys;

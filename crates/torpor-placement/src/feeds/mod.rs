@@ -16,7 +16,7 @@ use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::{
     ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS, NamedFeed,
-    ShardState,
+    RECOVERY_FEED_NAME, ShardState,
 };
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
@@ -27,6 +27,8 @@ mod tests;
 
 /// Far longer than a copy of a request can be delayed.
 const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
+/// How long a recovery of the placement service holds the history, unless its feed is dropped.
+const RECOVERY_HOLD: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The timestamps that a feed can be positioned at.
 pub(crate) struct History {
@@ -74,6 +76,9 @@ impl FeedTable {
             FeedUpdate::Create { request_ts, definition, start_ts, allows_existing } => {
                 if self.is_created(name, *request_ts, definition, *allows_existing)? {
                     return Ok(None);
+                }
+                if *allows_existing && start_ts == request_ts {
+                    self.check_not_recovering(name)?;
                 }
                 check_limit("named feed count", self.feeds.len() + 1, MAX_FEEDS)?;
                 history.check_start(definition, *start_ts)?;
@@ -156,6 +161,30 @@ impl FeedTable {
             }
         }
         points
+    }
+
+    /// Fences every consumer, since a stale table may name one that has been replaced. Also holds the
+    /// history above `history_ts`, which a lost feed or a lost setting may need.
+    pub fn adopt_recovery(&mut self, history_ts: Timestamp, recovery_ts: Timestamp) {
+        for shard in self.feeds.values_mut().flat_map(|feed| &mut Arc::make_mut(feed).shards) {
+            (shard.session, shard.is_attached) = (recovery_ts, false);
+        }
+        let age = Duration::from_millis(recovery_ts.physical_ms() - history_ts.physical_ms());
+        let definition =
+            FeedDefinition { max_hold: Some(age + RECOVERY_HOLD), ..Default::default() };
+        let feed = new_feed(RECOVERY_FEED_NAME, recovery_ts, &Arc::new(definition), history_ts);
+        self.feeds.insert(RECOVERY_FEED_NAME.into(), Arc::new(feed));
+    }
+
+    /// A consumer that creates its feed on demand would silently skip the changes of a lost one.
+    fn check_not_recovering(&self, name: &str) -> Result<(), Error> {
+        if self.feeds.contains_key(RECOVERY_FEED_NAME) {
+            return Err(Error::InvalidArgument(format!(
+                "feed {name:?} may have been lost in a recovery of the placement service; create it \
+                 with a start timestamp, or first drop the feed {RECOVERY_FEED_NAME:?}"
+            )));
+        }
+        Ok(())
     }
 
     /// A request that began before the feed was created was meant for an earlier one of that name.

@@ -3,6 +3,7 @@
 //! Only one image is written at a time. So the chunks of two images never mix in the log, and a
 //! checkpoint never deletes the beginning of a snapshot that ends after it.
 
+use bytes::Bytes;
 use torpor_proto::NodeId;
 
 use super::Member;
@@ -49,6 +50,12 @@ struct IncomingSnapshot {
 }
 
 impl Member {
+    /// Returns the applied state, for a [`Rebuild`](crate::Rebuild). The later entries are left out:
+    /// a newer leader may have replaced them, and decided their attempts otherwise.
+    pub fn export_image(&self) -> impl Iterator<Item = Bytes> + use<> {
+        self.state.take_image(self.config.tuning.chunk_bytes).encode_chunks()
+    }
+
     pub(super) fn start_checkpoint(&mut self) {
         self.write_raft_log();
         (self.images.log_bytes, self.images.checkpoint_bytes) = (0, 0);

@@ -1,7 +1,8 @@
 //! Keeps a feed from passing the [`Gap`] of a disaster recovery unnoticed.
 //!
 //! The feed learns of a gap before it adopts any route of a recovered region, and without such a
-//! route its minimum cannot reach the gap's end. From then on its events pass through this filter.
+//! route its minimum cannot reach the gap's end. After a recovery of the placement service, it learns
+//! of the gap before it uses any store's frame. From then on its events pass through this filter.
 
 use std::collections::VecDeque;
 

@@ -21,7 +21,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use torpor_proto::disaster::Gap;
-use torpor_proto::feed::FeedFilter;
+use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request, Response};
@@ -73,6 +73,8 @@ pub struct Feed<N> {
     /// Set for ordered delivery.
     order_buffer: Option<OrderBuffer>,
     gap_filter: GapFilter,
+    /// The latest generation of the placement service in which the gaps have been listed.
+    generation: u32,
     connections: BTreeMap<NodeId, Connection>,
     /// The start keys of the route loads in progress.
     route_loads: BTreeSet<Key>,
@@ -90,6 +92,13 @@ enum Completion {
     Tick(MonotonicTime),
     Routes(Key, Result<(RoutePage, Vec<Gap>), Error>),
     Poll(NodeId, Result<Reply, CallError>),
+    /// Holds a frame of a new generation, which has waited for the gaps.
+    Gaps {
+        store: NodeId,
+        generation: u32,
+        frame: Box<FeedFrame>,
+        gaps: Result<Vec<Gap>, Error>,
+    },
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
     AddressRefresh,
@@ -116,6 +125,7 @@ impl<N: Network> Feed<N> {
             frontier: Frontier::new(ranges, start_ts, fresh_ts, delivery),
             order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
             gap_filter: GapFilter::new(delivery, accepted_gaps),
+            generation: 0,
             connections: BTreeMap::new(),
             route_loads: BTreeSet::new(),
             is_loading_paused: false,
@@ -222,6 +232,14 @@ impl<N: Network> Feed<N> {
                 });
             }
             Completion::Poll(store, result) => return self.handle_poll_result(store, result),
+            Completion::Gaps { store, generation, frame, gaps } => {
+                let reply = gaps.map(|gaps| {
+                    self.gap_filter.add_gaps(gaps, self.resolved_ts);
+                    self.generation = self.generation.max(generation);
+                    Response::Feed(frame)
+                });
+                return self.handle_poll_result(store, Ok(reply));
+            }
             Completion::Probe(store, true) => {
                 self.connections.entry(store).and_modify(Connection::use_direct_path);
             }
@@ -237,7 +255,17 @@ impl<N: Network> Feed<N> {
     ) -> Result<(), Error> {
         let connection = self.connections.get_mut(&store).expect("it is kept while it polls");
         let is_refused = match result {
-            Ok(Ok(Response::Feed(frame))) => {
+            Ok(Ok(Response::FeedAfterRecovery { generation, frame }))
+                if generation > self.generation =>
+            {
+                let (router, ranges) = (self.router.clone(), self.ranges.clone());
+                self.calls.push(Box::pin(async move {
+                    let gaps = router.list_gaps(&ranges, ROUTE_LOAD_TIMEOUT).await;
+                    Completion::Gaps { store, generation, frame, gaps }
+                }));
+                return Ok(());
+            }
+            Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })) => {
                 let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
                 if connection.is_direct() {
                     self.router.record_contact(store);

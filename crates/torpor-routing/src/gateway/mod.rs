@@ -189,7 +189,10 @@ impl<H: Host> Gateway<H> {
             merged.groups.extend(frame.groups);
             merged.has_more |= frame.has_more;
         }
-        Ok(Response::Feed(merged))
+        Ok(match self.get_router().get_topology().get_generation() {
+            0 => Response::Feed(merged),
+            generation => Response::FeedAfterRecovery { generation, frame: merged },
+        })
     }
 }
 

@@ -41,7 +41,9 @@ impl Caller {
 
     pub fn authorize_bootstrap(&self, request: &mut BootstrapRequest) -> Result<(), Error> {
         match request {
-            BootstrapRequest::Describe | BootstrapRequest::Found(_) => self.check_role(Role::Admin),
+            BootstrapRequest::Describe
+            | BootstrapRequest::Found(_)
+            | BootstrapRequest::Recover(_) => self.check_role(Role::Admin),
             BootstrapRequest::Placement { cluster: _, request } => {
                 self.authorize_placement(request)
             }

@@ -15,6 +15,7 @@ use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Top
 use torpor_proto::{ClusterId, Error, codec};
 use torpor_tls::{ConnectFailure, Credentials, create_grpc_connector};
 
+use super::disaster::{NodeReport, RecoveryRequest, RecoveryResponse};
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,7 +38,7 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    fn parse(address: &str, credentials: Option<Credentials>) -> anyhow::Result<Self> {
+    pub fn parse(address: &str, credentials: Option<Credentials>) -> anyhow::Result<Self> {
         let address = address.trim().trim_start_matches("http://");
         let describe_error = || format!("--endpoints entry {address:?} is not a HOST:PORT");
         let target =
@@ -76,6 +77,24 @@ impl Endpoint {
     pub async fn describe_node(&self) -> Result<NodeDescription, Error> {
         match self.call(&BootstrapRequest::Describe, DESCRIBE_TIMEOUT).await? {
             BootstrapResponse::Description(description) => Ok(description),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+
+    pub async fn call_recovery(
+        &self,
+        request: RecoveryRequest,
+        timeout: Duration,
+    ) -> Result<RecoveryResponse, Error> {
+        match self.call(&BootstrapRequest::Recover(request), timeout).await? {
+            BootstrapResponse::Recovery(response) => Ok(response),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+
+    pub async fn describe_for_recovery(&self) -> Result<NodeReport, Error> {
+        match self.call_recovery(RecoveryRequest::Describe, DESCRIBE_TIMEOUT).await? {
+            RecoveryResponse::Report(report) => Ok(*report),
             _ => Err(create_unexpected_error()),
         }
     }

@@ -3,6 +3,7 @@
 //! It runs over the client addresses, since a node has no peer connections until it has an ID.
 
 pub mod client;
+pub mod disaster;
 pub mod init;
 pub mod join;
 pub mod membership;
@@ -13,6 +14,8 @@ use torpor_proto::placement::{
     NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
 };
 use torpor_proto::{ClusterId, Error, NodeId};
+
+use self::disaster::{RecoveryRequest, RecoveryResponse};
 
 /// The cluster ID and the members of a new placement group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub enum BootstrapRequest {
     Found(Box<FoundingPlan>),
     /// Gives `Placement`. A node of another cluster refuses it.
     Placement { cluster: ClusterId, request: PlacementRequest },
+    /// Gives `Recovery`.
+    Recover(RecoveryRequest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +54,7 @@ pub enum BootstrapResponse {
     Description(NodeDescription),
     Plan(FoundingPlan),
     Placement(PlacementResponse),
+    Recovery(RecoveryResponse),
 }
 
 pub type BootstrapReply = Result<BootstrapResponse, Error>;

@@ -22,6 +22,9 @@ pub async fn handle_request(process: &Process, request: BootstrapRequest) -> Boo
             check_cluster(process, cluster)?;
             call_placement(process, request).await.map(BootstrapResponse::Placement)
         }
+        BootstrapRequest::Recover(request) => {
+            super::disaster::handle_request(process, request).await.map(BootstrapResponse::Recovery)
+        }
     }
 }
 

@@ -39,8 +39,13 @@ impl ReplyQueue {
         }
         // These have no effect that the client must learn of, and are the only large replies. A
         // consumer that misses a feed frame subscribes again.
-        let is_discardable =
-            matches!(reply, Ok(Response::Read(_) | Response::Feed(_) | Response::Placement(_)));
+        let is_discardable = matches!(
+            reply,
+            Ok(Response::Read(_)
+                | Response::Feed(_)
+                | Response::FeedAfterRecovery { .. }
+                | Response::Placement(_))
+        );
         if is_discardable && self.unsent_bytes.load(Ordering::Relaxed) >= MAX_UNSENT_BYTES {
             let message = format!("the stream has more than {MAX_UNSENT_BYTES} unread reply bytes");
             direct::append_entry(payload, id, &Reply::Err(Error::Overloaded(message)));

@@ -46,6 +46,10 @@ impl ControlDriver {
         (control.get_report(clock::get_time()), control.list_suspects().collect())
     }
 
+    pub fn get_newest_timestamp(&self) -> Timestamp {
+        self.state.lock().control.get_newest_timestamp()
+    }
+
     pub fn get_slowest_replica(&self) -> Option<(SlowestReplica, RegionDescriptor)> {
         self.state.lock().control.get_slowest_replica().cloned()
     }

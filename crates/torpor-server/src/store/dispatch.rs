@@ -8,7 +8,7 @@ use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::request::{RegionRequest, Request, Response};
-use torpor_proto::{Error, MonotonicTime};
+use torpor_proto::{Error, MonotonicTime, Timestamp};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
@@ -16,6 +16,7 @@ use super::Store;
 use super::admission::{Admission, WorkerLoad};
 use super::host::StoreHost;
 use super::worker::WorkerItem;
+use crate::bootstrap::disaster::CoreExport;
 use crate::clock;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Gauge, Metric, Sample};
@@ -208,6 +209,18 @@ impl Core for StoreCore {
 
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
         Box::pin(self.store.prepare_stop(mode))
+    }
+
+    fn export_state(&self) -> BoxFuture<'_, Result<CoreExport, Error>> {
+        Box::pin(async { self.store.take_inventory().await.map(CoreExport::Store) })
+    }
+
+    fn has_timestamps(&self) -> bool {
+        self.store.control.get_state().0.health == Health::Healthy
+    }
+
+    fn get_newest_timestamp(&self) -> Timestamp {
+        self.store.control.get_newest_timestamp()
     }
 
     fn collect_gauges(&self) -> Vec<Gauge> {

@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 use torpor_proto::check::Health;
 use torpor_proto::inspection::{Inspection, StoreActivity};
+use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::{Error, NodeId};
@@ -99,6 +100,14 @@ impl Store {
                 Response::Placement(PlacementResponse::Regions(descriptors.await?).into())
             }
         })
+    }
+
+    pub async fn take_inventory(&self) -> Result<Inventory, Error> {
+        let mut inventory = Inventory::default();
+        for part in self.query_workers(|worker| vec![worker.take_inventory()]).await? {
+            inventory.merge(part);
+        }
+        Ok(inventory)
     }
 
     /// Runs `query` on every worker's thread, and joins the results.

@@ -77,8 +77,13 @@ async fn start_store(
     let (neighbors, leader_timeout) = (recovery.get_stores(), options.tuning.leader_timeout);
     let send_interval = options.peer_send_interval;
     let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
+    // A recovery of the placement service reads the replicas while the store waits for a member.
+    let recovery_state = &process.recovery_state;
+    recovery_state.engine.get_or_init(|| engine.clone());
+    *recovery_state.replayed_store.lock() = Some(recovery);
     let node = Node::start(process, log, config, peer_listener)?;
     membership::confirm_membership(process, endpoints, &node).await;
+    let recovery = recovery_state.replayed_store.lock().take().expect("it was set above");
 
     let config = StoreConfig {
         store: membership.node,

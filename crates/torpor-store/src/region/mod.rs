@@ -7,5 +7,7 @@ mod state;
 
 pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, Shape};
 pub(crate) use self::lock::Lock;
+#[cfg(test)]
+pub(crate) use self::lock::LockContent;
 pub(crate) use self::record::{LogItem, RegionRecord, StoredRegion, Tombstone};
 pub(crate) use self::state::{Command, Effects, Measurement, RegionState};

@@ -19,6 +19,7 @@ pub mod operation_scenario;
 pub mod placement;
 pub mod put;
 pub mod recover;
+mod recover_placement;
 pub mod region;
 pub mod restore;
 pub mod scan;

@@ -12,9 +12,13 @@ use crate::output::{print_json, print_line};
 #[derive(clap::Args)]
 pub struct Args {
     /// The IDs of the stores whose data is lost
-    #[arg(long, required = true, value_delimiter = ',', value_name = "ID")]
+    #[arg(long, required_unless_present = "placement", value_delimiter = ',', value_name = "ID")]
     lost: Vec<u32>,
-    /// Remove the stores and accept the loss; without this, only print what may be lost
+    /// Recover the placement service instead, on the three placement processes with these --listen
+    /// addresses. Each is the surviving member or has an empty data directory
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    placement: Vec<String>,
+    /// Accept the loss and recover; without this, only print what may be lost
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -23,6 +27,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (lost, is_json) = (Vec::from_iter(args.lost.into_iter().map(NodeId)), args.client.json);
+    if !args.placement.is_empty() {
+        return super::recover_placement::run(args.placement, lost, args.yes, &args.client).await;
+    }
     let print_text = |text: &str| if is_json { Ok(()) } else { print_line(text) };
     let client = args.client.connect().await?;
     let regions = client.plan_recovery(&lost).await?;

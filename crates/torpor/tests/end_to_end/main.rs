@@ -17,6 +17,7 @@ mod key_value_commands;
 mod monitoring;
 mod named_feeds;
 mod node_commands;
+mod placement_recovery;
 mod region_commands;
 mod rust_client;
 mod security;

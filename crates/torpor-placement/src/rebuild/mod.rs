@@ -1,0 +1,214 @@
+//! Builds the state of a new placement group, after the previous one has lost its majority.
+//!
+//! A survivor's state can be arbitrarily stale, so it only supplies what no store knows, and is an
+//! empty state if there is none. `docs/disaster-recovery.md` has the argument for each part.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use torpor_proto::disaster::{Gap, GapSpan};
+use torpor_proto::inventory::{Inventory, LockInventory, ReplicaInventory};
+use torpor_proto::keys::merge_ranges;
+use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::placement::NodeInfo;
+use torpor_proto::raft::LogPosition;
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{Error, KeyRange, LogIndex, Term, Timestamp, TxnId};
+use torpor_raft::HardState;
+
+use crate::config::Tuning;
+use crate::decisions::DecisionRecord;
+use crate::directory::DirectoryCommand;
+use crate::log::Record;
+use crate::state::State;
+
+/// Exceeds what the service can have issued above the newest timestamp that a store received, or
+/// above the clock: one round of the stores, a leader change, and the lead of the bound.
+const TIMESTAMP_MARGIN: Duration = Duration::from_secs(2);
+/// Above the position of the empty state, so that a later member needs a snapshot.
+const FIRST_POSITION: LogPosition = LogPosition { index: LogIndex(2), term: Term(1) };
+
+/// The nodes after a recovery. Each that runs comes with its token.
+#[derive(Clone, Debug)]
+pub struct RecoveredNodes {
+    /// Ascending by ID.
+    pub members: [(u64, NodeInfo); 3],
+    pub stores: Vec<(u64, NodeInfo)>,
+    pub lost_stores: Vec<NodeInfo>,
+}
+
+/// A cross-region transaction that holds locks, and whose decision no survivor has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InDoubtTxn {
+    pub id: TxnId,
+    /// The keys that it has locked for writing are in these.
+    pub ranges: Vec<KeyRange>,
+    /// Set if a region has committed its part, so that the others will. Otherwise no region does.
+    pub commit_ts: Option<Timestamp>,
+}
+
+/// What a recovery keeps and loses.
+#[derive(Clone, Debug)]
+pub struct RebuildReport {
+    /// The survivor's state reflects the changes up to about this timestamp.
+    pub survivor_ts: Option<Timestamp>,
+    /// The survivor's named feeds, with the checkpoints that it has.
+    pub feeds: Vec<NamedFeed>,
+    pub txns: Vec<InDoubtTxn>,
+    pub gap: Option<Gap>,
+    pub region_count: u64,
+    /// The history above this timestamp is retained.
+    pub history_ts: Timestamp,
+}
+
+pub struct Rebuild {
+    state: State,
+    survivor_ts: Option<Timestamp>,
+    /// At least every timestamp that was issued. The new group starts above it.
+    end_ts: Timestamp,
+    undecided_locks: BTreeMap<AttemptId, Vec<LockInventory>>,
+    /// The commit decisions in the stores' logs.
+    logged_commits: BTreeMap<AttemptId, Timestamp>,
+    unrecorded_gaps: Vec<KeyRange>,
+}
+
+impl Rebuild {
+    /// `survivor_images` come from [`Member::export_image`](crate::Member::export_image), and the
+    /// newest is used. `inventory` covers all stores, and `unix_ms` is the median of the nodes' clocks.
+    pub fn new(
+        survivor_images: &[Vec<Bytes>],
+        inventory: &Inventory,
+        nodes: &RecoveredNodes,
+        unix_ms: u64,
+    ) -> Result<Self, Error> {
+        let survivors = survivor_images.iter().map(|chunks| load_image(chunks));
+        let survivor = (survivors.collect::<Result<Vec<_>, _>>()?.into_iter())
+            .max_by_key(|state| (state.directory.get_last_node_id(), state.timestamp_bound));
+        let survivor_ts = survivor.as_ref().map(|state| state.timestamp_bound);
+        let mut state = survivor.unwrap_or_default();
+        let unrecorded_gaps = state.directory.adopt_replicas(inventory)?;
+        state.directory.adopt_nodes(nodes);
+        state.store_collection_point =
+            state.store_collection_point.merge(inventory.collection_point);
+
+        let newest_ts = state.timestamp_bound.max(inventory.newest_ts);
+        let end_ts =
+            newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
+        let mut undecided_locks: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for lock in list_current_locks(&inventory.replicas) {
+            if state.decisions.get_decision(lock.attempt).is_none() {
+                undecided_locks.entry(lock.attempt).or_default().push(lock.clone());
+            }
+        }
+        let logged_commits = inventory.commits.iter().copied().collect();
+        Ok(Self { state, survivor_ts, end_ts, undecided_locks, logged_commits, unrecorded_gaps })
+    }
+
+    /// Returns the transactions whose versions every store must search for, and the interval
+    /// `(from, to]` that holds their commit timestamps.
+    pub fn get_commit_search(&self) -> (BTreeSet<TxnId>, Timestamp, Timestamp) {
+        let locks = self.undecided_locks.values().flatten();
+        let from_ts = locks.clone().map(|lock| lock.attempt.begin_ts).min();
+        (locks.map(|lock| lock.txn).collect(), from_ts.unwrap_or(self.end_ts), self.end_ts)
+    }
+
+    /// Takes the results of that search. Returns the log records that each new member starts from.
+    pub fn finish(
+        mut self,
+        found_commits: &BTreeMap<TxnId, Timestamp>,
+    ) -> (Vec<Vec<u8>>, RebuildReport) {
+        let (txns, mut spans) = self.decide_attempts(found_commits);
+        let (mut state, end_ts) = (self.state, self.end_ts);
+        let history_ts = state.store_collection_point.history_ts;
+        let unrecorded_gaps = self.unrecorded_gaps.into_iter();
+        spans.extend(unrecorded_gaps.map(|range| GapSpan { range, from_ts: history_ts }));
+        let gap = (!spans.is_empty()).then(|| Gap { spans: merge_spans(spans), to_ts: end_ts });
+        if let Some(gap) = &gap {
+            state.directory.apply_command(DirectoryCommand::RecordGap(gap.clone()));
+        }
+        let feeds = state.feeds.list_feeds().cloned().collect();
+        state.feeds.adopt_recovery(history_ts, end_ts);
+        state.timestamp_bound = end_ts;
+
+        let (survivor_ts, region_count) = (self.survivor_ts, state.directory.count_regions());
+        let report = RebuildReport { survivor_ts, feeds, txns, gap, region_count, history_ts };
+        (encode_log(&state), report)
+    }
+
+    /// Commits each attempt that any region has committed, and expires every other. Also returns
+    /// the keys of the expired ones, since their commits may have been acknowledged.
+    ///
+    /// A version can be from another attempt of the transaction. The lock was then taken after that
+    /// commit, and its region drops it as a late duplicate.
+    fn decide_attempts(
+        &mut self,
+        found_commits: &BTreeMap<TxnId, Timestamp>,
+    ) -> (Vec<InDoubtTxn>, Vec<GapSpan>) {
+        let (mut txns, mut spans) = (Vec::new(), Vec::new());
+        for (attempt, locks) in &self.undecided_locks {
+            let id = locks[0].txn;
+            let commit_ts = self.logged_commits.get(attempt).or(found_commits.get(&id)).copied();
+            match commit_ts {
+                Some(commit_ts) => drop(self.logged_commits.insert(*attempt, commit_ts)),
+                None => spans.extend(locks.iter().map(|lock| GapSpan {
+                    range: lock.range.clone(),
+                    from_ts: lock.min_commit_ts.previous(),
+                })),
+            }
+            let ranges = merge_ranges(locks.iter().map(|lock| lock.range.clone()).collect());
+            txns.push(InDoubtTxn { id, ranges, commit_ts });
+        }
+        for (attempt, commit_ts) in &self.logged_commits {
+            self.state.decisions.decide(DecisionRecord::new_commit(*attempt, *commit_ts));
+        }
+        self.state.decisions.advance_collection_point(self.end_ts);
+        (txns, spans)
+    }
+}
+
+fn load_image(chunks: &[Bytes]) -> Result<State, Error> {
+    let mut state = State::default();
+    chunks.iter().try_for_each(|chunk| state.load_chunk(chunk)).map_err(|error| {
+        Error::InvalidArgument(format!("the state of a surviving member is unreadable: {error}"))
+    })?;
+    Ok(state)
+}
+
+/// A region's most up-to-date log has every committed entry. So a lock that only another replica
+/// holds has either ended or never had a majority.
+fn list_current_locks(replicas: &[ReplicaInventory]) -> impl Iterator<Item = &LockInventory> {
+    let get_log_end = |replica: &ReplicaInventory| (replica.log_end.term, replica.log_end.index);
+    let mut newest_ends = FxHashMap::default();
+    for replica in replicas {
+        let newest_end = newest_ends.entry(replica.descriptor.id).or_default();
+        *newest_end = get_log_end(replica).max(*newest_end);
+    }
+    let current_replicas =
+        replicas.iter().filter(move |it| get_log_end(it) == newest_ends[&it.descriptor.id]);
+    current_replicas.flat_map(|replica| &replica.locks)
+}
+
+/// Returns sorted, disjoint spans that cover `spans`.
+fn merge_spans(spans: Vec<GapSpan>) -> Vec<GapSpan> {
+    let ranges = merge_ranges(spans.iter().map(|span| span.range.clone()).collect());
+    let mut merged =
+        Vec::from_iter(ranges.into_iter().map(|range| GapSpan { range, from_ts: Timestamp::MAX }));
+    for span in spans {
+        let index = merged.partition_point(|other| !other.range.ends_after(&span.range.start));
+        merged[index].from_ts = merged[index].from_ts.min(span.from_ts);
+    }
+    merged
+}
+
+fn encode_log(state: &State) -> Vec<Vec<u8>> {
+    let chunks = state.take_image(Tuning::default().chunk_bytes).encode_chunks();
+    let hard_state = HardState { term: FIRST_POSITION.term, vote: None };
+    let records = [Record::SnapshotStart].into_iter().chain(chunks.map(Record::Chunk));
+    let records = records.chain([Record::SnapshotEnd { applied: FIRST_POSITION, hard_state }]);
+    records.map(|record| record.encode()).collect()
+}

@@ -1,0 +1,187 @@
+use std::sync::Arc;
+
+use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
+use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
+use torpor_proto::placement::{CollectionPoint, Decision, NodeRole};
+use torpor_proto::region::{Peer, RegionDescriptor};
+use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, codec};
+
+use super::*;
+use crate::directory::StoreState;
+use crate::feeds::identify_consumer;
+
+const UNIX_MS: u64 = 1000;
+
+fn create_node(id: u32, role: NodeRole) -> (u64, NodeInfo) {
+    let zone = format!("zone-{}", id % 3);
+    (id.into(), NodeInfo { id: NodeId(id), role, zone, addresses: Default::default() })
+}
+
+fn create_nodes(store_ids: &[u32]) -> RecoveredNodes {
+    RecoveredNodes {
+        members: [1_000_001, 1_000_002, 1_000_003].map(|id| create_node(id, NodeRole::Placement)),
+        stores: store_ids.iter().map(|id| create_node(*id, NodeRole::Store)).collect(),
+        lost_stores: Vec::new(),
+    }
+}
+
+/// A replica of a region on the stores 4 to 6, with a lock on its start key for each of `txns`.
+fn create_replica(id: u64, epoch: u32, range: [&'static str; 2], txns: &[u8]) -> ReplicaInventory {
+    let voters = (4..=6).map(|id| Peer { replica: ReplicaId(id), store: NodeId(id) }).collect();
+    let create_lock = |txn: &u8| LockInventory {
+        attempt: create_attempt(*txn),
+        txn: TxnId([*txn; 16]),
+        min_commit_ts: Timestamp(100 + u64::from(*txn)),
+        range: KeyRange::from_key(range[0].as_bytes()),
+    };
+    let (id, epoch, locks) = (RegionId(id), Epoch(epoch), txns.iter().map(create_lock).collect());
+    let range = KeyRange::new(range[0], range[1]);
+    let descriptor = RegionDescriptor { id, epoch, range, voters, replica_move: None };
+    ReplicaInventory { descriptor, log_end: FIRST_POSITION, size_bytes: 1, locks }
+}
+
+fn create_attempt(txn: u8) -> AttemptId {
+    AttemptId { begin_ts: Timestamp(50), nonce: txn.into() }
+}
+
+fn create_inventory(replicas: impl Into<Vec<ReplicaInventory>>) -> Inventory {
+    Inventory { replicas: replicas.into(), last_region_id: RegionId(9), ..Inventory::default() }
+}
+
+/// Returns the state that the log records hold.
+fn rebuild_state(
+    survivor: Option<&State>,
+    inventory: &Inventory,
+    nodes: &RecoveredNodes,
+    found_commits: &[(TxnId, Timestamp)],
+) -> Result<(State, RebuildReport), Error> {
+    let images = survivor.map(|state| Vec::from_iter(state.take_image(256).encode_chunks()));
+    let rebuild = Rebuild::new(images.as_slice(), inventory, nodes, UNIX_MS)?;
+    let (records, report) = rebuild.finish(&found_commits.iter().copied().collect());
+    let chunks = records.iter().filter_map(|record| match codec::decode(&record[1..]).unwrap() {
+        Record::Chunk(chunk) => Some(chunk),
+        _ => None,
+    });
+    Ok((load_image(&Vec::from_iter(chunks))?, report))
+}
+
+#[test]
+fn directory_takes_the_newest_descriptors_and_reuses_no_identifier() {
+    let inventory = create_inventory([
+        create_replica(1, 2, ["", "m"], &[]),
+        create_replica(1, 1, ["", ""], &[]),
+        create_replica(7, 2, ["m", ""], &[]),
+    ]);
+    let (state, report) = rebuild_state(None, &inventory, &create_nodes(&[4, 5]), &[]).unwrap();
+    let directory = &state.directory;
+    let routes = directory.get_routes(&KeyRange::default(), 10).unwrap();
+    assert_eq!(routes, [0, 2].map(|index| inventory.replicas[index].descriptor.clone()));
+    assert!(directory.regions.list_regions_from(b"").all(|region| region.record.is_fixed));
+    assert_eq!((report.region_count, report.gap), (2, None));
+    assert!(directory.last_region_id > RegionId(1 << 32));
+    assert!((1..=3).all(|id| directory.is_member_removed(NodeId(id))));
+    let removed_store = directory.find_node(NodeId(6)).unwrap();
+    assert_eq!((removed_store.state, &*removed_store.info.zone), (StoreState::Removed, "zone-0"));
+}
+
+#[test]
+fn keys_without_a_replica_are_refused_unless_a_survivor_has_their_region() {
+    let [left, right] =
+        [create_replica(1, 1, ["", "m"], &[]), create_replica(2, 1, ["m", ""], &[])];
+    let (nodes, partial_inventory) = (create_nodes(&[4, 5, 6]), create_inventory([left.clone()]));
+    assert!(rebuild_state(None, &partial_inventory, &nodes, &[]).is_err());
+    let (survivor, _) = rebuild_state(None, &create_inventory([left, right]), &nodes, &[]).unwrap();
+    let (_, report) = rebuild_state(Some(&survivor), &partial_inventory, &nodes, &[]).unwrap();
+    assert_eq!(report.region_count, 2);
+}
+
+#[test]
+fn timestamps_continue_above_the_survivor_the_stores_and_the_clock() {
+    let get_bound = |survivor_ms, store_ms| {
+        let timestamp_bound = Timestamp::from_physical_ms(survivor_ms);
+        let survivor = State { timestamp_bound, ..State::default() };
+        let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+        inventory.newest_ts = Timestamp::from_physical_ms(store_ms);
+        let rebuilt = rebuild_state(Some(&survivor), &inventory, &create_nodes(&[4, 5, 6]), &[]);
+        rebuilt.unwrap().0.timestamp_bound.physical_ms()
+    };
+    assert_eq!(
+        [get_bound(1, 1), get_bound(50_000, 1), get_bound(1, 70_000)],
+        [3000, 52_000, 72_000]
+    );
+}
+
+#[test]
+fn attempt_commits_everywhere_if_any_part_has_and_is_otherwise_in_the_gap() {
+    let [decided, logged, stored, lost, ended] = [1, 2, 3, 4, 5];
+    let mut survivor = State::default();
+    survivor.decisions.decide(DecisionRecord::new_commit(create_attempt(decided), Timestamp(201)));
+    let log_end = LogPosition::default();
+    let lagging_replica = ReplicaInventory { log_end, ..create_replica(2, 1, ["m", ""], &[ended]) };
+    let mut inventory = create_inventory([
+        create_replica(1, 1, ["", "m"], &[decided, logged, stored]),
+        create_replica(2, 1, ["m", ""], &[lost]),
+        lagging_replica,
+    ]);
+    inventory.commits.push((create_attempt(logged), Timestamp(202)));
+    let found_commits = [(TxnId([stored; 16]), Timestamp(203))];
+    let (state, report) =
+        rebuild_state(Some(&survivor), &inventory, &create_nodes(&[4, 5, 6]), &found_commits)
+            .unwrap();
+
+    let get_decision = |txn| state.decisions.get_decision(create_attempt(txn)).unwrap();
+    let expected = [201, 202, 203].map(|ts| Decision::Committed(Timestamp(ts)));
+    assert_eq!([decided, logged, stored].map(get_decision), expected);
+    assert_eq!([lost, ended].map(get_decision), [Decision::Expired; 2]);
+    let outcomes = report.txns.iter().map(|txn| (txn.id.0[0], txn.commit_ts.map(|ts| ts.0)));
+    assert_eq!(Vec::from_iter(outcomes), [(logged, Some(202)), (stored, Some(203)), (lost, None)]);
+    let spans = vec![GapSpan { range: KeyRange::from_key(b"m"), from_ts: Timestamp(103) }];
+    assert_eq!(*state.directory.gaps, [Gap { spans, to_ts: state.timestamp_bound }]);
+}
+
+#[test]
+fn lost_gap_of_a_region_is_recorded_again_over_the_retained_history() {
+    let mut inventory = create_inventory([
+        create_replica(1, 1, ["", "m"], &[]),
+        create_replica(2, RECOVERY_EPOCH_STEP + 1, ["m", ""], &[]),
+    ]);
+    inventory.collection_point.history_ts = Timestamp(30);
+    let nodes = create_nodes(&[4, 5, 6]);
+    let (state, report) = rebuild_state(None, &inventory, &nodes, &[]).unwrap();
+    let expected = GapSpan { range: KeyRange::new("m", ""), from_ts: Timestamp(30) };
+    assert_eq!(report.gap.unwrap().spans, [expected]);
+    let (state, report) = rebuild_state(Some(&state), &inventory, &nodes, &[]).unwrap();
+    assert_eq!((report.gap, state.directory.gaps.len()), (None, 1));
+}
+
+#[test]
+fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
+    let create_feed = |request_ts, start_ts| FeedUpdate::Create {
+        request_ts,
+        definition: Arc::default(),
+        start_ts,
+        allows_existing: true,
+    };
+    let mut survivor = State { timestamp_bound: Timestamp(100), ..State::default() };
+    let attach = FeedUpdate::Attach { request_ts: Timestamp(70), shard_index: None, start: None };
+    for update in [create_feed(Timestamp(60), Timestamp(60)), attach] {
+        survivor.feeds.apply_update("kept".into(), &update, survivor.get_history());
+    }
+    let feed = survivor.feeds.get_feed("kept").unwrap();
+    let consumer: ConsumerId = identify_consumer(feed, None, Timestamp(70)).unwrap();
+    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    inventory.collection_point.history_ts = Timestamp(30);
+    let (mut state, report) =
+        rebuild_state(Some(&survivor), &inventory, &create_nodes(&[4, 5, 6]), &[]).unwrap();
+    assert_eq!(report.feeds[0].shards[0].acknowledged.timestamp, Timestamp(60));
+
+    let (history, now) = (state.get_history(), state.timestamp_bound);
+    let acknowledge = FeedUpdate::Acknowledge { consumer, position: Timestamp(80).into() };
+    let result = state.feeds.plan_update("kept", &acknowledge, history);
+    assert!(matches!(result, Err(Error::Fenced(_))));
+    let result = state.feeds.plan_update("lost", &create_feed(now, now), history);
+    assert!(matches!(result, Err(Error::InvalidArgument(it)) if it.contains(RECOVERY_FEED_NAME)));
+    assert!(state.feeds.plan_update("lost", &create_feed(now, Timestamp(30)), history).is_ok());
+    let point = CollectionPoint { history_ts: now, first_try_ms: 0 };
+    assert_eq!(state.feeds.limit_collection(point, now).history_ts, Timestamp(30));
+}

@@ -1,0 +1,200 @@
+//! Drives the recovery of the placement service. A run that is interrupted at any step can be
+//! repeated: it starts another generation, and a member of the interrupted one is its survivor.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport};
+use torpor_proto::inventory::Inventory;
+use torpor_proto::operator::OperatorRequest;
+use torpor_proto::placement::{NodeInfo, PlacementRequest};
+use torpor_proto::{Error, NodeId, codec};
+use torpor_tls::Credentials;
+
+use super::survey::{Survey, survey_cluster};
+use super::{PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
+use crate::bootstrap::client::{Endpoint, Endpoints, create_unexpected_error, retry_attempt};
+use crate::clock;
+use crate::data_directory::Membership;
+
+const MAX_CONCURRENT_STORES: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct PlacementRecoveryOptions {
+    /// The client addresses of any stores, and of a surviving member that is not in `members`.
+    pub endpoints: Vec<String>,
+    /// The client addresses of the three processes that become the new members. Each is blank, or
+    /// the survivor.
+    pub members: Vec<String>,
+    /// The stores that are lost too. They are removed.
+    pub lost_stores: Vec<NodeId>,
+    /// An administrator's, if the cluster has TLS.
+    pub credentials: Option<Credentials>,
+    /// The longest time for each step.
+    pub timeout: Duration,
+}
+
+/// A recovery that has changed nothing yet.
+pub struct PlacementRecovery {
+    options: PlacementRecoveryOptions,
+    survey: Survey,
+}
+
+impl PlacementRecovery {
+    /// Fails unless the service lacks its majority, and every store answers or is named as lost.
+    pub async fn prepare(options: PlacementRecoveryOptions) -> Result<Self, Error> {
+        let attempt = async || survey_cluster(&options).await;
+        let survey = retry_attempt(Some(options.timeout), attempt).await?;
+        Ok(Self { options, survey })
+    }
+
+    /// Returns the stores that the recovery removes.
+    pub fn get_lost_stores(&self) -> &[NodeInfo] {
+        &self.survey.nodes.lost_stores
+    }
+
+    /// Returns what a recovery would keep and lose now. It changes nothing.
+    pub async fn plan(&self) -> Result<RebuildReport, Error> {
+        Ok(self.rebuild_state().await?.1)
+    }
+
+    /// Restarts every store, and returns the new members once they have a leader. `publish_report`
+    /// runs before the decisions that it reports take effect, so an interruption cannot hide one.
+    pub async fn run<E: From<Error>>(
+        self,
+        publish_report: impl FnOnce(RebuildReport) -> Result<(), E>,
+    ) -> Result<[NodeInfo; 3], E> {
+        self.query_stores(async |store| self.fence_store(store).await).await?;
+        let (records, report) = self.rebuild_state().await?;
+        publish_report(report)?;
+        self.install_log(codec::encode(&records).into()).await?;
+        self.wait_for_leader().await?;
+        Ok(self.survey.nodes.members.map(|(_, info)| info))
+    }
+
+    /// Returns once the store has restarted. Its replicas then stay as they are.
+    async fn fence_store(&self, store: &Endpoint) -> Result<(), Error> {
+        let topology = &self.survey.topology;
+        self.send_request(store, RecoveryRequest::Fence(topology.clone())).await?;
+        let check_restart = async || {
+            let report = store.describe_for_recovery().await?;
+            let generation = report.topology.map(|topology| topology.get_generation());
+            if report.is_serving || generation != Some(topology.get_generation()) {
+                let address = &store.address;
+                return Err(Error::Unavailable(format!("the store at {address} is restarting")));
+            }
+            Ok(())
+        };
+        retry_attempt(Some(self.options.timeout), check_restart).await
+    }
+
+    async fn rebuild_state(&self) -> Result<(Vec<Vec<u8>>, RebuildReport), Error> {
+        let mut images = Vec::new();
+        for address in &self.survey.survivor_addresses {
+            images.push(self.fetch_export(&self.connect(address)?).await?);
+        }
+        let mut inventory = Inventory::default();
+        for part in self.query_stores(async |store| self.fetch_export(store).await).await? {
+            inventory.merge(part);
+        }
+        let unix_ms = clock::get_unix_ms().saturating_add_signed(self.survey.clock_offset_ms);
+        let rebuild = Rebuild::new(&images, &inventory, &self.survey.nodes, unix_ms)?;
+
+        let (txns, from_ts, to_ts) = rebuild.get_commit_search();
+        let request = RecoveryRequest::FindCommits { txns, from_ts, to_ts };
+        let find_commits =
+            async |store: &Endpoint| match self.send_request(store, request.clone()).await? {
+                RecoveryResponse::Commits(commits) => Ok(commits),
+                _ => Err(create_unexpected_error()),
+            };
+        let commits = self.query_stores(find_commits).await?;
+        Ok(rebuild.finish(&BTreeMap::from_iter(commits.into_iter().flatten())))
+    }
+
+    /// A survivor adopts first, since the other two would end its process as soon as they serve.
+    async fn install_log(&self, log: Bytes) -> Result<(), Error> {
+        let Survey { nodes, topology, survivor_addresses, .. } = &self.survey;
+        let founders = std::array::from_fn(|index| NodeInfo {
+            id: MEMBER_IDS[index],
+            ..nodes.members[index].1.clone()
+        });
+        let mut members = nodes.members.each_ref();
+        members.sort_by_key(|(_, info)| !survivor_addresses.contains(&info.addresses.client));
+        for (_, info) in members {
+            let member = self.connect(&info.addresses.client)?;
+            for offset in (0..log.len()).step_by(PAGE_BYTES) {
+                let bytes = log.slice(offset..log.len().min(offset + PAGE_BYTES));
+                self.send_request(&member, RecoveryRequest::Stage { offset, bytes }).await?;
+            }
+        }
+        let checksum = crc32fast::hash(&log);
+        for (token, info) in members {
+            let successor = Box::new(Successor {
+                token: *token,
+                membership: Membership { cluster: topology.cluster, node: info.id },
+                founders: founders.clone(),
+                topology: topology.clone(),
+            });
+            let member = self.connect(&info.addresses.client)?;
+            self.send_request(&member, RecoveryRequest::Adopt { successor, checksum }).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_leader(&self) -> Result<(), Error> {
+        let members = Endpoints::parse(&self.options.members, self.options.credentials.clone())
+            .map_err(|error| Error::InvalidArgument(error.to_string()))?;
+        let request = PlacementRequest::Operate(OperatorRequest::ListNodes);
+        let cluster = self.survey.topology.cluster;
+        let attempt = async || members.call_placement(cluster, request.clone()).await;
+        retry_attempt(Some(self.options.timeout), attempt).await.map(drop)
+    }
+
+    async fn fetch_export<T: DeserializeOwned>(&self, node: &Endpoint) -> Result<T, Error> {
+        let mut export = Vec::new();
+        loop {
+            let request = RecoveryRequest::Export { offset: export.len() };
+            match self.send_request(node, request).await? {
+                RecoveryResponse::Page { bytes, .. } if !bytes.is_empty() => export.extend(bytes),
+                RecoveryResponse::Page { checksum, .. } if checksum == crc32fast::hash(&export) => {
+                    return codec::decode(&export).map_err(|_| create_unexpected_error());
+                }
+                _ => {
+                    return Err(Error::Unavailable(format!(
+                        "the state of the node at {} has changed; repeat the recovery",
+                        node.address
+                    )));
+                }
+            }
+        }
+    }
+
+    async fn query_stores<T>(
+        &self,
+        query: impl AsyncFn(&Endpoint) -> Result<T, Error>,
+    ) -> Result<Vec<T>, Error> {
+        stream::iter(&self.survey.nodes.stores)
+            .map(async |(_, info)| query(&self.connect(&info.addresses.client)?).await)
+            .buffered(MAX_CONCURRENT_STORES)
+            .try_collect()
+            .await
+    }
+
+    async fn send_request(
+        &self,
+        node: &Endpoint,
+        request: RecoveryRequest,
+    ) -> Result<RecoveryResponse, Error> {
+        let timeout = self.options.timeout;
+        retry_attempt(Some(timeout), async || node.call_recovery(request.clone(), timeout).await)
+            .await
+    }
+
+    fn connect(&self, address: &str) -> Result<Endpoint, Error> {
+        Endpoint::parse(address, self.options.credentials.clone())
+            .map_err(|error| Error::InvalidArgument(error.to_string()))
+    }
+}

@@ -1,0 +1,85 @@
+//! The recovery of a placement service that has lost its majority permanently.
+//!
+//! It founds a new group, with the node IDs of the next generation, from a state that is rebuilt
+//! from the stores and any surviving member. Like `init`, it runs over the client addresses.
+
+mod driver;
+mod service;
+mod survey;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
+use torpor_proto::{Timestamp, TxnId};
+
+pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
+pub use self::service::{CoreExport, RecoveryState, handle_request};
+use crate::data_directory::Membership;
+
+/// The size of one part of an export or of a staged log.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// Every request is idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryRequest {
+    /// Any node answers it, in any phase. Gives `Report`.
+    Describe,
+    /// Makes a store restart with this topology. It then accepts nothing from the previous members,
+    /// and changes no replica until a new member answers. Gives `Done`.
+    Fence(Topology),
+    /// Gives a `Page` of a store's encoded inventory, or of a member's image. Offset 0 takes a new one.
+    Export { offset: usize },
+    /// Searches a store's versions in `(from_ts, to_ts]`. Gives `Commits`.
+    FindCommits { txns: BTreeSet<TxnId>, from_ts: Timestamp, to_ts: Timestamp },
+    /// Replaces the encoded log records in a placement process from `offset` on. Gives `Done`.
+    Stage { offset: usize, bytes: Bytes },
+    /// Makes a placement process restart as `successor`, with the staged records. Gives `Done`.
+    Adopt { successor: Box<Successor>, checksum: u32 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RecoveryResponse {
+    Report(Box<NodeReport>),
+    /// `bytes` is empty at the end. `checksum` covers all pages.
+    Page {
+        bytes: Bytes,
+        checksum: u32,
+    },
+    Commits(Vec<(TxnId, Timestamp)>),
+    Done,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    role: NodeRole,
+    zone: String,
+    addresses: NodeAddresses,
+    token: u64,
+    unix_ms: u64,
+    membership: Option<Membership>,
+    /// `None` until the node has replayed its log.
+    topology: Option<Topology>,
+    is_serving: bool,
+    /// The node is a store that has received a timestamp within its leader timeout.
+    has_timestamps: bool,
+}
+
+/// What a store keeps from its latest `Fence`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub topology: Topology,
+    /// The newest timestamp that the store had received, which a restart would forget.
+    pub newest_ts: Timestamp,
+}
+
+/// The identity of one member of the new group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    /// Random, so it also tells two concurrent recoveries apart.
+    pub token: u64,
+    pub membership: Membership,
+    pub founders: [NodeInfo; 3],
+    pub topology: Topology,
+}

@@ -1,0 +1,180 @@
+//! Finds the nodes that a recovery of the placement service involves, and checks that it is needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use torpor_placement::RecoveredNodes;
+use torpor_proto::disaster::GENERATION_NODE_IDS;
+use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
+use torpor_proto::{Error, NodeId};
+
+use super::{NodeReport, PlacementRecoveryOptions};
+use crate::bootstrap::client::Endpoint;
+
+/// The answer of each address that was tried.
+type Reports = BTreeMap<String, Result<NodeReport, Error>>;
+
+pub struct Survey {
+    pub nodes: RecoveredNodes,
+    /// Lists the stores and the new members.
+    pub topology: Topology,
+    /// The client addresses of the members that serve, of any generation.
+    pub survivor_addresses: BTreeSet<String>,
+    /// How far the median of the nodes' clocks is ahead of this process's clock.
+    pub clock_offset_ms: i64,
+}
+
+/// An error is retryable if it can end by itself, as when a node is starting.
+pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey, Error> {
+    let (reports, known, clock_offset_ms) = discover_nodes(options).await?;
+    let answers = reports.values().flatten();
+    let survivors = Vec::from_iter(
+        answers.clone().filter(|it| it.role == NodeRole::Placement && it.membership.is_some()),
+    );
+    if let Some(NodeReport { addresses, .. }) = survivors.iter().find(|it| !it.is_serving) {
+        let message = format!("the placement member at {} is starting", addresses.client);
+        return Err(Error::Unavailable(message));
+    }
+    let members = Vec::from_iter(known.list_nodes(NodeRole::Placement));
+    let running_count = members.iter().filter(|it| find_report(&reports, it.id).is_some()).count();
+    if 2 * running_count > members.len() {
+        return Err(Error::InvalidArgument(format!(
+            "{running_count} of {} placement members are running, so the service has its majority; \
+             to replace a member, start a new one with --replaces",
+            members.len()
+        )));
+    }
+    if let Some(NodeReport { addresses, .. }) = answers.clone().find(|it| it.has_timestamps) {
+        return Err(Error::Unavailable(format!(
+            "the store at {} still gets timestamps, so the placement service has a majority",
+            addresses.client
+        )));
+    }
+
+    let (stores, lost_stores) = divide_stores(&reports, &known, &options.lost_stores)?;
+    let members = plan_members(&reports, &options.members, known.get_generation() + 1)?;
+    let infos = stores.iter().chain(&members).map(|(_, info)| info.clone()).collect();
+    Ok(Survey {
+        topology: Topology { nodes: infos, ..known },
+        nodes: RecoveredNodes { members, stores, lost_stores },
+        survivor_addresses: survivors.iter().map(|it| it.addresses.client.clone()).collect(),
+        clock_offset_ms,
+    })
+}
+
+/// Asks the given addresses, and then every node that an answer names. Also returns the merged
+/// topology and the clock offset.
+async fn discover_nodes(
+    options: &PlacementRecoveryOptions,
+) -> Result<(Reports, Topology, i64), Error> {
+    let mut addresses =
+        BTreeSet::from_iter(options.endpoints.iter().chain(&options.members).cloned());
+    let (mut reports, mut known, mut clock_offsets) =
+        (Reports::new(), None::<Topology>, Vec::new());
+    while !addresses.is_empty() {
+        let calls = std::mem::take(&mut addresses).into_iter().map(async |address| {
+            let endpoint = Endpoint::parse(&address, options.credentials.clone())
+                .map_err(|error| Error::InvalidArgument(error.to_string()));
+            let report = async { endpoint?.describe_for_recovery().await }.await;
+            (address, report, crate::clock::get_unix_ms())
+        });
+        for (address, report, unix_ms) in join_all(calls).await {
+            clock_offsets.extend(report.iter().map(|it| it.unix_ms as i64 - unix_ms as i64));
+            if let Ok(NodeReport { topology: Some(topology), .. }) = &report {
+                let merged = known.get_or_insert_with(|| topology.clone());
+                if merged.cluster != topology.cluster {
+                    return Err(Error::InvalidArgument(format!(
+                        "the node at {address} belongs to cluster {}, and another to cluster {}",
+                        topology.cluster, merged.cluster
+                    )));
+                }
+                *merged = merged.merge(topology);
+                addresses.extend(topology.nodes.iter().map(|it| it.addresses.client.clone()));
+            }
+            reports.insert(address, report);
+        }
+        addresses.retain(|address| !reports.contains_key(address));
+    }
+    let Some(known) = known else {
+        return Err(reports.into_values().find_map(Result::err).unwrap_or_else(|| {
+            Error::Unavailable("no node at --endpoints belongs to a cluster; name a store".into())
+        }));
+    };
+    clock_offsets.sort_unstable();
+    Ok((reports, known, clock_offsets[clock_offsets.len() / 2]))
+}
+
+/// Returns the report of `node`, if that has replayed its log.
+fn find_report(reports: &Reports, node: NodeId) -> Option<&NodeReport> {
+    let mut started = reports.values().flatten().filter(|report| report.topology.is_some());
+    started.find(|report| report.membership.is_some_and(|membership| membership.node == node))
+}
+
+fn create_info(id: NodeId, report: &NodeReport) -> NodeInfo {
+    let (zone, addresses) = (report.zone.clone(), report.addresses.clone());
+    NodeInfo { id, role: report.role, zone, addresses }
+}
+
+type DividedStores = (Vec<(u64, NodeInfo)>, Vec<NodeInfo>);
+
+/// Returns the running stores and the lost ones. A store that is neither could hold the only record
+/// of a commit, or the newest descriptor of a region.
+fn divide_stores(
+    reports: &Reports,
+    known: &Topology,
+    lost: &[NodeId],
+) -> Result<DividedStores, Error> {
+    for id in lost {
+        // An interrupted recovery has already removed the store.
+        let is_store =
+            known.find_node(*id).map_or(known.is_removed(*id), |info| info.role == NodeRole::Store);
+        if !is_store {
+            return Err(Error::InvalidArgument(format!("the cluster has no store with ID {id}")));
+        }
+    }
+    let (mut stores, mut lost_stores) = (Vec::new(), Vec::new());
+    for info in known.list_nodes(NodeRole::Store) {
+        let NodeInfo { id, addresses, .. } = info;
+        match (find_report(reports, *id), lost.contains(id)) {
+            (Some(report), false) => stores.push((report.token, create_info(*id, report))),
+            (None, true) => lost_stores.push(info.clone()),
+            (Some(_), true) => {
+                return Err(Error::InvalidArgument(format!(
+                    "store {id} is running; omit it from --lost"
+                )));
+            }
+            (None, false) => {
+                return Err(Error::Unavailable(format!(
+                    "store {id} does not answer at {}; start it, or name it in --lost",
+                    addresses.client
+                )));
+            }
+        }
+    }
+    Ok((stores, lost_stores))
+}
+
+fn plan_members(
+    reports: &Reports,
+    addresses: &[String],
+    generation: u32,
+) -> Result<[(u64, NodeInfo); 3], Error> {
+    let last_id = (generation.checked_mul(GENERATION_NODE_IDS))
+        .ok_or_else(|| Error::InvalidArgument("the cluster has no node IDs left".into()))?;
+    let mut members = Vec::new();
+    for (id, address) in (last_id + 1..).zip(addresses) {
+        let report = reports[address].as_ref().map_err(Error::clone)?;
+        if report.role != NodeRole::Placement {
+            return Err(Error::InvalidArgument(format!("{address} is not a placement process")));
+        }
+        members.push((rand::random(), create_info(NodeId(id), report)));
+    }
+    let zones = BTreeSet::from_iter(members.iter().map(|(_, info)| info.zone.clone()));
+    members.try_into().ok().filter(|_| zones.len() == 3).ok_or_else(|| {
+        Error::InvalidArgument(format!(
+            "--placement has {} addresses in the zones {zones:?}; give the --listen addresses of 3 \
+             placement processes, each with its own --zone",
+            addresses.len()
+        ))
+    })
+}

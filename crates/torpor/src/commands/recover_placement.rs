@@ -1,0 +1,125 @@
+//! `torpor recover --placement`: a placement service that has lost its majority permanently.
+
+use anyhow::Result;
+use torpor_proto::NodeId;
+use torpor_proto::named_feed::{NamedFeed, RECOVERY_FEED_NAME};
+use torpor_proto::placement::NodeInfo;
+use torpor_server::{InDoubtTxn, PlacementRecovery, PlacementRecoveryOptions, RebuildReport};
+
+use super::feed::format_gap;
+use crate::client_args::ClientArgs;
+use crate::format::{JsonObject, describe_range, describe_timestamp};
+use crate::output::{print_json, print_line};
+
+pub async fn run(
+    members: Vec<String>,
+    lost_stores: Vec<NodeId>,
+    is_confirmed: bool,
+    client: &ClientArgs,
+) -> Result<()> {
+    let config = client.build_config();
+    let recovery = PlacementRecovery::prepare(PlacementRecoveryOptions {
+        endpoints: config.endpoints,
+        members,
+        lost_stores,
+        credentials: config.credentials,
+        timeout: config.timeout,
+    })
+    .await?;
+    let (printer, lost_stores) =
+        (Printer { is_json: client.json }, recovery.get_lost_stores().to_vec());
+    // The plan also refuses, before any change, a cluster that cannot be recovered.
+    let plan = recovery.plan().await?;
+    if !is_confirmed {
+        printer.print_report(&plan, &lost_stores)?;
+        return printer
+            .print_text("Nothing has changed. Pass --yes to restart the stores and recover.");
+    }
+    let members = recovery.run(|report| printer.print_outcome(report, &lost_stores)).await?;
+    let member_ids = members.map(|member| member.id.0);
+    printer.print_record(
+        JsonObject::default().add("type", "members").add("ids", member_ids.to_vec()),
+        format!(
+            "The placement service has the new members {member_ids:?}. The feed \
+             {RECOVERY_FEED_NAME} holds the history for 7 days: drop it once the settings and the \
+             named feeds are as they should be."
+        ),
+    )
+}
+
+struct Printer {
+    is_json: bool,
+}
+
+impl Printer {
+    fn print_text(&self, text: &str) -> Result<()> {
+        if self.is_json { Ok(()) } else { print_line(text) }
+    }
+
+    fn print_record(&self, object: JsonObject, text: String) -> Result<()> {
+        if self.is_json { print_json(&object) } else { print_line(text) }
+    }
+
+    fn print_outcome(&self, report: RebuildReport, lost_stores: &[NodeInfo]) -> Result<()> {
+        self.print_report(&report, lost_stores)?;
+        let Some(gap) = report.gap else { return Ok(()) };
+        let (span_count, gap_ts) = (gap.spans.len(), gap.to_ts);
+        let text = format!("Feeds over {span_count} spans stop until --accept-gap {gap_ts}.");
+        self.print_record(format_gap(gap.into()), text)
+    }
+
+    fn print_report(&self, report: &RebuildReport, lost_stores: &[NodeInfo]) -> Result<()> {
+        let RebuildReport { survivor_ts, region_count, history_ts, .. } = *report;
+        let object = (JsonObject::default().add("type", "placement"))
+            .add("survivor_ts", survivor_ts.map(|ts| ts.to_string()))
+            .add("regions", region_count)
+            .add_timestamp("history_ts", history_ts.0);
+        let loss = match survivor_ts {
+            Some(ts) => format!(
+                "A member survives. Changes to settings, drains and named feeds after {} are lost.",
+                describe_timestamp(ts.0)
+            ),
+            None => "No member survives. All settings, drains and named feeds are lost.".into(),
+        };
+        let history_start = describe_timestamp(history_ts.0);
+        let kept =
+            format!("The {region_count} regions keep their history from {history_start} on.");
+        self.print_record(object, format!("{loss}\n{kept}"))?;
+        for NodeInfo { id, .. } in lost_stores {
+            self.print_record(
+                JsonObject::default().add("type", "lost_store").add("id", id.0),
+                format!("Store {id}: is removed. Run `torpor recover --lost` afterwards."),
+            )?;
+        }
+        report.feeds.iter().try_for_each(|feed| self.print_feed(feed))?;
+        report.txns.iter().try_for_each(|txn| self.print_txn(txn))
+    }
+
+    fn print_feed(&self, feed: &NamedFeed) -> Result<()> {
+        for (index, shard) in feed.shards.iter().enumerate() {
+            let (name, acknowledged_ts) = (&feed.name, shard.acknowledged.timestamp.0);
+            let object = JsonObject::default().add("type", "feed").add("name", name.as_str());
+            self.print_record(
+                object.add("shard", index).add_timestamp("acknowledged_ts", acknowledged_ts),
+                format!(
+                    "Feed {name}, shard {index}: acknowledgements after {} are lost.",
+                    describe_timestamp(acknowledged_ts)
+                ),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn print_txn(&self, InDoubtTxn { id, ranges, commit_ts }: &InDoubtTxn) -> Result<()> {
+        let ranges = ranges.iter().map(|range| Some(range.clone().into()));
+        let object = (JsonObject::default().add("type", "txn").add("id", id.to_string()))
+            .add("commit_ts", commit_ts.map(|ts| ts.to_string()))
+            .add_list("spans", ranges.clone().map(|range| JsonObject::default().add_range(range)));
+        let outcome = match commit_ts {
+            Some(ts) => format!("is completed, since a part of it has committed at {ts}"),
+            None => "is rolled back, although it may have been acknowledged".into(),
+        };
+        let keys = Vec::from_iter(ranges.map(describe_range)).join(", ");
+        self.print_record(object, format!("Transaction {id}, {keys}: {outcome}."))
+    }
+}
