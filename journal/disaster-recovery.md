@@ -37,7 +37,52 @@ older checkpoint stops at the gap again.
 - A removed store learns of its removal only after it has started. Two of them could be a majority meanwhile, so
   after a recovery the placement service ignores removed stores.
 
+## The placement service
+
+Two lost placement disks meant restoring the whole cluster, although the stores held all the data. Again the options
+were compared by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Force the survivor into a group of one, as etcd's `--force-new-cluster` does | It trusts a state that can be hours old: timestamps and IDs would repeat. The case without a survivor needs a second mechanism |
+| A new cluster ID, to fence the old members | Every feed checkpoint and incremental backup would be refused |
+| **One rebuild from the stores, on top of the survivor's state or an empty one, under new node IDs** | One path for both cases. A repeated run is just another recovery, so no step needs a rollback |
+
+**Reading the stores.** A running store's locks and logs keep changing, and a restarted one does not serve without a
+member. The command therefore restarts each store with a topology whose members do not exist yet. The store replays its log
+and then waits for its witnesses, as it always did, and is read in that state. That needed no new phase and no step that
+releases it. Only the plan reads running workers.
+
+**Lost decisions.**
+
+| Option | Verdict |
+| --- | --- |
+| Abort every lock | Deterministic, but leaves half of each transaction that was being resolved |
+| Commit if every part is locked | A lock does not list the other parts, and the decision may have been an abort |
+| Apply the survivor's whole log, as for a region | A deposed leader's last entries can hold a commit that its successor aborted: a partial transaction, unreported |
+| **Commit if any region has, by its log or its change index; otherwise expire** | Atomic. It loses a transaction that was acknowledged but resolved nowhere, and reports it |
+
+In the first run of the short `disasters` scenario, with 32 writers, two recoveries found 48 transactions in doubt. They
+completed 5, each of which the first option would have torn, and rolled back 43. Of 7,356 acknowledged transactions, 6 writes were
+lost, all in the gaps.
+
+**How a feed learns of this gap.** No epoch changes, so the rule above does not apply. Raising the epochs of the
+regions with locks needs a new log entry, and asking after every lost subscription makes each failover depend on the
+placement leader. Stores mark their frames with the generation instead, which any topology shows.
+
+**Found on the way.**
+
+- The default retention of one hour would have collected, within 3 s, the history of every lost feed. A named feed
+  now holds it.
+- `feed create --if-not-exists` would have recreated a lost feed at the present, and skipped its changes silently.
+- A stale survivor can name a consumer that was fenced since, so all consumers are fenced.
+- The test that resumes two paused old members timed out in one of its first two runs. The likely cause, from
+  reading the code: a member sends heartbeats only to stores that it has heard recently, so no store told it of its
+  removal. A member that hears no store now greets a few.
+- A wrong guess: a get needs no timestamp, so a test expected it to work during the outage. It does only if the
+  survivor has the route.
+
 ## Not built
 
-Recreating a region without a survivor, recovering a survivor that is in a merge or has missed a split, and
-recovering the placement service. Each needs a restore.
+Recreating a region without a survivor, and recovering a survivor that is in a merge or has missed a split. Each needs
+a restore. The placement service's recovery was run with at most 16 regions.
