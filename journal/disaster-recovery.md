@@ -79,6 +79,9 @@ placement leader. Stores mark their frames with the generation instead, which an
 - The test that resumes two paused old members timed out in one of its first two runs. The likely cause, from
   reading the code: a member sends heartbeats only to stores that it has heard recently, so no store told it of its
   removal. A member that hears no store now greets a few.
+- The scheduler kept its view of the stores in a vector indexed by node ID. The short tests passed with a million
+  entries. After the long scenario's repeated recoveries it had 11 million, and the service lost each leader about 350 ms after
+  its election. The view is now a map.
 - A wrong guess: a get needs no timestamp, so a test expected it to work during the outage. It does only if the
   survivor has the route.
 

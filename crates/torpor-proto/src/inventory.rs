@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::CollectionPoint;
 use crate::raft::LogPosition;
 use crate::region::RegionDescriptor;
+use crate::span_points::SpanPoints;
 use crate::txn::AttemptId;
 use crate::{KeyRange, RegionId, Timestamp, TxnId};
 
@@ -18,6 +19,7 @@ pub struct Inventory {
     /// The highest ID of a region that the store holds or has held.
     pub last_region_id: RegionId,
     pub collection_point: CollectionPoint,
+    pub span_points: SpanPoints,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,5 +48,6 @@ impl Inventory {
         self.newest_ts = self.newest_ts.max(other.newest_ts);
         self.last_region_id = self.last_region_id.max(other.last_region_id);
         self.collection_point = self.collection_point.merge(other.collection_point);
+        self.span_points = self.span_points.merge(&other.span_points);
     }
 }

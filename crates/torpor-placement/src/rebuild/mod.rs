@@ -62,7 +62,7 @@ pub struct RebuildReport {
     pub txns: Vec<InDoubtTxn>,
     pub gap: Option<Gap>,
     pub region_count: u64,
-    /// The history above this timestamp is retained.
+    /// The history that the stores still have above this timestamp is held.
     pub history_ts: Timestamp,
 }
 
@@ -95,6 +95,7 @@ impl Rebuild {
         state.directory.adopt_nodes(nodes);
         state.store_collection_point =
             state.store_collection_point.merge(inventory.collection_point);
+        state.span_points = state.span_points.merge(&inventory.span_points);
 
         let newest_ts = state.timestamp_bound.max(inventory.newest_ts);
         let end_ts =

@@ -165,7 +165,7 @@ fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
     let mut survivor = State { timestamp_bound: Timestamp(100), ..State::default() };
     let attach = FeedUpdate::Attach { request_ts: Timestamp(70), shard_index: None, start: None };
     for update in [create_feed(Timestamp(60), Timestamp(60)), attach] {
-        survivor.feeds.apply_update("kept".into(), &update, survivor.get_history());
+        survivor.feeds.apply_update("kept".into(), &update, &survivor.get_history());
     }
     let feed = survivor.feeds.get_feed("kept").unwrap();
     let consumer: ConsumerId = identify_consumer(feed, None, Timestamp(70)).unwrap();
@@ -175,7 +175,7 @@ fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
         rebuild_state(Some(&survivor), &inventory, &create_nodes(&[4, 5, 6]), &[]).unwrap();
     assert_eq!(report.feeds[0].shards[0].acknowledged.timestamp, Timestamp(60));
 
-    let (history, now) = (state.get_history(), state.timestamp_bound);
+    let (history, now) = (&state.get_history(), state.timestamp_bound);
     let acknowledge = FeedUpdate::Acknowledge { consumer, position: Timestamp(80).into() };
     let result = state.feeds.plan_update("kept", &acknowledge, history);
     assert!(matches!(result, Err(Error::Fenced(_))));

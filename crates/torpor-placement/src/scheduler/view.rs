@@ -50,7 +50,10 @@ pub(super) struct View {
     /// The stores of each zone, in ascending order.
     pub zones: Vec<Vec<NodeId>>,
     /// By node ID.
-    stores: Vec<StoreView>,
+    /// Node IDs are sparse after a recovery of the placement service.
+    stores: FxHashMap<NodeId, StoreView>,
+    /// Stands for an ID that is not a store's.
+    empty_store: StoreView,
     copysets: Vec<(Copyset, CopysetTotals)>,
     copyset_indexes: FxHashMap<Copyset, usize>,
 }
@@ -81,7 +84,6 @@ impl View {
     /// Ignores the operations in progress and the write load.
     pub fn from_directory(directory: &Directory, conditions: &StoreConditions) -> Self {
         let mut view = Self::default();
-        view.stores.resize(directory.get_last_node_id().0 as usize + 1, StoreView::default());
         let mut zone_indexes = FxHashMap::default();
         for store in directory.list_stores() {
             let zone_index = *zone_indexes.entry(&store.info.zone).or_insert_with(|| {
@@ -100,7 +102,7 @@ impl View {
     }
 
     pub fn get_store(&self, store: NodeId) -> &StoreView {
-        &self.stores[store.0 as usize]
+        self.stores.get(&store).unwrap_or(&self.empty_store)
     }
 
     /// Lists the stores in the zone of `store`, itself included.
@@ -212,6 +214,6 @@ impl View {
     }
 
     fn get_store_mut(&mut self, store: NodeId) -> &mut StoreView {
-        &mut self.stores[store.0 as usize]
+        self.stores.entry(store).or_default()
     }
 }

@@ -82,8 +82,9 @@ impl Printer {
             None => "No member survives. All settings, drains and named feeds are lost.".into(),
         };
         let history_start = describe_timestamp(history_ts.0);
-        let kept =
-            format!("The {region_count} regions keep their history from {history_start} on.");
+        let kept = format!(
+            "The {region_count} regions keep the history that they have after {history_start}."
+        );
         self.print_record(object, format!("{loss}\n{kept}"))?;
         for NodeInfo { id, .. } in lost_stores {
             self.print_record(

@@ -77,9 +77,12 @@ async fn stale_survivor_keeps_its_feeds_and_the_stores_supply_the_rest() {
     assert!(next_ts > last_ts);
     assert_eq!(list_feed_keys(&cluster, next_ts).await, ["c1", "c2"]);
     assert_eq!(cluster.run_json_object("settings").await["balancing"], false);
-    assert_eq!(cluster.run_json_object("region c0").await["id"], region["id"]);
+    assert_eq!(
+        cluster.run_json_object("region c0").await["region"],
+        region["region"].as_u64().unwrap()
+    );
     cluster.run("split d0").await.assert_success();
-    assert!(cluster.run_json_object("region d0").await["id"].as_u64().unwrap() > 1 << 32);
+    assert!(cluster.run_json_object("region d0").await["region"].as_u64().unwrap() > 1 << 32);
     assert_eq!(cluster.add_store("zone-b").await, 1_000_004);
 
     // The new group replaces a member, and restarts, as any other does.

@@ -108,6 +108,7 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     };
     let engine = state.engine.get().expect("a store with replicas has an engine");
     inventory.collection_point = engine.get_collection_point();
+    inventory.span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
     inventory.newest_ts = inventory.newest_ts.max(get_newest_timestamp(process));
     Ok(codec::encode(&inventory))
 }
