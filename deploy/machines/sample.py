@@ -25,7 +25,8 @@ METRICS = """
     timestamp_requests_total reads_total commits_total snapshot_bytes_total replicas leaders
     awake_replicas placement_leader regions_under_replicated
 """.split()
-MACHINE_COLUMNS = "time busy_ticks total_ticks sent_bytes sent_packets round_trip_ms".split()
+TRAFFIC_COUNTERS = ["tx_bytes", "tx_packets", "rx_bytes", "rx_packets"]
+MACHINE_COLUMNS = ["time", "busy_ticks", "total_ticks", *TRAFFIC_COUNTERS, "round_trip_ms"]
 
 
 def find_interface(address: str) -> str:
@@ -47,9 +48,9 @@ def read_cpu_ticks() -> list[int]:
     return [sum(ticks) - ticks[3] - ticks[4], sum(ticks)]
 
 
-def read_sent_traffic(interface: str) -> list[int]:
+def read_traffic(interface: str) -> list[int]:
     directory = Path("/sys/class/net", interface, "statistics")
-    return [int((directory / name).read_text()) for name in ("tx_bytes", "tx_packets")]
+    return [int((directory / name).read_text()) for name in TRAFFIC_COUNTERS]
 
 
 def measure_round_trip_ms(peer_address: str) -> str:
@@ -79,7 +80,7 @@ def main() -> None:
     interface, peer_address = find_interface(sys.argv[1]), socket.gethostbyname(sys.argv[2])
     print(*MACHINE_COLUMNS, *METRICS, sep=",")
     while True:
-        machine = [f"{time.time():.2f}", *read_cpu_ticks(), *read_sent_traffic(interface)]
+        machine = [f"{time.time():.2f}", *read_cpu_ticks(), *read_traffic(interface)]
         print(*machine, measure_round_trip_ms(peer_address), *read_metrics(), sep=",", flush=True)
         # Each machine keeps the phase of its start, so the machines do not sample in step.
         time.sleep(1)

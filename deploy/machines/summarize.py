@@ -43,7 +43,7 @@ def compute_figures(columns: dict[str, list[tuple[float, float]]]) -> dict[str, 
             continue
         if name == "round_trip_ms":
             figures["round_trip_median_ms"] = statistics.median(values)
-        elif name.endswith(("_total", "_ticks")) or name.startswith("sent_"):
+        elif name.endswith(("_total", "_ticks")) or name.startswith(("tx_", "rx_")):
             figures[name.removesuffix("_total") + "/s"] = compute_rate(samples)
         else:
             figures[name + "_max"] = max(values)

@@ -16,7 +16,10 @@ use crate::process::Process;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// A failed dial or an unknown peer causes a refresh at once, so this only finds the changes that
 /// have no effect on the store's connections, such as its own removal.
-const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// A reply lists every node. In a large cluster the interval grows with their number, so that the
+/// traffic of an idle store does not.
+const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(200);
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub fn list_nearest_members(topology: &Topology, zone: &str) -> Vec<NodeId> {
@@ -54,7 +57,9 @@ impl Store {
             sleep(MIN_REFRESH_INTERVAL).await;
             if is_registered {
                 let request = self.node.topology.wait_for_refresh_request();
-                let _ = timeout(MAX_REFRESH_INTERVAL, request).await;
+                let node_count = router.get_topology().nodes.len() as u32;
+                let interval = IDLE_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count);
+                let _ = timeout(interval, request).await;
             }
         }
     }
