@@ -27,3 +27,20 @@ machine carried all the traffic through its tunnel, so the latencies are upper b
 
 A first run passed `--ranges 300000` to a cluster of 60,000 regions. Four fifths of the load then fell
 on the last region, and the run says nothing about the cluster, except that it split that region.
+
+## Plan of the run with 300 stores
+
+Three members of 8 cores, 300 stores of 2, 60 load machines of 4 and one of 4 for the recorder: 868 cores, or 14.5
+core-hours a minute. The limit is 23 minutes, 335 core-hours. Every node gets `--memory 4GiB --peer-send-interval 6ms`,
+and every `bench` gets `--partition-feed --ranges 2000000 --seed 500 --preload 200GB`.
+
+| Minutes | Step, through `deploy/machines/run.sh` |
+| --- | --- |
+| 5 | Start the machines |
+| 1 | `sample`, `start`, `init --regions 2000000` |
+| 5 | `bench --threads 1 --timeout 60s --idle 20s --rate 137500 --duration 25s`: the preload, and a quarter of the load |
+| 3 | `bench --reuse-preload --threads 2 --rate 550000 --warm-up 20s --duration 60s` |
+| 5 | The same for 190 s beside `torpor-faults record`, with the five faults about 25 s apart and the zone last |
+| 2 | Kill and remove one store, and time its repair. Run `torpor backup` for 20 s |
+
+Fetch the samples, the ends of the nodes' logs, the reports and the recorder's verdict after each step.
