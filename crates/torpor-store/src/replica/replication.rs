@@ -29,10 +29,17 @@ impl Awake {
 
 impl Replica {
     pub fn handle_raft_message(&mut self, from: Peer, message: RaftMessage, context: &mut Context) {
-        if let RaftBody::PreVoteRequest { last } = message.body
-            && !self.admit_pre_vote(from.replica, last, context)
-        {
-            return;
+        if let RaftBody::PreVoteRequest { last } = message.body {
+            if !self.admit_pre_vote(from.replica, last, context) {
+                return;
+            }
+            // The candidate may not know that the joint configuration has ended. It would then need
+            // this replica's vote, and a demoted replica with a longer log cannot lead instead.
+            if !self.state.descriptor.can_lead(self.id) {
+                context.counters.increment(Counter::RegionMessages);
+                let notice = RegionBody::CommitNotice(self.get_applied());
+                context.send(from.store, self.address_message(from, notice));
+            }
         }
         if self.find_replica(from.replica).is_none() {
             self.wake(context).unknown_peer = Some(from);
