@@ -151,12 +151,14 @@ pub(super) async fn run_load_with_faults(
         for (step_number, targets) in (1..).zip(&plan.steps) {
             let nodes = find_nodes(cluster, targets).await?;
             let (fault_start, end) = (Instant::now(), plan.warm_up + step_duration * step_number);
-            inject_fault(cluster, &nodes, plan, |stage| session.show_stage(stage)).await?;
-            let fault_period = fault_start..Instant::now();
+            let show_stage = |stage: &str| session.show_stage(stage);
+            let fault_period = fault_start..inject_fault(cluster, &nodes, plan, show_stage).await?;
             let deadline = (start_time + end).into();
             let (regions_serve_after, stores_serve_after) = join(
                 timeout_at(deadline, wait_for_regions(session, fault_period.end)),
-                timeout_at(deadline, async { probes?.wait_for_stores(&nodes).await }),
+                timeout_at(deadline, async {
+                    probes?.wait_for_stores(&nodes, fault_period.end).await
+                }),
             )
             .await;
             steps.push(StepReport {
@@ -184,12 +186,13 @@ async fn wait_for_regions(session: &Session<TorporStore>, start_time: Instant) -
     start_time.elapsed()
 }
 
+/// Returns the end of the fault, which for a restart is before the first process starts.
 async fn inject_fault(
     cluster: &mut TemporaryCluster,
     names: &[String],
     plan: &FaultPlan,
     show_stage: impl Fn(&str),
-) -> Result<()> {
+) -> Result<Instant> {
     let (nodes, name_list) = (&mut cluster.nodes, names.join(", "));
     match plan.fault {
         Fault::None => sleep(plan.fault_duration).await,
@@ -199,7 +202,9 @@ async fn inject_fault(
             if plan.fault == Fault::KillAndRestart {
                 sleep(plan.fault_duration).await;
                 show_stage(&format!("Restarting {name_list}"));
+                let end_time = Instant::now();
                 names.iter().try_for_each(|name| nodes.start_node(name))?;
+                return Ok(end_time);
             }
         }
         Fault::Pause => {
@@ -217,7 +222,7 @@ async fn inject_fault(
             cluster.isolate_nodes(&[])?;
         }
     }
-    Ok(())
+    Ok(Instant::now())
 }
 
 /// Returns the names of the nodes that `targets` select.

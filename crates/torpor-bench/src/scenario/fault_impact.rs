@@ -121,9 +121,8 @@ impl ImpactProbes {
         })
     }
 
-    /// Returns the time until each store among `names` has answered a read, if there is any.
-    pub async fn wait_for_stores(&self, names: &[String]) -> Option<Duration> {
-        let start_time = Instant::now();
+    /// Returns the time from `start_time` until each store among `names` has answered a read.
+    pub async fn wait_for_stores(&self, names: &[String], start_time: Instant) -> Option<Duration> {
         let stores = self.failing_stores.iter().filter(|(node, _)| names.contains(&node.name));
         let reads = stores.map(async |(node, key)| {
             let options = ReadOptions { store: Some(NodeId(node.id)), ..ReadOptions::default() };

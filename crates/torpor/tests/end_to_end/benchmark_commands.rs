@@ -117,6 +117,18 @@ async fn failover_scenario_reports_each_step() {
 }
 
 #[tokio::test]
+async fn isolation_scenario_reports_the_unaffected_regions() {
+    let line = "bench scenario failover --fault isolate --probes --rate 200 --warm-up 1s \
+                --fault-duration 2s --recovery 2s";
+    let report = run_scenario(line).await.parse_json_object();
+    assert_eq!(report["violations"], 0);
+    // The consumer hears nothing of the isolated store's regions until they have new leaders.
+    assert!(report["resolved_lag_max_ms"].as_f64() > Some(500.0), "{report}");
+    assert_positive(&report["impact"], &["watched_regions"]);
+    assert_positive(&report["impact"]["fault"]["gets"], &["requests"]);
+}
+
+#[tokio::test]
 async fn operation_scenarios_finish_without_violations() {
     for (line, fields) in [
         ("grow --stores 3 --insert 2MB", &["inserted_bytes", "regions"][..]),
@@ -124,6 +136,7 @@ async fn operation_scenarios_finish_without_violations() {
         ("expand --stores 3 --add 1", &["moved_bytes", "minimum_bytes"]),
         ("restart --pause 0s", &["transactions"]),
         ("overwrite --duration 2s", &["transactions"]),
+        ("cold --preload 1MB --duration 1s --cold-rate 100", &["store_peak_resident_bytes"]),
         ("feed-outage --stores 4 --history 2MB", &["retained_bytes", "move_s"]),
         ("feed-resume --preload 1MB", &["backlog_txns", "live_rate_multiple"]),
     ] {
