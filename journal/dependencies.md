@@ -9,6 +9,7 @@ made before the first line of Torpor. Differences under 30% are noise. None was 
 | Our own log | `raft-engine` 0.4.2: one flipped bit silently dropped 90 of 100 synced batches; 2.4 KB per idle group | 0.4 µs per entry, against 1.6 µs (raft-engine) and 5.7 µs (RocksDB) |
 | RocksDB, WAL off | fjall 3.1 | 10 against 17 µs per put; 15-18 against 36-46 µs per seek; slowest batch 20 against 586 ms |
 | postcard between nodes and on disk | protobuf | Not measured. It needs no second set of types, and the newtypes stay newtypes |
+| `thin-vec` for a region's locks | `Vec` | 8 against 24 bytes in every replica, which [saves a size class](two-million-regions.md#memory) |
 
 ## How `raft-rs` is used
 
