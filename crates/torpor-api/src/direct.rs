@@ -12,7 +12,7 @@ use torpor_proto::{ClusterId, NodeId};
 pub use crate::v1::{Envelope, direct_client, direct_server};
 
 /// Changes whenever the encoding of a request or a reply changes incompatibly.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// A sender adds no further entry to a payload of this size.
 pub const TARGET_BATCH_BYTES: usize = 1 << 20;

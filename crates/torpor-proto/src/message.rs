@@ -106,6 +106,10 @@ pub enum RegionBody {
     Unfreeze {
         epoch: Epoch,
     },
+    /// The entry that ends `epoch` is committed, and the receiver's log holds it.
+    ChangeNotice {
+        epoch: Epoch,
+    },
 }
 
 /// Asks for the data in `range` above `since`, from `cursor` on. An empty cursor starts.

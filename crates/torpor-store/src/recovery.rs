@@ -218,7 +218,7 @@ impl Recovery {
         if self
             .tombstones
             .get(&region)
-            .is_some_and(|it| !it.admits(snapshot.replica, snapshot.applied))
+            .is_some_and(|it| !it.admits(snapshot.replica, snapshot.applied, &snapshot.state))
         {
             return;
         }
@@ -238,7 +238,8 @@ impl Recovery {
     }
 
     fn replay_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
-        let is_newer = |record: &RegionRecord| tombstone.admits(record.replica, record.applied);
+        let is_newer =
+            |record: &RegionRecord| tombstone.admits(record.replica, record.applied, &record.state);
         if self.records.get(&region).is_some_and(|record| is_newer(record)) {
             return;
         }

@@ -13,7 +13,6 @@ mod snapshot;
 mod vacancy;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
-use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
 use torpor_proto::{KeyRange, RegionId, Timestamp};
 use torpor_raft::DurableState;
@@ -181,17 +180,10 @@ impl Worker {
         self.tombstones.insert(region, tombstone);
     }
 
-    /// Drops a replica that is still a member. A later offer creates it again, at or after
-    /// `committed` and the end of its log.
-    fn discard_replica(&mut self, region: RegionId, committed: Option<LogPosition>) {
-        let Some(replica) = self.replicas.get_mut(&region) else { return };
-        let last = replica.wake(&mut self.context).group.get_last_position();
-        let floor = std::cmp::max_by_key(last, committed.unwrap_or(last), |it| (it.term, it.index));
-        let (replica, hard_state) = (replica.id, replica.get_hard_state());
-        let is_floor_committed = Some(floor) == committed;
+    /// Drops a replica that is still a member. A later offer creates it again.
+    fn discard_replica(&mut self, region: RegionId, tombstone: Tombstone) {
         self.context.counters.increment(Counter::ReplicasDiscarded);
         self.context.vacancy_request.is_needed = true;
-        let tombstone = Tombstone::Discarded { replica, hard_state, floor, is_floor_committed };
         self.replace_with_tombstone(region, tombstone);
     }
 

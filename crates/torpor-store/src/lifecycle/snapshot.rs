@@ -49,6 +49,21 @@ pub(crate) struct Offer {
 }
 
 impl Offer {
+    /// The source may hold what `tombstone` requires, and not know that it is committed. It cannot find
+    /// that out by an election, which needs the recipient's vote.
+    fn explain_refusal(&self, tombstone: &Tombstone) -> Option<RegionBody> {
+        let descriptor = &self.state.descriptor;
+        match *tombstone {
+            Tombstone::DiscardedAtCommit { floor, .. } => Some(RegionBody::CommitNotice(floor)),
+            // This voter lacked the entry that ended the epoch, so both other voters have it.
+            Tombstone::Outdated { replica, epoch, .. } => (epoch == descriptor.epoch
+                && descriptor.has_voter(replica)
+                && descriptor.has_voter(self.source.replica))
+            .then_some(RegionBody::ChangeNotice { epoch }),
+            Tombstone::Removed(_) | Tombstone::Discarded { .. } => None,
+        }
+    }
+
     fn is_for_voter(&self) -> bool {
         self.state.descriptor.has_voter(self.recipient)
     }
@@ -307,11 +322,11 @@ impl Worker {
         let BlockedOffer { offer, blocked_at, received_at } = blocked;
         let (context, descriptor) = (&mut self.context, &offer.state.descriptor);
         let tombstone = self.tombstones.get(&descriptor.id);
-        if let Some(tombstone) = tombstone.filter(|it| !it.admits(offer.recipient, offer.applied)) {
-            // The source has the floor's entry if it helped to commit it, but may not know that.
-            if let Tombstone::Discarded { floor, is_floor_committed: true, .. } = *tombstone {
+        if let Some(tombstone) =
+            tombstone.filter(|it| !it.admits(offer.recipient, offer.applied, &offer.state))
+        {
+            if let Some(body) = offer.explain_refusal(tombstone) {
                 let (region, from, to) = (descriptor.id, offer.recipient, offer.source.replica);
-                let body = RegionBody::CommitNotice(floor);
                 context.counters.increment(Counter::RegionMessages);
                 context.send(offer.source.store, RegionMessage { region, from, to, body });
             }
@@ -374,7 +389,14 @@ impl Worker {
         {
             return self.abandon_pull(region);
         }
-        self.discard_replica(region, Some(offer.applied));
+        let last = replica.wake(&mut self.context).group.get_last_position();
+        let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
+        let (replica, hard_state) = (replica.id, replica.get_hard_state());
+        let tombstone = match floor == offer.applied {
+            true => Tombstone::DiscardedAtCommit { replica, hard_state, floor },
+            false => Tombstone::Discarded { replica, hard_state, floor },
+        };
+        self.discard_replica(region, tombstone);
     }
 
     fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
@@ -486,9 +508,8 @@ impl Worker {
         }
         let Offer { source, recipient, applied, state, .. } = offer;
         let mut hard_state = HardState { term: applied.term, vote: None };
-        if let Some(&Tombstone::Discarded { replica, hard_state: kept, .. }) =
-            self.tombstones.get(&region)
-            && replica == recipient
+        if let Some(kept) =
+            self.tombstones.get(&region).and_then(|it| it.find_hard_state(recipient))
         {
             hard_state = hard_state.max(kept);
         }

@@ -1,8 +1,9 @@
 //! Frees a range for a snapshot that waits for it.
 
-use torpor_proto::{Epoch, KeyRange, RegionId, codec};
+use torpor_proto::raft::LogPosition;
+use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, codec};
 
-use crate::region::Command;
+use crate::region::{Command, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -37,14 +38,24 @@ impl Replica {
             || idle_duration.is_some_and(|idle| idle < context.config.tuning.leader_timeout)
     }
 
-    fn has_unapplied_change(&self) -> bool {
-        let entries = self.get_awake().map(|awake| awake.group.get_unapplied_append().entries);
-        entries.iter().flatten().any(|entry| {
-            matches!(
-                codec::decode_shared::<(Epoch, Command)>(&entry.data),
-                Ok((_, Command::Admin(_)))
-            )
-        })
+    fn find_unapplied_change(&self) -> Option<LogPosition> {
+        let append = self.get_awake()?.group.get_unapplied_append();
+        let mut entries = (append.first_index.0..).map(LogIndex).zip(append.entries);
+        let (index, entry) = entries.find(|(_, entry)| {
+            let command = codec::decode_shared::<(Epoch, Command)>(&entry.data);
+            matches!(command, Ok((_, Command::Admin(_))))
+        })?;
+        Some(LogPosition { index, term: entry.term })
+    }
+
+    /// This log holds the committed entry that ends `epoch`. So its first unapplied change, which is
+    /// that entry or an earlier one, is committed.
+    pub(crate) fn handle_change_notice(&mut self, epoch: Epoch, context: &mut Context) {
+        if self.state.descriptor.epoch == epoch
+            && let Some(change) = self.find_unapplied_change()
+        {
+            self.handle_commit_notice(change, context);
+        }
     }
 }
 
@@ -55,7 +66,13 @@ impl Worker {
         }
         for (region, epoch, range) in &request.urgent_regions {
             for holder in self.list_outdated_holders(*region, *epoch, range) {
-                self.discard_replica(holder, None);
+                let replica = &self.replicas[&holder];
+                let (hard_state, epoch) =
+                    (replica.get_hard_state(), replica.state.descriptor.epoch);
+                self.discard_replica(
+                    holder,
+                    Tombstone::Outdated { replica: replica.id, hard_state, epoch },
+                );
             }
         }
         self.context.checkpoints.expedite_deletion(self.context.now);
@@ -83,7 +100,7 @@ impl Worker {
                     && replica.state.merge.is_none()
                     && replica.is_in_doubt(&self.context)
                     && !replica.may_catch_up(&self.context)
-                    && !replica.has_unapplied_change()
+                    && replica.find_unapplied_change().is_none()
             })
         };
         self.context.doubts.list_regions_from(RegionId::default()).filter(is_outdated).collect()

@@ -46,27 +46,44 @@ pub(crate) enum Tombstone {
     Removed(ReplicaId),
     /// The replica is still a member, but had to drop its data and log. It returns with its vote, and
     /// only from a snapshot at `floor` or later, which covers every entry that it acknowledged.
-    Discarded {
-        replica: ReplicaId,
-        hard_state: HardState,
-        floor: LogPosition,
-        is_floor_committed: bool,
-    },
+    Discarded { replica: ReplicaId, hard_state: HardState, floor: LogPosition },
+    /// The same, with a `floor` that is known to be committed.
+    DiscardedAtCommit { replica: ReplicaId, hard_state: HardState, floor: LogPosition },
+    /// The same for a replica that missed the end of `epoch`. Every later epoch covers its entries.
+    Outdated { replica: ReplicaId, hard_state: HardState, epoch: Epoch },
 }
 
 impl Tombstone {
-    pub fn has_removed(&self, id: ReplicaId) -> bool {
+    /// Returns the vote of replica `id`, if it is still a member.
+    pub fn find_hard_state(&self, id: ReplicaId) -> Option<HardState> {
         match *self {
-            Self::Removed(replica) => id <= replica,
-            Self::Discarded { replica, .. } => id < replica,
+            Self::Removed(_) => None,
+            Self::Discarded { replica, hard_state, .. }
+            | Self::DiscardedAtCommit { replica, hard_state, .. }
+            | Self::Outdated { replica, hard_state, .. } => (replica == id).then_some(hard_state),
         }
     }
 
-    /// Returns whether replica `id` may exist with its log applied up to `position`.
-    pub fn admits(&self, id: ReplicaId, position: LogPosition) -> bool {
+    pub fn has_removed(&self, id: ReplicaId) -> bool {
         match *self {
-            Self::Discarded { replica, floor, .. } if replica == id => {
+            Self::Removed(replica) => id <= replica,
+            Self::Discarded { replica, .. }
+            | Self::DiscardedAtCommit { replica, .. }
+            | Self::Outdated { replica, .. } => id < replica,
+        }
+    }
+
+    /// Returns whether replica `id` may exist with `state`, and its log applied up to `position`.
+    pub fn admits(&self, id: ReplicaId, position: LogPosition, state: &RegionState) -> bool {
+        match *self {
+            Self::Discarded { replica, floor, .. }
+            | Self::DiscardedAtCommit { replica, floor, .. }
+                if replica == id =>
+            {
                 (position.term, position.index) >= (floor.term, floor.index)
+            }
+            Self::Outdated { replica, epoch, .. } if replica == id => {
+                state.descriptor.epoch > epoch
             }
             _ => !self.has_removed(id),
         }

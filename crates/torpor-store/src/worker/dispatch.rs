@@ -184,6 +184,7 @@ impl Replica {
             RegionBody::MergeReport { source, source_epoch, status } => {
                 self.handle_merge_report(from.replica, (source, source_epoch), status, context);
             }
+            RegionBody::ChangeNotice { epoch } => self.handle_change_notice(epoch, context),
             RegionBody::Unfreeze { epoch } => self.unfreeze(epoch, context),
             RegionBody::SnapshotOffer { .. } | RegionBody::SnapshotChunk { .. } => {
                 unreachable!("the worker handles snapshot data, which can create a replica")
