@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use smallvec::smallvec;
+use torpor_proto::feed::Shard;
 use torpor_proto::limits::check_range;
 use torpor_proto::placement::{
     ClusterStatus, NodeRole, PlacementRequest, PlacementResponse, Topology,
@@ -274,7 +274,13 @@ impl<N: Network> Router<N> {
     /// Runs the barrier of the region that holds `key`, by a snapshot read, and returns its value.
     async fn run_barrier(&self, key: Key, deadline: MonotonicTime) -> Option<Timestamp> {
         let key = if key.is_empty() { Key::from_static(&[0]) } else { key };
-        let target = ReadTarget::Keys(smallvec![key.clone()]);
+        // A scan waits for every write in flight in the region, and a get only for its key's.
+        let target = ReadTarget::Scan {
+            range: KeyRange::from_key(&key),
+            row_limit: 1,
+            is_reverse: false,
+            shard: Shard::ALL,
+        };
         let read = self.read_region(&key, &target, Consistency::FreshSnapshot, None, deadline);
         read.await.ok()?.read_ts
     }

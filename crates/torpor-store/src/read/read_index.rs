@@ -32,9 +32,8 @@ pub(crate) fn hash_key(key: &[u8]) -> u32 {
 impl PendingRead {
     fn get_scope(&self) -> ReadScope {
         match &self.lookup.target {
-            ReadTarget::Keys(keys) if self.lookup.read_ts.is_none() => {
-                ReadScope::KeyHash(hash_key(&keys[0]))
-            }
+            // A write to another key changes nothing in this read, whatever its timestamp.
+            ReadTarget::Keys(keys) if keys.len() == 1 => ReadScope::KeyHash(hash_key(&keys[0])),
             _ => ReadScope::Barrier,
         }
     }
