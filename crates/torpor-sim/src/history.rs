@@ -53,8 +53,8 @@ pub(crate) struct History {
     /// node runs on an old copy of its disk.
     pub old_disk_messages: Vec<(VirtualTime, NodeId)>,
     pub timeline: Timeline,
-    /// These faults have no duration, so the timeline does not show them.
-    pub connection_breaks: Vec<VirtualTime>,
+    /// When connections between stores were broken. The timeline shows only faults with a duration.
+    pub session_breaks: Vec<VirtualTime>,
 }
 
 #[derive(Debug, Default)]

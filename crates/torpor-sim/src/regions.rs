@@ -20,8 +20,9 @@ pub(crate) struct RegionHistory {
 
 /// A configuration takes effect on apply. While only the leader has left a joint one, the other voters
 /// still need a majority of both halves to replace it.
-struct JointExit {
-    first_store: NodeId,
+pub(crate) struct JointExit {
+    pub first_store: NodeId,
+    pub first_time: VirtualTime,
     /// When a second voter left it.
     confirmed_time: VirtualTime,
 }
@@ -54,7 +55,11 @@ impl RegionHistory {
             return;
         }
         if applied.replica_move.as_ref().is_some_and(|change| change.phase == MovePhase::Leaving) {
-            let exit = JointExit { first_store: store, confirmed_time: VirtualTime::MAX };
+            let exit = JointExit {
+                first_store: store,
+                first_time: time,
+                confirmed_time: VirtualTime::MAX,
+            };
             self.joint_exits.entry((applied.id, Epoch(applied.epoch.0 - 1))).or_insert(exit);
         }
         let exits = self.joint_exits.range_mut((applied.id, Epoch(0))..(applied.id, applied.epoch));
@@ -90,19 +95,26 @@ impl RegionHistory {
         let later = self.changes.iter().filter(move |(time, region)| {
             (start..=end).contains(time) && region.epoch > first.epoch && region.range.contains(key)
         });
-        let unconfirmed_joint = self.find_unconfirmed_joint(first, start);
-        unconfirmed_joint.into_iter().chain([first]).chain(later.map(|(_, region)| region))
+        std::iter::once(first).chain(later.map(|(_, region)| region))
     }
 
     /// Returns the joint configuration before `region`, if only one voter had left it by `time`.
-    fn find_unconfirmed_joint(
+    pub fn find_unconfirmed_joint(
         &self,
         region: &RegionDescriptor,
         time: VirtualTime,
-    ) -> Option<&RegionDescriptor> {
+    ) -> Option<(&RegionDescriptor, &JointExit)> {
         let key = (region.id, Epoch(region.epoch.0.checked_sub(1)?));
-        self.joint_exits.get(&key).filter(|exit| exit.confirmed_time > time)?;
-        self.changes.iter().map(|(_, earlier)| earlier).find(|it| (it.id, it.epoch) == key)
+        let exit = self.joint_exits.get(&key).filter(|exit| exit.confirmed_time > time)?;
+        let (_, joint) = self.changes.iter().find(|(_, it)| (it.id, it.epoch) == key)?;
+        Some((joint, exit))
+    }
+
+    /// Lists the times at which a configuration took effect, or a joint one ended.
+    pub fn list_change_times(&self) -> impl Iterator<Item = VirtualTime> {
+        let exit_times = self.joint_exits.values().map(|exit| exit.confirmed_time);
+        let change_times = self.changes.iter().map(|(time, _)| *time);
+        change_times.chain(exit_times.filter(|time| *time != VirtualTime::MAX))
     }
 
     /// Returns the regions in key order.

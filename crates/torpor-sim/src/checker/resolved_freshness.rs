@@ -3,18 +3,20 @@
 //! Reachable means that a majority of the replicas run and reach each other, one of them reaches
 //! the timestamp service, and one the consumer. The bound applies at every instant at which the
 //! same majority has been reachable for the last 3 seconds, whatever happened to the third replica.
-//! If the keys changed their replicas in that time, each configuration needs such a majority.
+//! If the keys changed their replicas in that time, each configuration needs such a majority. A joint
+//! one counts until a second voter has left it, unless the majority includes the first.
 
 use std::time::Duration;
 
+use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{KeyRange, NodeId, Timestamp};
 
 use super::spans::Spans;
 use super::{CheckResult, Property};
-use crate::connectivity::Connectivity;
+use crate::connectivity::{Connectivity, Timeline};
 use crate::coverage::Coverage;
 use crate::history::{FeedRecord, History, SubscriptionRecord};
-use crate::node_set::NodeSet;
+use crate::node_set::{FIRST_CLIENT_ID, NodeSet};
 use crate::regions::{get_voter_stores, list_voter_sets};
 use crate::time::VirtualTime;
 
@@ -134,56 +136,75 @@ impl Stall<'_> {
     ) -> Option<VirtualTime> {
         let spans = self.span.map_or(&all_spans[..], std::slice::from_ref);
         let stall_start = self.get_start_time();
-        let region_changes = history.regions.get_changes().iter().map(|(time, _)| *time);
         let change_times = history
             .timeline
             .get_change_times()
-            .chain(region_changes)
+            .chain(history.regions.list_change_times())
             .filter(|time| *time > stall_start);
         let starts =
             change_times.chain([stall_start]).filter(|start| *start + max_lag < self.end_time);
         let is_reachable_from = |start: &VirtualTime| {
-            let connectivity = history.timeline.get_throughout(*start, *start + max_lag);
-            if !self.can_find_route(history, all_spans, &connectivity, *start) {
-                return false;
-            }
+            let (consumer, end) = (self.subscription.node, *start + max_lag);
+            let connectivity = history.timeline.get_throughout(*start, end);
             let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
-            let mut owners = subscribed.flat_map(|span| {
-                history.regions.list_owners(&span.start, *start, *start + max_lag)
-            });
+            let mut owners =
+                subscribed.flat_map(|span| history.regions.list_owners(&span.start, *start, end));
             owners.all(|region| {
-                list_voter_sets(region)
-                    .all(|voters| is_reachable(&connectivity, voters, self.subscription.node))
-            })
+                are_voters_reachable(&connectivity, region, consumer)
+                    && can_leave_joint(history, region, consumer, *start, end)
+            }) && reaches_any(
+                &connectivity,
+                consumer,
+                self.list_known_nodes(&history.timeline, *start),
+            )
         };
         starts.filter(is_reachable_from).min()
     }
 
-    /// A consumer that is cut from every node that it can know of has no way to learn the address of
-    /// a store that joined later, so that store does not reach it. It can know the initial servers,
-    /// and the voters that its regions had when it last reached one of those.
-    fn can_find_route(
-        &self,
-        history: &History,
-        spans: &Spans,
-        connectivity: &Connectivity,
-        start: VirtualTime,
-    ) -> bool {
-        let reaches_any = |connectivity: &Connectivity, nodes: NodeSet| {
-            nodes.iter().any(|node| connectivity.are_connected(node, self.subscription.node))
-        };
-        if reaches_any(connectivity, self.initial_servers) {
-            return true;
-        }
-        let changes = history.timeline.get_change_times().rev().filter(|time| *time <= start);
-        let contact_time = changes.map(|time| time - Duration::from_micros(1)).find(|time| {
-            reaches_any(&history.timeline.get_throughout(*time, *time), self.initial_servers)
-        });
-        let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
-        let mut owners = subscribed
-            .filter_map(|span| Some(history.regions.find_owner(&span.start, contact_time?)));
-        owners.any(|region| reaches_any(connectivity, get_voter_stores(region)))
+    /// Returns the nodes whose addresses the consumer could have learned by `time`: those that ran
+    /// while it reached one that it knew. If it is cut from all of them, it can find no other.
+    fn list_known_nodes(&self, timeline: &Timeline, time: VirtualTime) -> NodeSet {
+        let clients: NodeSet = NodeSet::ALL.iter().filter(|id| id.0 >= FIRST_CLIENT_ID).collect();
+        let change_times = timeline.get_change_times().take_while(|change| *change <= time);
+        change_times.fold(self.initial_servers, |known_nodes, change_time| {
+            let connectivity = timeline.get_throughout(change_time, change_time);
+            match reaches_any(&connectivity, self.subscription.node, known_nodes) {
+                true => known_nodes | (connectivity.running - clients),
+                false => known_nodes,
+            }
+        })
     }
+}
+
+fn reaches_any(connectivity: &Connectivity, consumer: NodeId, nodes: NodeSet) -> bool {
+    nodes.iter().any(|node| connectivity.are_connected(node, consumer))
+}
+
+/// Returns false if only one voter has left the joint configuration before `region`, and the others
+/// can neither learn that from it nor elect a leader in the joint one. A restart may lose the exit.
+fn can_leave_joint(
+    history: &History,
+    region: &RegionDescriptor,
+    consumer: NodeId,
+    start: VirtualTime,
+    end: VirtualTime,
+) -> bool {
+    let Some((joint, exit)) = history.regions.find_unconfirmed_joint(region, start) else {
+        return true;
+    };
+    let connectivity = history.timeline.get_throughout(start, end);
+    let mut majorities = connectivity.find_majorities(get_voter_stores(region));
+    let is_first_store_available = majorities.any(|majority| majority.contains(exit.first_store))
+        && history.timeline.get_throughout(exit.first_time, end).running.contains(exit.first_store);
+    is_first_store_available || are_voters_reachable(&connectivity, joint, consumer)
+}
+
+fn are_voters_reachable(
+    connectivity: &Connectivity,
+    region: &RegionDescriptor,
+    consumer: NodeId,
+) -> bool {
+    list_voter_sets(region).all(|voters| is_reachable(connectivity, voters, consumer))
 }
 
 fn is_reachable(connectivity: &Connectivity, voters: NodeSet, consumer: NodeId) -> bool {

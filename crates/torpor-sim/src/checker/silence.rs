@@ -71,7 +71,8 @@ struct RegionActivity {
     last_change: Option<VirtualTime>,
     /// The last Raft message from each voter.
     last_messages: BTreeMap<NodeId, VirtualTime>,
-    last_message: VirtualTime,
+    /// Of every Raft message, in ascending order.
+    message_times: Vec<VirtualTime>,
 }
 
 impl RegionActivity {
@@ -88,7 +89,7 @@ impl RegionActivity {
             last_lock: None,
             last_change: None,
             last_messages: BTreeMap::new(),
-            last_message: VirtualTime(0),
+            message_times: Vec::new(),
         }
     }
 
@@ -123,7 +124,7 @@ impl RegionActivity {
     }
 
     fn record_message(&mut self, record: &TrafficRecord) {
-        self.last_message = record.time;
+        self.message_times.push(record.time);
         self.last_messages.insert(record.store, record.time);
         if let TrafficKind::LeaderMessage(term) = record.kind
             && term > self.term
@@ -207,9 +208,18 @@ impl RegionActivity {
     fn may_be_behind(&self, timeline: &Timeline, follower: NodeId, now: VirtualTime) -> bool {
         let is_connected =
             |connectivity: &Connectivity| connectivity.are_connected(self.leader, follower);
-        let last_activity = self.last_message.max(self.last_write);
+        let last_activity =
+            self.message_times.last().map_or(self.last_write, |time| self.last_write.max(*time));
         !is_connected(&timeline.get_throughout(now - SETTLE_DURATION, now))
             && timeline.find_interval(last_activity, SETTLE_DURATION, now, is_connected).is_none()
+    }
+
+    /// A store cannot know of its isolation at `start` at once. So a leader may still begin a return
+    /// of leadership, and any replica may answer a message that was sent in time to reach it.
+    fn had_message_due(&self, timeline: &Timeline, store: NodeId, start: VirtualTime) -> bool {
+        let previous_message_time = self.message_times.iter().rfind(|time| **time <= start);
+        (store == self.leader && self.may_return_leadership(timeline, self.leader, start))
+            || previous_message_time.is_some_and(|time| start - *time <= DETECTION_DURATION)
     }
 
     /// Returns whether the sender is isolated, and its replica was hibernated when that began.
@@ -220,12 +230,9 @@ impl RegionActivity {
         let Some(start) = earlier_changes.take_while(|time| is_isolated_since(*time)).last() else {
             return false;
         };
-        // A store cannot know of its isolation at once. For a moment, no protocol keeps it from
-        // beginning a return of leadership that is due, or from answering a message that had a cause.
-        let is_party = [self.leader, self.preferred_leader].contains(&record.store);
-        let is_return_due = is_party && self.may_return_leadership(timeline, self.leader, start);
-        let was_region_active = self.last_message + DETECTION_DURATION >= start;
-        if record.time - start < DETECTION_DURATION && (is_return_due || was_region_active) {
+        if record.time - start < DETECTION_DURATION
+            && self.had_message_due(timeline, record.store, start)
+        {
             return false;
         }
         let quiet_since = start - SETTLE_DURATION;
@@ -247,7 +254,7 @@ fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResul
             .iter()
             .filter(|record| record.kind == TrafficKind::Change)
             .map(|record| record.time);
-        let mut break_times = history.connection_breaks.iter();
+        let mut break_times = history.session_breaks.iter();
         connectivity.is_faultless
             && !break_times.any(|time| (start - SETTLE_DURATION..=end).contains(time))
             && connectivity.is_clique(servers)

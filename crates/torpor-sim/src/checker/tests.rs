@@ -3,19 +3,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::region::{MovePhase, Peer, ReplicaMove};
 use torpor_proto::txn::Outcome;
-use torpor_proto::{KeyRange, RegionId, Term};
+use torpor_proto::{KeyRange, NodeId, RegionId, ReplicaId, Term};
 
 use super::recovery::{audit_cluster, check_recovery};
 use super::{Audit, Property, check_history};
 use crate::connectivity::Connectivity;
 use crate::history::{FeedRecord, History, TrafficKind, TrafficRecord};
 use crate::time::VirtualTime;
-use crate::{Cluster, ClusterConfig, ConsumerOptions, Coverage, Fault, Links, get_key};
+use crate::{Cluster, ClusterConfig, ConsumerOptions, Coverage, Fault, Links, NodeSet, get_key};
 
 /// Runs two writes to one key, each followed by a read and an idle phase. Returns the properties
 /// that fail once `corrupt` has changed the records.
 fn find_violated_properties(corrupt: impl FnOnce(&mut History, &mut Audit)) -> Vec<Property> {
+    find_violated_properties_after(|_| {}, corrupt)
+}
+
+/// Is [`find_violated_properties`] for a run that ends with `steps`.
+fn find_violated_properties_after(
+    steps: impl FnOnce(&mut Cluster),
+    corrupt: impl FnOnce(&mut History, &mut Audit),
+) -> Vec<Property> {
     let mut cluster = Cluster::new(ClusterConfig::default());
     cluster.start_consumer(cluster.get_clients()[1], ConsumerOptions::default());
     for value in ["first", "second"] {
@@ -25,6 +34,7 @@ fn find_violated_properties(corrupt: impl FnOnce(&mut History, &mut Audit)) -> V
         cluster.get(&key, cluster.get_leader(RegionId(1))).unwrap();
         cluster.advance(Duration::from_secs(5));
     }
+    steps(&mut cluster);
     let mut audit = audit_cluster(&mut cluster).unwrap();
     let mut history = cluster.environment.recorder.history.borrow_mut();
     corrupt(&mut history, &mut audit);
@@ -36,6 +46,46 @@ fn find_violated_properties(corrupt: impl FnOnce(&mut History, &mut Audit)) -> V
 fn find_first_write(history: &History) -> usize {
     let events = &history.subscriptions[0].events;
     events.iter().position(|(_, event)| matches!(event, FeedRecord::Write(_))).unwrap()
+}
+
+/// No run has this store, so a test can add it to the records.
+const JOINED_STORE: NodeId = NodeId(10);
+
+fn get_time(time_ms: u64) -> VirtualTime {
+    VirtualTime(1000 * time_ms)
+}
+
+/// Records that from `time_ms` on, `faults` are active and `joined_stores` also serve.
+fn record_faults(history: &mut History, time_ms: u64, joined_stores: NodeSet, faults: &[Fault]) {
+    let serving = history.timeline.get_throughout(get_time(1000), get_time(1000)).running;
+    let connectivity = Connectivity::new(serving | joined_stores, faults.iter());
+    history.timeline.record_change(get_time(time_ms), connectivity);
+}
+
+/// Removes the consumer's resolved timestamps of region 3 for `stall_ms`, from 2 s on.
+fn stall_last_region(history: &mut History, stall_ms: u64) {
+    history.subscriptions[0].events.retain(|(moment, event)| {
+        let is_in_stall = (get_time(2000)..get_time(2000 + stall_ms)).contains(&moment.time);
+        !(is_in_stall
+            && matches!(event, FeedRecord::RangeResolved(range, _) if range.start == "r03"))
+    });
+}
+
+/// Records that region 3 moves its last voter to `JOINED_STORE`, and that its first voter leaves the
+/// joint configuration at 1.5 s. Returns the stores of the former voters.
+fn record_move(history: &mut History) -> [NodeId; 3] {
+    let mut region = history.regions.get_newest(RegionId(3)).clone();
+    let stores = [0, 1, 2].map(|index| region.voters[index].store);
+    let (from, to) = (region.voters[2], Peer { replica: ReplicaId(9), store: JOINED_STORE });
+    for (time_ms, phase, voter) in [(1400, MovePhase::Joint, from), (1500, MovePhase::Leaving, to)]
+    {
+        region.epoch.0 += 1;
+        region.voters[2] = voter;
+        region.replica_move = Some(Box::new(ReplicaMove { from, to, phase }));
+        history.regions.record_application(get_time(time_ms), stores[0], &region);
+        history.regions.record_descriptor(get_time(time_ms), &region);
+    }
+    stores
 }
 
 #[test]
@@ -119,13 +169,7 @@ fn repeated_write_violates_feed() {
 #[test]
 fn stall_of_one_region_violates_resolved_freshness_only_above_3_seconds() {
     for (stall_ms, expected) in [(2500, &[][..]), (3100, &[Property::ResolvedFreshness])] {
-        let violated = find_violated_properties(|history, _| {
-            history.subscriptions[0].events.retain(|(moment, event)| {
-                let is_in_stall = (2000..2000 + stall_ms).contains(&(moment.time.0 / 1000));
-                !(is_in_stall
-                    && matches!(event, FeedRecord::RangeResolved(range, _) if range.start == "r03"))
-            });
-        });
+        let violated = find_violated_properties(|history, _| stall_last_region(history, stall_ms));
         assert_eq!(violated, expected);
     }
 }
@@ -172,5 +216,116 @@ fn message_of_an_isolated_store_violates_silence() {
             );
         });
         assert_eq!(violated, [Property::Silence]);
+    }
+}
+
+#[test]
+fn isolated_store_may_send_only_what_was_due_and_only_for_300_ms() {
+    const PREFERRED: usize = 0;
+    const LEADER: usize = 1;
+    // The isolation begins at 11 s. Each case lists the voters that send, and when.
+    let cases: [(usize, &[(usize, u64)], bool); 7] = [
+        (LEADER, &[(LEADER, 11_290)], true),
+        (LEADER, &[(LEADER, 11_310)], false),
+        (PREFERRED, &[(PREFERRED, 11_010)], false),
+        (PREFERRED, &[(LEADER, 10_990), (PREFERRED, 11_290)], true),
+        (PREFERRED, &[(LEADER, 10_990), (PREFERRED, 11_310)], false),
+        (PREFERRED, &[(LEADER, 10_690), (PREFERRED, 11_010)], false),
+        (PREFERRED, &[(LEADER, 11_010), (PREFERRED, 11_020)], false),
+    ];
+    for (isolated_index, messages, is_allowed) in cases {
+        let violated = find_violated_properties(|history, _| {
+            let region = RegionId(2);
+            let voters = history.regions.get_newest(region).voters.clone();
+            for &(voter_index, time_ms) in [(LEADER, 1000)].iter().chain(messages) {
+                let (time, store) = (get_time(time_ms), voters[voter_index].store);
+                let kind = match voter_index {
+                    LEADER => TrafficKind::LeaderMessage(Term(2)),
+                    _ => TrafficKind::OtherMessage,
+                };
+                let index = history.traffic.partition_point(|record| record.time <= time);
+                history.traffic.insert(index, TrafficRecord { time, region, store, kind });
+            }
+            let isolation = Fault::CutLinks(Links::around(voters[isolated_index].store));
+            record_faults(history, 11_000, NodeSet::EMPTY, &[isolation]);
+        });
+        assert_eq!(violated.is_empty(), is_allowed, "{messages:?} gave {violated:?}");
+    }
+}
+
+#[test]
+fn only_a_recently_broken_session_excuses_extra_checks() {
+    let (member, store, neighbor) = (NodeId(1), NodeId(4), NodeId(5));
+    for (peer, delay_secs, extra_count, is_allowed) in [
+        (neighbor, 1, 20, true),
+        (neighbor, 1, 400, false),
+        (neighbor, 9, 20, false),
+        (member, 1, 20, false),
+    ] {
+        let steps = |cluster: &mut Cluster| {
+            cluster.break_connections(store, peer);
+            cluster.advance(Duration::from_secs(delay_secs));
+        };
+        let violated = find_violated_properties_after(steps, |history, _| {
+            let time = history.checks.last().unwrap().0;
+            history.checks.extend(std::iter::repeat_n((time, store, neighbor), extra_count));
+        });
+        let case = (peer, delay_secs, extra_count);
+        assert_eq!(violated.is_empty(), is_allowed, "{case:?} gave {violated:?}");
+    }
+}
+
+#[test]
+fn stall_is_excused_only_if_the_reachable_store_joined_after_the_consumer_was_cut_off() {
+    for (is_joined_before_cut, expected) in
+        [(false, &[][..]), (true, &[Property::ResolvedFreshness])]
+    {
+        let violated = find_violated_properties(|history, _| {
+            let stores = NodeSet::from(record_move(history));
+            let consumer = history.subscriptions[0].node;
+            let cut = [Fault::CutLinks(Links::between(consumer, stores | NodeSet::MEMBERS))];
+            if is_joined_before_cut {
+                record_faults(history, 1100, JOINED_STORE.into(), &[]);
+            } else {
+                record_faults(history, 1100, NodeSet::EMPTY, &cut);
+            }
+            record_faults(history, 1200, JOINED_STORE.into(), &cut);
+            record_faults(history, 8000, JOINED_STORE.into(), &[]);
+            stall_last_region(history, 6000);
+        });
+        assert_eq!(violated, expected);
+    }
+}
+
+#[test]
+fn joint_configuration_excuses_a_stall_only_while_no_connected_voter_knows_of_its_end() {
+    // The indexes of the former voters that are down at 1.6 s and from 1.7 s on. Voter 0 has left the
+    // joint configuration, and voter 2 is replaced.
+    let cases: [([&[usize]; 2], Option<u64>, bool); 5] = [
+        ([&[], &[0, 2]], None, true),
+        ([&[], &[0, 2]], Some(3000), false),
+        ([&[], &[0]], None, false),
+        ([&[], &[1, 2]], None, false),
+        ([&[0], &[1, 2]], None, true),
+    ];
+    for (down_indexes, second_exit_ms, is_allowed) in cases {
+        let violated = find_violated_properties(|history, _| {
+            let stores = record_move(history);
+            for (time_ms, indexes) in
+                [(1600, down_indexes[0]), (1700, down_indexes[1]), (8000, &[])]
+            {
+                let crash =
+                    |index: &usize| Fault::Crash { node: stores[*index], is_power_loss: true };
+                let faults: Vec<_> = indexes.iter().map(crash).collect();
+                record_faults(history, time_ms, JOINED_STORE.into(), &faults);
+            }
+            if let Some(time_ms) = second_exit_ms {
+                let region = history.regions.get_newest(RegionId(3)).clone();
+                history.regions.record_application(get_time(time_ms), stores[1], &region);
+            }
+            stall_last_region(history, 6000);
+        });
+        let case = (down_indexes, second_exit_ms);
+        assert_eq!(violated.is_empty(), is_allowed, "{case:?} gave {violated:?}");
     }
 }

@@ -57,7 +57,9 @@ impl Cluster {
         let (links, now) = (Links::between(left, right), self.get_time());
         self.environment.trace.record_fault(now, format_args!("break connections {links:?}"));
         self.environment.coverage.add_count("fault", "break_connections", 1);
-        self.environment.recorder.history.borrow_mut().connection_breaks.push(now);
+        if self.stores.iter().any(|store| !(links.get_receivers(store) & self.stores).is_empty()) {
+            self.environment.recorder.history.borrow_mut().session_breaks.push(now);
+        }
         self.environment.network.break_connections(now, links);
         for from in NodeSet::ALL.iter() {
             let receivers = links.get_receivers(from);

@@ -10,7 +10,7 @@ use crate::region_changes::CHILD;
 
 impl Script {
     /// Splits `REGION` while `store` is cut off, and lets the leader drop the split's entry.
-    fn split_without(&mut self, store: NodeId) {
+    pub fn split_without(&mut self, store: NodeId) {
         let cut = self.cut_links(store, self.get_stores());
         self.advance(2 * SECOND);
         self.start_split();

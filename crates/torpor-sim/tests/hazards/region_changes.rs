@@ -73,7 +73,7 @@ impl Script {
     }
 
     /// Merges while `store` takes part up to its report, and then misses the target's decision.
-    fn merge_without_telling(&mut self, store: NodeId) -> FaultId {
+    pub fn merge_without_telling(&mut self, store: NodeId) -> FaultId {
         self.start_merge();
         while self.expect_message(filters::MERGE_REPORTS).from != store {}
         let held = self.hold_messages(self.get_stores(), store, MESSAGES_OF_REGION);

@@ -1,0 +1,101 @@
+//! Elections and replication over links that reset, delay or hold some of their messages.
+
+use torpor_proto::region::RegionAction;
+use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
+
+use crate::fixture::*;
+
+/// A session takes four rounds to synchronize here. With some of these periods between its resets,
+/// the candidate's timer fires only during those rounds.
+#[test]
+fn follower_is_elected_although_its_session_keeps_resetting() {
+    for period_ms in (480..=600).step_by(20) {
+        let mut config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, 12) };
+        config.store_tuning.max_claims_per_round = 1;
+        run_script_with_config(config, |script| {
+            let (leader, [candidate, other]) = script.get_roles();
+            script.hold_messages([leader, other], NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+            let crash = script.cut_power(leader);
+            script.repair(crash);
+            let end_time = script.get_time() + MAX_LAG;
+            while script.find_leader(REGION) != Some(candidate) {
+                assert!(script.get_time() < end_time, "no leader with period_ms {period_ms}");
+                // The cut loses one check.
+                let cut = script.cut_links(candidate, other);
+                script.advance(110 * MILLISECOND);
+                script.repair(cut);
+                script.advance((period_ms - 110) * MILLISECOND);
+            }
+        });
+    }
+}
+
+#[test]
+fn leader_whose_appends_are_held_is_not_elected_again_for_its_longer_log() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.hold_messages(leader, followers, filters::APPENDS);
+        // The former leader receives each pre-vote first, and refuses it.
+        let pre_votes = script.hold_messages(followers, followers, filters::PRE_VOTE_REQUESTS);
+        let term = script.get_status(REGION, leader).term;
+        script.start_put("new");
+        script.wait_for_count("stalled_leaders", MAX_LAG);
+        assert_ne!(script.expect_message(filters::PRE_VOTE_REQUESTS).from, leader);
+        script.advance(100 * MILLISECOND);
+        assert_eq!(script.get_status(REGION, leader).term, term);
+
+        script.repair(pre_votes);
+        script.wait_for_new_leader(SECOND);
+    });
+}
+
+/// Timestamps that are 450 ms late keep each follower from counting as stable.
+#[test]
+fn leader_without_timestamps_is_replaced_by_a_follower_with_late_ones() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.cut_links(leader, NodeSet::MEMBERS);
+        let end_time = script.get_time() + MAX_LAG;
+        while script.find_leader(REGION).is_none_or(|store| store == leader) {
+            assert!(script.get_time() < end_time, "store {leader} was not replaced");
+            let replies =
+                script.hold_messages(NodeSet::MEMBERS, followers, filters::TIMESTAMP_REPLIES);
+            script.advance(450 * MILLISECOND);
+            script.repair(replies);
+            script.advance(100 * MILLISECOND);
+        }
+    });
+}
+
+#[test]
+fn follower_applies_entries_that_arrive_after_their_commit_index() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let appends = script.hold_messages(leader, follower, filters::APPENDS);
+        let commit_ts = script.put_value("new");
+        // The claim arrives in this time. A retransmission would carry the commit index too.
+        script.advance(220 * MILLISECOND);
+        assert!(script.is_behind(follower));
+        assert_eq!(script.get_count("retransmissions"), 0);
+
+        script.repair(appends);
+        script.wait_until(SECOND, |script| script.get_resolved_ts(follower) >= commit_ts);
+    });
+}
+
+#[test]
+fn pre_candidate_accepts_a_transfer() {
+    run_script(|script| {
+        let (leader, [successor, _]) = script.get_roles();
+        let transfer = script.hold_all_messages(filters::TRANSFERS);
+        script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
+        script.send_action(REGION, RegionAction::PreferLeader(successor));
+        script.wait_for_count("transfers", 3 * MAX_LAG);
+        script.advance(200 * MILLISECOND);
+        script.inject(Fault::PauseProcess(leader));
+        while script.expect_message(filters::PRE_VOTE_REQUESTS).from != successor {}
+
+        script.repair(transfer);
+        assert_eq!(script.wait_for_new_leader(SECOND), successor);
+    });
+}

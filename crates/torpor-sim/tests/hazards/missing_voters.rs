@@ -1,0 +1,66 @@
+//! Regions whose only connected majority includes a voter that has no replica.
+
+use torpor_proto::NodeId;
+use torpor_sim::{filters, get_key};
+
+use crate::fixture::*;
+use crate::region_changes::CHILD;
+
+/// Cuts the two voters that have applied the split apart, and restarts the leader. Only `missing`
+/// could then tell that `CHILD` has no leader, and it has no replica of `CHILD`.
+fn restart_leader_behind_cut(script: &mut Script, missing: NodeId, other: NodeId) {
+    script.cut_links(script.leader, other);
+    script.restart_node(script.leader);
+    assert!(script.inspect_replica(CHILD, missing).is_none());
+    assert_eq!(script.find_leader(CHILD), None);
+}
+
+#[test]
+fn voter_that_missed_a_split_is_created_when_the_two_others_are_cut_apart() {
+    run_script(|script| {
+        let [missing, other] = script.followers;
+        script.split_without(missing);
+        restart_leader_behind_cut(script, missing, other);
+
+        script.wait_until(2 * MAX_LAG, |script| script.find_leader(CHILD).is_some());
+        assert!(script.inspect_replica(CHILD, missing).is_some());
+    });
+}
+
+#[test]
+fn parent_without_a_leader_vacates_the_range_of_a_child_that_needs_the_voter() {
+    run_script(|script| {
+        let [missing, other] = script.followers;
+        script.split_without(missing);
+        let parent_messages = script.hold_all_messages(MESSAGES_OF_REGION);
+        restart_leader_behind_cut(script, missing, other);
+
+        script.wait_until(MAX_LAG, |script| script.find_leader(CHILD).is_some());
+        assert_eq!(script.find_leader(REGION), None);
+        assert!(script.inspect_replica(REGION, missing).is_none());
+
+        script.repair(parent_messages);
+        script.wait_until(MAX_LAG, |script| script.find_leader(REGION).is_some());
+        assert_eq!(script.get(&get_key(REGION, 0), missing).unwrap().unwrap(), "old");
+    });
+}
+
+#[test]
+fn discarded_replica_is_created_by_a_source_that_has_not_applied_its_floor() {
+    run_script(|script| {
+        let (leader, [discarded, source]) = script.get_roles();
+        let decision = script.merge_without_telling(discarded);
+        let cut = script.make_snapshot_necessary(discarded);
+        script.repair(decision);
+        script.hold_messages(leader, source, filters::CHECKS);
+        script.hold_messages(leader, source, filters::COMMIT_NOTICES);
+        script.put_value("floor");
+        script.repair(cut);
+        script.wait_for_count("replicas_discarded", SECOND);
+        assert!(script.is_behind(source));
+
+        script.cut_power(leader);
+        assert_eq!(script.wait_for_new_leader(2 * MAX_LAG), source);
+        assert_eq!(script.get(&get_key(REGION, 0), discarded).unwrap().unwrap(), "floor");
+    });
+}
