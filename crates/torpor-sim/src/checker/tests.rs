@@ -224,7 +224,7 @@ fn isolated_store_may_send_only_what_was_due_and_only_for_300_ms() {
     const PREFERRED: usize = 0;
     const LEADER: usize = 1;
     // The isolation begins at 11 s. Each case lists the voters that send, and when.
-    let cases: [(usize, &[(usize, u64)], bool); 7] = [
+    let cases: [(_, &[_], _); 7] = [
         (LEADER, &[(LEADER, 11_290)], true),
         (LEADER, &[(LEADER, 11_310)], false),
         (PREFERRED, &[(PREFERRED, 11_010)], false),
@@ -301,7 +301,7 @@ fn stall_is_excused_only_if_the_reachable_store_joined_after_the_consumer_was_cu
 fn joint_configuration_excuses_a_stall_only_while_no_connected_voter_knows_of_its_end() {
     // The indexes of the former voters that are down at 1.6 s and from 1.7 s on. Voter 0 has left the
     // joint configuration, and voter 2 is replaced.
-    let cases: [([&[usize]; 2], Option<u64>, bool); 5] = [
+    let cases: [([&[usize]; 2], _, _); 5] = [
         ([&[], &[0, 2]], None, true),
         ([&[], &[0, 2]], Some(3000), false),
         ([&[], &[0]], None, false),
