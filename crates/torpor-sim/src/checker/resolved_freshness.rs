@@ -21,6 +21,8 @@ use crate::regions::{get_voter_stores, list_voter_sets};
 use crate::time::VirtualTime;
 
 const MAX_LAG: Duration = Duration::from_secs(3);
+/// The time that a consumer may take to learn of a new node: five rounds.
+const DISCOVERY_DURATION: Duration = Duration::from_millis(500);
 /// Lower bounds, whose excesses are only counted. They show the margin.
 const COUNTED_LAGS: [(&str, Duration); 4] = [
     ("stalls_above_1000_ms", Duration::from_millis(1000)),
@@ -162,12 +164,14 @@ impl Stall<'_> {
     }
 
     /// Returns the nodes whose addresses the consumer could have learned by `time`: those that ran
-    /// while it reached one that it knew. If it is cut from all of them, it can find no other.
+    /// for `DISCOVERY_DURATION` while it reached one that it knew. Without them it can find no other.
     fn list_known_nodes(&self, timeline: &Timeline, time: VirtualTime) -> NodeSet {
         let clients: NodeSet = NodeSet::ALL.iter().filter(|id| id.0 >= FIRST_CLIENT_ID).collect();
-        let change_times = timeline.get_change_times().take_while(|change| *change <= time);
+        let change_times =
+            timeline.get_change_times().take_while(|change| *change + DISCOVERY_DURATION <= time);
         change_times.fold(self.initial_servers, |known_nodes, change_time| {
-            let connectivity = timeline.get_throughout(change_time, change_time);
+            let connectivity =
+                timeline.get_throughout(change_time, change_time + DISCOVERY_DURATION);
             match reaches_any(&connectivity, self.subscription.node, known_nodes) {
                 true => known_nodes | (connectivity.running - clients),
                 false => known_nodes,

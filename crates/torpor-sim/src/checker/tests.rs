@@ -276,20 +276,14 @@ fn only_a_recently_broken_session_excuses_extra_checks() {
 }
 
 #[test]
-fn stall_is_excused_only_if_the_reachable_store_joined_after_the_consumer_was_cut_off() {
-    for (is_joined_before_cut, expected) in
-        [(false, &[][..]), (true, &[Property::ResolvedFreshness])]
-    {
+fn stall_is_excused_only_if_the_consumer_had_no_time_to_learn_of_the_reachable_store() {
+    for (join_ms, expected) in [(1300, &[][..]), (1100, &[Property::ResolvedFreshness])] {
         let violated = find_violated_properties(|history, _| {
             let stores = NodeSet::from(record_move(history));
             let consumer = history.subscriptions[0].node;
-            let cut = [Fault::CutLinks(Links::between(consumer, stores | NodeSet::MEMBERS))];
-            if is_joined_before_cut {
-                record_faults(history, 1100, JOINED_STORE.into(), &[]);
-            } else {
-                record_faults(history, 1100, NodeSet::EMPTY, &cut);
-            }
-            record_faults(history, 1200, JOINED_STORE.into(), &cut);
+            let cut = Fault::CutLinks(Links::between(consumer, stores | NodeSet::MEMBERS));
+            record_faults(history, join_ms, JOINED_STORE.into(), &[]);
+            record_faults(history, 1700, JOINED_STORE.into(), &[cut]);
             record_faults(history, 8000, JOINED_STORE.into(), &[]);
             stall_last_region(history, 6000);
         });
