@@ -21,7 +21,7 @@ pub struct RunOptions {
     /// An earlier run has written the same bulk preload.
     pub is_preload_reused: bool,
     pub thread_count: usize,
-    /// Rounded up to a positive multiple of the thread count times the zone count.
+    /// Rounded up, so that every thread and every zone has equally many clients.
     pub client_count: usize,
     pub timeout: Duration,
     /// Random if `None`.
@@ -79,6 +79,15 @@ impl RunOptions {
     /// Returns the process's index and the process count.
     pub(crate) fn get_process_position(&self) -> (usize, usize) {
         (self.process_index.into(), self.process_count.into())
+    }
+
+    /// Returns the zone index of each client of thread `thread_index`. Fewer clients make larger
+    /// batches, so a thread has only one if the zones divide the threads evenly.
+    pub(crate) fn list_client_zones(&self, thread_index: usize, zone_count: usize) -> Vec<usize> {
+        let min_count = self.client_count.div_ceil(self.thread_count).max(1);
+        let is_even = |count: &usize| (count * self.thread_count).is_multiple_of(zone_count);
+        let count = (min_count..).find(is_even).expect("a multiple of zone_count is even");
+        (0..count).map(|index| (thread_index * count + index) % zone_count).collect()
     }
 
     pub(crate) fn create_run_tag(&self) -> u32 {

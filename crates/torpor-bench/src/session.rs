@@ -158,15 +158,14 @@ impl<S: Store> Session<S> {
     }
 
     async fn start_shard(&self, shard_index: usize) -> Result<LocalThread<Shard<S>>> {
-        let RunOptions { process_index, thread_count, client_count, .. } = self.options;
+        let process_index = self.options.process_index;
         let Cluster { client_config, zones, .. } = self.cluster.clone();
-        // Each shard has equally many clients in each zone.
-        let clients_per_zone = client_count.div_ceil(thread_count * zones.len()).max(1);
+        let zone_indexes = self.options.list_client_zones(shard_index, zones.len());
         let seed = self.options.workload.seed
             ^ (u64::from(process_index) << 48 | (shard_index as u64) << 32);
         let (context, recorder) = (self.context.clone(), self.recorders[shard_index + 1].clone());
         LocalThread::start(format!("bench-{shard_index}"), async move || {
-            let client_zones = zones.iter().cycle().take(zones.len() * clients_per_zone);
+            let client_zones = zone_indexes.into_iter().map(|index| &zones[index]);
             let clients =
                 try_join_all(client_zones.map(|zone| S::connect(&client_config, zone))).await?;
             let mut rng = SmallRng::seed_from_u64(seed);

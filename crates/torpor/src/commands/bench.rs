@@ -168,6 +168,7 @@ pub async fn run(args: Args) -> Result<()> {
         && (args.workload.workload.is_file() || !args.workload.workload.exists())
     {
         crate::allocator::restart_with_huge_pages();
+        crate::allocator::start_background_purging();
     }
     let plan = Plan {
         load,
