@@ -55,7 +55,7 @@ pub async fn find_capacity<S: Store>(
     step_duration: Duration,
 ) -> Result<CapacityReport> {
     let mut steps = Vec::new();
-    let (mut passing_rate, mut failing_rate) = (None, None);
+    let mut search = Search::default();
     let mut reported_measurements = Default::default();
     let mut next_rate = Some(initial_rate);
     while let Some(rate) =
@@ -69,27 +69,49 @@ pub async fn find_capacity<S: Store>(
             && figures.txn_p99_ms <= 25.0
             && figures.resolved_lag_p99_ms <= 1000.0
             && figures.served_fraction >= 0.999;
-        *(if meets_service_level { &mut passing_rate } else { &mut failing_rate }) = Some(rate);
-        if meets_service_level || passing_rate.is_none() {
+        search.record_step(rate, meets_service_level);
+        if meets_service_level || search.passing_rate.is_none() {
             reported_measurements = measurements;
         }
         steps.push(CapacityStep { offered_rate: rate, meets_service_level, figures });
-        next_rate = choose_next_rate(passing_rate, failing_rate);
+        next_rate = search.choose_next_rate();
     }
     let report = session.finish(reported_measurements).await?;
-    Ok(CapacityReport { capacity_ops_per_s: passing_rate.unwrap_or(0.0), report, steps })
+    Ok(CapacityReport { capacity_ops_per_s: search.passing_rate.unwrap_or(0.0), report, steps })
 }
 
-fn choose_next_rate(passing_rate: Option<f64>, failing_rate: Option<f64>) -> Option<f64> {
-    let rate = match (passing_rate, failing_rate) {
-        (Some(passing), None) => passing * 2.0,
-        (None, Some(failing)) if failing >= 2.0 * MIN_RATE => failing / 2.0,
-        (Some(passing), Some(failing)) if failing > passing * PRECISION => {
-            (passing * failing).sqrt()
-        }
-        _ => return None,
-    };
-    (rate <= MAX_RATE).then_some(rate)
+#[derive(Default)]
+struct Search {
+    passing_rate: Option<f64>,
+    /// The lowest rate that has failed twice in a row.
+    failing_rate: Option<f64>,
+    /// A rate that has failed once. Cold caches or one slow sync can fail a step far below the
+    /// capacity, and the search never returns above `failing_rate`, so the step is repeated.
+    repeated_rate: Option<f64>,
+}
+
+impl Search {
+    fn record_step(&mut self, rate: f64, meets_service_level: bool) {
+        let is_repetition = self.repeated_rate.take().is_some();
+        *match (meets_service_level, is_repetition) {
+            (true, _) => &mut self.passing_rate,
+            (false, true) => &mut self.failing_rate,
+            (false, false) => &mut self.repeated_rate,
+        } = Some(rate);
+    }
+
+    fn choose_next_rate(&self) -> Option<f64> {
+        let rate = match (self.repeated_rate, self.passing_rate, self.failing_rate) {
+            (Some(repeated), _, _) => repeated,
+            (None, Some(passing), None) => passing * 2.0,
+            (None, None, Some(failing)) if failing >= 2.0 * MIN_RATE => failing / 2.0,
+            (None, Some(passing), Some(failing)) if failing > passing * PRECISION => {
+                (passing * failing).sqrt()
+            }
+            _ => return None,
+        };
+        (rate <= MAX_RATE).then_some(rate)
+    }
 }
 
 #[cfg(test)]
@@ -97,15 +119,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn search_converges_from_above_and_below() {
+    fn search_converges_from_above_and_below_despite_a_failed_first_step() {
         for capacity in [0.0, 700.0, 5500.0, 480_000.0] {
-            let (mut passing_rate, mut failing_rate, mut next_rate) = (None, None, Some(5500.0));
-            while let Some(rate) = next_rate {
-                *(if rate <= capacity { &mut passing_rate } else { &mut failing_rate }) =
-                    Some(rate);
-                next_rate = choose_next_rate(passing_rate, failing_rate);
+            for mut is_cold in [false, true] {
+                let (mut search, mut next_rate) = (Search::default(), Some(5500.0));
+                while let Some(rate) = next_rate {
+                    search.record_step(rate, !std::mem::take(&mut is_cold) && rate <= capacity);
+                    next_rate = search.choose_next_rate();
+                }
+                let actual = search.passing_rate.unwrap_or(0.0);
+                assert!((capacity / PRECISION..=capacity).contains(&actual), "{actual}");
             }
-            assert!((capacity / PRECISION..=capacity).contains(&passing_rate.unwrap_or(0.0)));
         }
     }
 }
