@@ -9,6 +9,7 @@ use tonic::metadata::MetadataMap;
 use torpor_proto::codec::{DecodeError, encode_into};
 use torpor_proto::{ClusterId, NodeId};
 
+pub use crate::coalescer::Coalescer;
 pub use crate::v1::{Envelope, direct_client, direct_server};
 
 /// Changes whenever the encoding of a request or a reply changes incompatibly.

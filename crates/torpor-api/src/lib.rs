@@ -2,6 +2,7 @@
 
 mod admin;
 mod cluster;
+mod coalescer;
 pub mod direct;
 mod disaster;
 pub mod error;

@@ -1,7 +1,8 @@
 //! One established stream to a node: batching, reply matching, deadlines and silence detection.
 //!
 //! A caller encodes its request into the outbox, and the HTTP/2 task takes all that has accumulated
-//! whenever it runs. So a lone request leaves at once, and batches grow with the load. A call has no
+//! whenever it runs. So a lone request leaves at once, and a [`Coalescer`] makes a busy stream's
+//! batches larger. A call has no
 //! timer: one periodic sweep expires them all, and stops while the connection is idle.
 
 use std::collections::VecDeque;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::MissedTickBehavior;
-use torpor_api::direct::{Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch};
+use torpor_api::direct::{Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch};
 use torpor_proto::codec::DecodeError;
 use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;
@@ -72,6 +73,8 @@ struct Outbox {
     full_batches: VecDeque<Bytes>,
     full_batch_bytes: usize,
     open_batch: Vec<u8>,
+    open_request_count: usize,
+    coalescer: Coalescer,
     sender_waker: Option<Waker>,
 }
 
@@ -79,13 +82,30 @@ impl Outbox {
     fn close_batch(&mut self) {
         let capacity = self.open_batch.len().min(TARGET_BATCH_BYTES / 16);
         let batch = std::mem::replace(&mut self.open_batch, Vec::with_capacity(capacity));
+        self.open_request_count = 0;
         self.full_batch_bytes += batch.len();
         self.full_batches.push_back(batch.into());
     }
 
-    fn poll_batch(&mut self, context: &Context<'_>) -> Poll<Bytes> {
-        if self.full_batches.is_empty() && !self.open_batch.is_empty() {
+    /// Returns how many of the connection's `pending_count` calls have left the open batch.
+    fn count_sent_calls(&self, pending_count: usize) -> usize {
+        pending_count.saturating_sub(self.open_request_count)
+    }
+
+    /// Returns the sender's waker, unless it would only wait for the coalescer.
+    fn take_due_waker(&mut self, pending_count: usize) -> Option<Waker> {
+        let is_due = !self.full_batches.is_empty()
+            || self.coalescer.needs_wake_up(self.count_sent_calls(pending_count));
+        self.sender_waker.take_if(|_| is_due)
+    }
+
+    fn poll_batch(&mut self, context: &mut Context<'_>, pending_count: usize) -> Poll<Bytes> {
+        if self.full_batches.is_empty()
+            && self.coalescer.poll_ready(context, self.count_sent_calls(pending_count)).is_ready()
+            && !self.open_batch.is_empty()
+        {
             self.close_batch();
+            self.coalescer.record_send();
         }
         let Some(batch) = self.full_batches.pop_front() else {
             self.sender_waker = Some(context.waker().clone());
@@ -133,10 +153,12 @@ impl Connection {
         state.next_id += 1;
         state.pending_calls.insert(id, PendingCall { deadline, reply_sender });
         append_entry(&mut state.outbox.open_batch, id, request);
+        state.outbox.open_request_count += 1;
         if state.outbox.open_batch.len() >= TARGET_BATCH_BYTES {
             state.outbox.close_batch();
         }
-        let sender_waker = state.outbox.sender_waker.take();
+        let pending_count = state.pending_calls.len();
+        let sender_waker = state.outbox.take_due_waker(pending_count);
         let was_sweeping = std::mem::replace(&mut state.is_sweeping, true);
         drop(state);
 
@@ -160,7 +182,8 @@ impl Drop for Connection {
 impl Shared {
     fn stream_batches(self: Arc<Self>) -> impl futures::Stream<Item = Envelope> {
         futures::stream::poll_fn(move |context| {
-            let batch = self.state.lock().outbox.poll_batch(context);
+            let state = &mut *self.state.lock();
+            let batch = state.outbox.poll_batch(context, state.pending_calls.len());
             batch.map(|payload| Some(Envelope { payload }))
         })
     }

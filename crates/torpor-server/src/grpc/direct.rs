@@ -89,6 +89,7 @@ impl ExchangeStream {
         }
         self.process.metrics.add(Metric::DirectBatches, 1);
         self.process.metrics.add(Metric::DirectRequests, entries.len() as u64);
+        self.replies.expect_replies(entries.len());
         let encoded_bytes = payload.len() / entries.len();
         let requests = entries.into_iter().filter_map(|(id, mut request)| {
             if let Err(error) = self.replies.get_caller().authorize_request(&mut request) {
@@ -110,7 +111,7 @@ impl Stream for ExchangeStream {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         loop {
-            if let Some(payload) = self.replies.pop_payload(context.waker()) {
+            if let Some(payload) = self.replies.pop_payload(context) {
                 return Poll::Ready(Some(Ok(Envelope { payload: payload.into() })));
             }
             match ready!(self.requests.poll_next_unpin(context)?) {

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::task::Waker;
+use std::task::Context;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use torpor_api::direct::{self, TARGET_BATCH_BYTES};
+use torpor_api::direct::{self, Coalescer, TARGET_BATCH_BYTES};
 use torpor_proto::Error;
 use torpor_proto::request::{Reply, Response};
 
@@ -18,9 +18,16 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 #[derive(Default)]
 pub struct ReplyQueue {
     caller: Caller,
-    payloads: Mutex<VecDeque<Vec<u8>>>,
+    unsent: Mutex<Unsent>,
+    unanswered_count: AtomicUsize,
     unsent_bytes: AtomicUsize,
     waker: AtomicWaker,
+}
+
+#[derive(Default)]
+struct Unsent {
+    payloads: VecDeque<Vec<u8>>,
+    coalescer: Coalescer,
 }
 
 impl ReplyQueue {
@@ -32,8 +39,14 @@ impl ReplyQueue {
         &self.caller
     }
 
+    /// Must precede the replies to these requests.
+    pub fn expect_replies(&self, request_count: usize) {
+        self.unanswered_count.fetch_add(request_count, Ordering::Relaxed);
+    }
+
     /// Appends `reply` to the caller's `payload`, which it later passes to [`Self::push_replies`].
     pub fn encode_reply(&self, payload: &mut Vec<u8>, id: u64, reply: &Reply) {
+        self.unanswered_count.fetch_sub(1, Ordering::Relaxed);
         if payload.len() >= TARGET_BATCH_BYTES {
             self.push_replies(std::mem::take(payload));
         }
@@ -60,19 +73,30 @@ impl ReplyQueue {
 
     pub fn push_replies(&self, payload: Vec<u8>) {
         self.unsent_bytes.fetch_add(payload.len(), Ordering::Relaxed);
-        let mut payloads = self.payloads.lock();
+        let mut unsent = self.unsent.lock();
+        let Unsent { payloads, coalescer } = &mut *unsent;
         match payloads.back_mut() {
             Some(last) if last.len() + payload.len() <= TARGET_BATCH_BYTES => last.extend(payload),
             _ => payloads.push_back(payload),
         }
-        drop(payloads);
-        self.waker.wake();
+        let is_due = payloads.len() > 1
+            || coalescer.needs_wake_up(self.unanswered_count.load(Ordering::Relaxed));
+        drop(unsent);
+        if is_due {
+            self.waker.wake();
+        }
     }
 
-    /// Returns the oldest payload. If there is none, the next one wakes `waker`.
-    pub fn pop_payload(&self, waker: &Waker) -> Option<Vec<u8>> {
-        self.waker.register(waker);
-        let payload = self.payloads.lock().pop_front()?;
+    /// Returns the oldest payload if it is due. Otherwise the task is woken once one is.
+    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Vec<u8>> {
+        self.waker.register(context.waker());
+        let Unsent { payloads, coalescer } = &mut *self.unsent.lock();
+        let unanswered_count = self.unanswered_count.load(Ordering::Relaxed);
+        if payloads.len() <= 1 && coalescer.poll_ready(context, unanswered_count).is_pending() {
+            return None;
+        }
+        let payload = payloads.pop_front()?;
+        coalescer.record_send();
         self.unsent_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
         Some(payload)
     }
