@@ -16,6 +16,9 @@ use crate::{CallError, Network};
 /// limits a router to 50,000 passes a second, however many of its requests fail.
 const BACKOFF_PER_REQUEST: Duration = Duration::from_micros(20);
 const MAX_SHARED_BACKOFF: Duration = Duration::from_secs(1);
+/// While this many requests retry after a node's `Overloaded`, new ones for it fail without a try.
+/// Otherwise a sustained overload would queue in this router until the requests time out.
+const MAX_REFUSED_REQUESTS: u32 = 256;
 /// A slow coordinator gets this many tries in a row, since a second one would contend with it.
 const MAX_COORDINATOR_TRIES: u32 = 3;
 
@@ -52,6 +55,7 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
+        let mut refusal_guard = None;
         loop {
             let Some((path, now)) = self.choose_replica(route, target, retry)? else {
                 self.back_off(retry).await?;
@@ -63,6 +67,8 @@ impl<N: Network> Router<N> {
                 }
                 continue;
             };
+            let refused_count = &self.shared.nodes.get_health(path.node).refused_request_count;
+            admit_request(path.node, refused_count.load(Relaxed), retry)?;
             match self.try_path(path, now, build_request(), retry).await {
                 TryResult::Final(reply) => {
                     if target == Target::Leader && path.node != route.stores[0] {
@@ -95,6 +101,7 @@ impl<N: Network> Router<N> {
                     }
                 }
                 TryResult::Refused(Error::Overloaded(_)) => {
+                    refusal_guard.get_or_insert_with(|| CountGuard::increment(refused_count));
                     self.back_off(retry).await?;
                     if target != Target::Nearest {
                         retry.start_pass();
@@ -285,6 +292,16 @@ impl<N: Network> Router<N> {
         }
         Err(Error::StaleRoute(route.region))
     }
+}
+
+fn admit_request(node: NodeId, refused_count: u32, retry: &mut Retry) -> Result<(), Error> {
+    if std::mem::take(&mut retry.is_refusable) && refused_count >= MAX_REFUSED_REQUESTS {
+        return Err(Error::Overloaded(format!(
+            "store {node} is overloaded, and this client already retries {refused_count} of its \
+             requests; lower the request rate"
+        )));
+    }
+    Ok(())
 }
 
 /// Decrements a counter when it is dropped, also if its future is cancelled.

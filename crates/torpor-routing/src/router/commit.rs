@@ -66,7 +66,7 @@ impl<N: Network> Router<N> {
     /// the retry window returns the first outcome. After any other error, no try of this call has
     /// had an effect.
     pub async fn commit_txn(&self, txn: &Txn, timeout: Duration) -> Result<Outcome, Error> {
-        let mut retry = Retry::new(self.compute_deadline(timeout));
+        let mut retry = Retry::new_refusable(self.compute_deadline(timeout));
         match self.send_txn(txn, &mut retry).await {
             Err(error) if retry.may_have_effect && !matches!(error, Error::OutcomeUnknown(_)) => {
                 Err(Error::OutcomeUnknown(format!(

@@ -68,6 +68,8 @@ impl Breaker {
 pub(super) struct NodeHealth {
     pub direct: Breaker,
     pub forwarded: Breaker,
+    /// The unfinished requests that the node has refused as overloaded.
+    pub refused_request_count: AtomicU32,
     /// The proxy of the latest forwarded call if that was answered, or else 0.
     proxy: AtomicU32,
     reply_time: AtomicU64,

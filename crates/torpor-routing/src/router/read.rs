@@ -143,7 +143,7 @@ impl<N: Network> Router<N> {
         store: Option<NodeId>,
         deadline: MonotonicTime,
     ) -> Result<(&'a Key, ReadResponse, &'a [Key]), Error> {
-        let mut retry = Retry::new(deadline);
+        let mut retry = Retry::new_refusable(deadline);
         loop {
             let (route, range) = self.locate_region(Position::At(&keys[0]), deadline).await?;
             let part = &keys[..keys.partition_point(|key| range.contains(key))];
@@ -169,7 +169,7 @@ impl<N: Network> Router<N> {
         store: Option<NodeId>,
         deadline: MonotonicTime,
     ) -> Result<ReadResponse, Error> {
-        let mut retry = Retry::new(deadline);
+        let mut retry = Retry::new_refusable(deadline);
         loop {
             let route =
                 self.inspect_region(Position::At(key), deadline, |page, i| page.routes[i]).await?;

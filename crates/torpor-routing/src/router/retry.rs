@@ -24,6 +24,8 @@ pub(crate) struct Retry {
     pub may_have_effect: bool,
     /// Returns `Overloaded` and `Locked` to the caller, which must decide whether to wait.
     pub holds_locks: bool,
+    /// No try has been made, and the caller can take an `Overloaded` error without one.
+    pub is_refusable: bool,
     /// A read at a chosen store has looked its route up a second time.
     pub is_route_reloaded: bool,
     /// A store has answered that the route is stale.
@@ -41,6 +43,7 @@ impl Retry {
             deadline,
             may_have_effect: false,
             holds_locks: false,
+            is_refusable: false,
             is_route_reloaded: false,
             has_met_stale_route: false,
             backoff_count: 0,
@@ -48,6 +51,11 @@ impl Retry {
             timed_out_paths: SmallVec::new(),
             last_failure: None,
         }
+    }
+
+    /// Is [`Self::new`] for an application's read or commit, which overload may refuse at once.
+    pub fn new_refusable(deadline: MonotonicTime) -> Self {
+        Self { is_refusable: true, ..Self::new(deadline) }
     }
 
     pub fn record_error(&mut self, node: Option<NodeId>, error: Error) {

@@ -203,7 +203,7 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<(KeyRange, bool, ReadResponse), Error> {
         let Scan { is_reverse, row_limit, .. } = scan;
-        let mut retry = Retry::new(deadline);
+        let mut retry = Retry::new_refusable(deadline);
         loop {
             let position = scan.get_first_position(&scan.range);
             let (route, region_range) = self.locate_region(position, deadline).await?;
