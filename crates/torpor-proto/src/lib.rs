@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod codec;
+pub mod cpu_cache;
 pub mod disaster;
 pub mod error;
 pub mod feed;

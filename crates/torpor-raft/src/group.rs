@@ -4,7 +4,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
 use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
-use torpor_proto::{LogIndex, ReplicaId, Term};
+use torpor_proto::{cpu_cache, LogIndex, ReplicaId, Term};
 
 use crate::Configuration;
 use crate::convert::{from_library_entry, from_library_message, to_library_message};
@@ -81,6 +81,14 @@ impl RaftGroup {
                 progress.become_replicate();
             }
         }
+    }
+
+    /// Loads the log's ends and the followers' progress into the CPU's cache.
+    pub fn prefetch(&self) {
+        cpu_cache::prefetch_ends(&self.raft.store().entries);
+        cpu_cache::prefetch_spare(&self.raft.raft_log.unstable.entries, 1);
+        cpu_cache::prefetch_spare(&self.raft.msgs, 1);
+        self.raft.prs().iter().for_each(|(_, progress)| cpu_cache::prefetch(progress));
     }
 
     pub fn get_hard_state(&self) -> HardState {

@@ -32,4 +32,4 @@ pub use inventory::find_commits;
 pub use io::{ControlAction, ControlInput, Token, WorkerAction, WorkerInput};
 pub use recovery::{Recovery, RecoveryError, create_replicas};
 pub use task::{Task, TaskOutput, TaskResult};
-pub use worker::Worker;
+pub use worker::{PrefetchDepth, Worker};

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
-use torpor_proto::message::{NodeMessage, RegionMessage};
-use torpor_proto::request::RegionRequest;
-use torpor_proto::{MonotonicTime, NodeId};
-use torpor_store::{ControlInput, Token, Worker, WorkerAction, WorkerInput};
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::request::{RegionOperation, RegionRequest};
+use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
+use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
 use super::admission::{RequestWindow, WorkerLoad};
 use super::{Store, list_samples};
@@ -30,6 +30,29 @@ pub enum WorkerItem {
     PollFeed { target: ReplyTarget, poll: Box<FeedPoll> },
     Input(WorkerInput),
     Query(Box<dyn FnOnce(&Worker) + Send>),
+}
+
+impl WorkerItem {
+    /// Returns the region that the item is for, and how much of its replica it uses.
+    fn get_region_use(&self) -> Option<(RegionId, PrefetchDepth)> {
+        let (region, is_read) = match self {
+            Self::Request { request, .. } => {
+                (request.region, matches!(request.operation, RegionOperation::Read(_)))
+            }
+            Self::Input(WorkerInput::Message { message, .. }) => {
+                let is_read = matches!(
+                    message.body,
+                    RegionBody::ReadIndexRequest { .. }
+                        | RegionBody::ReadIndexReply { .. }
+                        | RegionBody::TermRequest { .. }
+                        | RegionBody::TermReply { .. }
+                );
+                (message.region, is_read)
+            }
+            _ => return None,
+        };
+        Some((region, if is_read { PrefetchDepth::State } else { PrefetchDepth::Queues }))
+    }
 }
 
 struct PendingReply {
@@ -118,7 +141,7 @@ impl WorkerThread {
         let mut pacer = Pacer::new(MAX_BATCH_INTERVAL);
         loop {
             let (now, item_count) = (clock::get_time(), items.len());
-            items.drain(..).for_each(|item| self.handle_item(handle, now, item));
+            self.handle_items(handle, now, &mut items);
             self.worker.flush(clock::get_time());
             self.perform_actions();
 
@@ -135,6 +158,15 @@ impl WorkerThread {
             pacer.finish_batch();
             handle.inbox.take_items(&mut items, deadline);
             pacer.start_batch();
+        }
+    }
+
+    fn handle_items(&mut self, handle: &WorkerHandle, now: MonotonicTime, items: &mut Vec<WorkerItem>) {
+        let mut items = items.drain(..);
+        while let Some(batch) = items.as_slice().chunks(cpu_cache::BATCH_LENGTH).next() {
+            let length = batch.len();
+            self.worker.prefetch_replicas(batch.iter().filter_map(WorkerItem::get_region_use));
+            items.by_ref().take(length).for_each(|item| self.handle_item(handle, now, item));
         }
     }
 

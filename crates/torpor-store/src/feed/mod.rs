@@ -19,7 +19,7 @@ use torpor_proto::{Error, MonotonicTime, RegionId};
 
 pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
 pub(crate) use self::history_size::count_history_bytes;
-pub(crate) use self::recent_writes::RecentWrites;
+pub(crate) use self::recent_writes::{ExpiredWrites, RecentWrites};
 use self::selection::Selection;
 use self::subscription::{PollState, Source, Subscription};
 use crate::Counter;

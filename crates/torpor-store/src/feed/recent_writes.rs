@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{Key, Timestamp};
+use torpor_proto::{cpu_cache, Key, Timestamp};
 
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -28,9 +28,38 @@ struct RecentWrite {
     write: Arc<CommittedWrite>,
 }
 
+/// Writes that only remain to be freed. That costs several cache misses each, so it is spread over
+/// the flushes that follow a round, instead of delaying the round's requests.
+#[derive(Default)]
+pub(crate) struct ExpiredWrites(Vec<Arc<CommittedWrite>>);
+
+impl ExpiredWrites {
+    pub fn drop_some(&mut self) {
+        let count = (self.0.len() / 16).max(cpu_cache::BATCH_LENGTH);
+        self.drop_from(self.0.len().saturating_sub(count));
+    }
+
+    pub fn drop_all(&mut self) {
+        self.drop_from(0);
+    }
+
+    fn drop_from(&mut self, index: usize) {
+        while self.0.len() > index {
+            let start = self.0.len().saturating_sub(cpu_cache::BATCH_LENGTH).max(index);
+            self.0[start..].iter().for_each(|write| cpu_cache::prefetch(&**write));
+            self.0[start..].iter().for_each(|write| cpu_cache::prefetch(&*write.mutations));
+            self.0.truncate(start);
+        }
+    }
+}
+
 impl RecentWrites {
     pub fn new(floor_ts: Timestamp) -> Self {
         Self { floor_ts, writes: VecDeque::new(), byte_count: 0 }
+    }
+
+    pub fn prefetch(&self) {
+        cpu_cache::prefetch_ends(&self.writes);
     }
 
     pub fn get_bytes(&self) -> usize {
@@ -53,7 +82,7 @@ impl RecentWrites {
         &self,
         from: Timestamp,
         to: Timestamp,
-    ) -> Option<impl ExactSizeIterator<Item = &Arc<CommittedWrite>>> {
+    ) -> Option<impl ExactSizeIterator<Item = &Arc<CommittedWrite>> + Clone> {
         if from < self.floor_ts {
             return None;
         }
@@ -68,17 +97,18 @@ impl RecentWrites {
         writes.map(|recent| recent.write.mutations[0].key()).collect()
     }
 
-    fn drop_through(&mut self, timestamp: Timestamp) {
+    fn drop_through(&mut self, timestamp: Timestamp, expired: &mut ExpiredWrites) {
         while let Some(recent) = self.writes.pop_front_if(|recent| recent.commit_ts <= timestamp) {
             self.floor_ts = recent.commit_ts;
             self.byte_count -= recent.byte_count;
+            expired.0.push(recent.write);
         }
     }
 }
 
 impl Replica {
     /// `load` is the worker's recent-write bytes divided by its budget, rounded down.
-    pub(crate) fn trim_recent_writes(&mut self, load: usize, context: &Context) {
+    pub(crate) fn trim_recent_writes(&mut self, load: usize, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
         let round_count = match load {
             0 => RETAINED_ROUNDS,
@@ -88,6 +118,6 @@ impl Replica {
         let current_ts = context.round_ts.max(self.state.summary.newest_commit_ts);
         awake
             .recent_writes
-            .drop_through(current_ts.saturating_sub(context.get_rounds(round_count)));
+            .drop_through(current_ts.saturating_sub(context.get_rounds(round_count)), &mut context.expired_writes);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use torpor_proto::feed::FeedFilter;
 use torpor_proto::limits::MAX_OLD_VALUE_BYTES;
 use torpor_proto::txn::{CommittedWrite, slice_mutations};
-use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
 use crate::engine::Engine;
 
@@ -42,9 +42,10 @@ impl Selection {
     /// Narrows the writes of a region with `region_range` to the subscribed transactions and keys.
     pub fn select_writes<'a>(
         &self,
-        writes: impl Iterator<Item = &'a Arc<CommittedWrite>>,
+        writes: impl Iterator<Item = &'a Arc<CommittedWrite>> + Clone,
         region_range: &KeyRange,
     ) -> Vec<Arc<CommittedWrite>> {
+        writes.clone().for_each(|write| cpu_cache::prefetch(&**write));
         let writes = writes.filter(|write| self.filter.is_selected(&write.header));
         let ranges = self.get_overlapping_ranges(region_range);
         if ranges.first().is_some_and(|range| range.contains_range(region_range)) {

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use torpor_proto::check::ClaimIndexes;
-use torpor_proto::{LogIndex, Timestamp};
+use torpor_proto::{cpu_cache, LogIndex, Timestamp};
 
 const MAX_PAIRS: usize = 8;
 
@@ -45,6 +45,11 @@ impl Barriers {
         let mut barriers = Self { announced: Some(Some(indexes)), ..Self::default() };
         barriers.unconfirmed.push(round_ts, applied_index);
         barriers
+    }
+
+    pub fn prefetch(&self) {
+        cpu_cache::prefetch_ends(&self.unconfirmed.0);
+        cpu_cache::prefetch_ends(&self.confirmed.0);
     }
 
     /// Runs a leader's barrier for `round_ts`. Returns whether its claims changed.

@@ -25,11 +25,11 @@ impl Worker {
             self.close_session(neighbor);
             self.context.sessions.open(neighbor);
         }
-        for update in input.deltas.claims {
-            self.with_replica(update.region, |replica, context| {
+        self.visit_prefetched(&input.deltas.claims, |update| update.region, |worker, update| {
+            worker.with_replica(update.region, |replica, context| {
                 replica.handle_claim(neighbor, update.claim, context);
             });
-        }
+        });
         for verdict in input.deltas.verdicts {
             self.with_replica(verdict.region, |replica, context| {
                 replica.handle_verdict(neighbor, verdict, context);

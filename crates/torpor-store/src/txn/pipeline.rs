@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
 use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
-use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp};
+use torpor_proto::{cpu_cache, Key, LogIndex, MonotonicTime, Timestamp};
 
 use super::Proposal;
 use super::locks::LeaderLock;
@@ -136,6 +136,12 @@ impl Pipeline {
         self.locks = state.locks.iter().map(inherit).collect();
         self.newest_commit_ts = state.summary.newest_commit_ts;
         self.has_term_timestamp = false;
+    }
+
+    pub fn prefetch(&self) {
+        cpu_cache::prefetch_ends(&self.queue);
+        cpu_cache::prefetch_ends(&self.unapplied);
+        cpu_cache::prefetch_ends(&self.waiters);
     }
 
     pub fn has_locks(&self) -> bool {

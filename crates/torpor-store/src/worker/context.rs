@@ -16,7 +16,7 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use super::log_writer::LogWriter;
 use crate::election::{CampaignQueue, Liveness};
 use crate::engine::{Engine, WriteBatch};
-use crate::feed::Feeds;
+use crate::feed::{ExpiredWrites, Feeds};
 use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::leader_check::SessionViews;
@@ -77,6 +77,7 @@ pub(crate) struct Context {
     pub tickets: Tickets,
     pub reads: PendingReads,
     pub feeds: Feeds,
+    pub expired_writes: ExpiredWrites,
     pub pulls: Pulls,
     pub coverage: Coverage,
     pub checkpoints: Checkpoints,
@@ -133,6 +134,7 @@ impl Context {
             tickets: Tickets::default(),
             reads: PendingReads::default(),
             feeds: Feeds::default(),
+            expired_writes: ExpiredWrites::default(),
             pulls: Pulls::default(),
             coverage,
             checkpoints: Checkpoints::default(),

@@ -5,6 +5,7 @@ mod description;
 mod dispatch;
 mod inspection;
 mod log_writer;
+mod prefetch;
 mod round;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use torpor_proto::{MonotonicTime, RegionId};
 
 pub(crate) use self::context::{Context, Ticket, TicketHolder};
 use self::inspection::SlowestSearch;
+pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
 use crate::election::Liveness;
 use crate::engine::Engine;
@@ -99,6 +101,7 @@ impl Worker {
         self.advance_checkpoint();
         self.context.log.flush(self.context.running_time, &mut self.context.actions);
         self.context.flush_control_requests();
+        self.context.expired_writes.drop_some();
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = WorkerAction> {
@@ -133,11 +136,11 @@ impl Worker {
 
     fn handle_log_synced(&mut self, sequence: u64) {
         while let Some(mut after_sync) = self.context.log.take_synced(sequence) {
-            for (region, position) in after_sync.persisted {
-                self.with_replica(region, |replica, context| {
+            self.visit_prefetched(&after_sync.persisted, |(region, _)| *region, |worker, &(region, position)| {
+                worker.with_replica(region, |replica, context| {
                     replica.handle_persisted(position, context);
                 });
-            }
+            });
             self.context.actions.append(&mut after_sync.actions);
             if let Some(records) = after_sync.checkpoint {
                 self.write_checkpoint_records(records);

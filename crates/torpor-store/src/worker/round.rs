@@ -110,8 +110,11 @@ impl Worker {
         let is_log_full = previous_use.log_tail_bytes > tuning.max_log_tail_bytes;
         let recent_write_load = previous_use.recent_write_bytes / tuning.recent_write_bytes.max(1);
         let mut awake_leader_count = 0;
-        for region in Vec::from_iter(context.awake_regions.iter().copied()) {
-            let replica = self.replicas.get_mut(&region).expect("an awake region has a replica");
+        let regions = Vec::from_iter(context.awake_regions.iter().copied());
+        context.expired_writes.drop_all();
+        self.visit_prefetched(&regions, |region| *region, |worker, &region| {
+            let Self { replicas, context, memory_use, .. } = worker;
+            let replica = replicas.get_mut(&region).expect("an awake region has a replica");
             replica.observe_claimed_commit(context);
             replica.check_commit_progress(context);
             replica.run_barrier(context);
@@ -122,10 +125,11 @@ impl Worker {
             replica.try_hibernate(context);
             if let Some(awake) = replica.get_awake() {
                 awake_leader_count += u64::from(replica.is_leader());
-                self.memory_use.log_tail_bytes += awake.group.get_tail_bytes();
-                self.memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
+                memory_use.log_tail_bytes += awake.group.get_tail_bytes();
+                memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
             }
-        }
+        });
+        let context = &self.context;
         StoreReport {
             replica_count: self.replicas.len() as u64,
             leader_count: context.leader_count,

@@ -1,0 +1,70 @@
+//! Loads replicas into the CPU's cache, so that the misses of a batch overlap.
+
+use smallvec::SmallVec;
+use torpor_proto::RegionId;
+use torpor_proto::cpu_cache::{BATCH_LENGTH, prefetch};
+
+use super::Worker;
+use crate::replica::Activity;
+
+/// How much of a replica the caller is about to use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PrefetchDepth {
+    /// What a read needs.
+    State,
+    /// Also the log and the queues of an awake replica.
+    Queues,
+}
+
+impl Worker {
+    /// Has no effect except on speed. `regions` should be at most [`BATCH_LENGTH`] long. Each
+    /// pass reads only what the previous one has prefetched.
+    pub fn prefetch_replicas(&self, regions: impl Iterator<Item = (RegionId, PrefetchDepth)>) {
+    let regions = SmallVec::<[_; BATCH_LENGTH]>::from_iter(regions);
+    if regions.len() < 2 {
+        return;
+    }
+    let found = regions.into_iter().filter_map(|(id, depth)| Some((&**self.replicas.get(&id)?, depth)));
+    let found = SmallVec::<[_; BATCH_LENGTH]>::from_iter(found);
+    found.iter().for_each(|(replica, _)| prefetch(*replica));
+    let mut awake_replicas = SmallVec::<[_; BATCH_LENGTH]>::new();
+    for (replica, depth) in found {
+        let range = &replica.state.descriptor.range;
+        prefetch(&*range.start);
+        prefetch(&*range.end);
+        prefetch(replica.get_links());
+        if let Activity::Awake(awake) = &replica.activity {
+            prefetch(&**awake);
+            awake_replicas.push((awake, depth));
+        }
+    }
+    for (awake, depth) in &awake_replicas {
+        awake.pipeline.as_deref().into_iter().for_each(prefetch);
+        if *depth == PrefetchDepth::Queues {
+            awake.group.prefetch();
+            awake.recent_writes.prefetch();
+            awake.barriers.prefetch();
+        }
+    }
+    for (awake, depth) in awake_replicas {
+        if let (Some(pipeline), PrefetchDepth::Queues) = (&awake.pipeline, depth) {
+            pipeline.prefetch();
+        }
+    }
+    }
+
+    /// Calls `visit` for each of `items`, whose replicas are prefetched a batch at a time.
+    pub(crate) fn visit_prefetched<T>(
+        &mut self,
+        items: &[T],
+        get_region: impl Fn(&T) -> RegionId,
+        mut visit: impl FnMut(&mut Self, &T),
+    ) {
+        for batch in items.chunks(BATCH_LENGTH) {
+            let regions = batch.iter().map(|item| (get_region(item), PrefetchDepth::Queues));
+            self.prefetch_replicas(regions);
+            batch.iter().for_each(|item| visit(self, item));
+        }
+    }
+}
+
