@@ -4,7 +4,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, Raft, StateRole};
 use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
-use torpor_proto::{cpu_cache, LogIndex, ReplicaId, Term};
+use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
 use crate::Configuration;
 use crate::convert::{from_library_entry, from_library_message, to_library_message};

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::MissedTickBehavior;
-use torpor_api::direct::{Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch};
+use torpor_api::direct::{
+    Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch,
+};
 use torpor_proto::codec::DecodeError;
 use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;

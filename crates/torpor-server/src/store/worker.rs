@@ -161,7 +161,12 @@ impl WorkerThread {
         }
     }
 
-    fn handle_items(&mut self, handle: &WorkerHandle, now: MonotonicTime, items: &mut Vec<WorkerItem>) {
+    fn handle_items(
+        &mut self,
+        handle: &WorkerHandle,
+        now: MonotonicTime,
+        items: &mut Vec<WorkerItem>,
+    ) {
         let mut items = items.drain(..);
         while let Some(batch) = items.as_slice().chunks(cpu_cache::BATCH_LENGTH).next() {
             let length = batch.len();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{cpu_cache, Key, Timestamp};
+use torpor_proto::{Key, Timestamp, cpu_cache};
 
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -116,8 +116,9 @@ impl Replica {
             _ => 0,
         };
         let current_ts = context.round_ts.max(self.state.summary.newest_commit_ts);
-        awake
-            .recent_writes
-            .drop_through(current_ts.saturating_sub(context.get_rounds(round_count)), &mut context.expired_writes);
+        awake.recent_writes.drop_through(
+            current_ts.saturating_sub(context.get_rounds(round_count)),
+            &mut context.expired_writes,
+        );
     }
 }

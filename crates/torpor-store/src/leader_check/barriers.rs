@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use torpor_proto::check::ClaimIndexes;
-use torpor_proto::{cpu_cache, LogIndex, Timestamp};
+use torpor_proto::{LogIndex, Timestamp, cpu_cache};
 
 const MAX_PAIRS: usize = 8;
 

@@ -25,11 +25,15 @@ impl Worker {
             self.close_session(neighbor);
             self.context.sessions.open(neighbor);
         }
-        self.visit_prefetched(&input.deltas.claims, |update| update.region, |worker, update| {
-            worker.with_replica(update.region, |replica, context| {
-                replica.handle_claim(neighbor, update.claim, context);
-            });
-        });
+        self.visit_prefetched(
+            &input.deltas.claims,
+            |update| update.region,
+            |worker, update| {
+                worker.with_replica(update.region, |replica, context| {
+                    replica.handle_claim(neighbor, update.claim, context);
+                });
+            },
+        );
         for verdict in input.deltas.verdicts {
             self.with_replica(verdict.region, |replica, context| {
                 replica.handle_verdict(neighbor, verdict, context);

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
 use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
-use torpor_proto::{cpu_cache, Key, LogIndex, MonotonicTime, Timestamp};
+use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, cpu_cache};
 
 use super::Proposal;
 use super::locks::LeaderLock;

@@ -136,11 +136,15 @@ impl Worker {
 
     fn handle_log_synced(&mut self, sequence: u64) {
         while let Some(mut after_sync) = self.context.log.take_synced(sequence) {
-            self.visit_prefetched(&after_sync.persisted, |(region, _)| *region, |worker, &(region, position)| {
-                worker.with_replica(region, |replica, context| {
-                    replica.handle_persisted(position, context);
-                });
-            });
+            self.visit_prefetched(
+                &after_sync.persisted,
+                |(region, _)| *region,
+                |worker, &(region, position)| {
+                    worker.with_replica(region, |replica, context| {
+                        replica.handle_persisted(position, context);
+                    });
+                },
+            );
             self.context.actions.append(&mut after_sync.actions);
             if let Some(records) = after_sync.checkpoint {
                 self.write_checkpoint_records(records);

@@ -20,37 +20,38 @@ impl Worker {
     /// Has no effect except on speed. `regions` should be at most [`BATCH_LENGTH`] long. Each
     /// pass reads only what the previous one has prefetched.
     pub fn prefetch_replicas(&self, regions: impl Iterator<Item = (RegionId, PrefetchDepth)>) {
-    let regions = SmallVec::<[_; BATCH_LENGTH]>::from_iter(regions);
-    if regions.len() < 2 {
-        return;
-    }
-    let found = regions.into_iter().filter_map(|(id, depth)| Some((&**self.replicas.get(&id)?, depth)));
-    let found = SmallVec::<[_; BATCH_LENGTH]>::from_iter(found);
-    found.iter().for_each(|(replica, _)| prefetch(*replica));
-    let mut awake_replicas = SmallVec::<[_; BATCH_LENGTH]>::new();
-    for (replica, depth) in found {
-        let range = &replica.state.descriptor.range;
-        prefetch(&*range.start);
-        prefetch(&*range.end);
-        prefetch(replica.get_links());
-        if let Activity::Awake(awake) = &replica.activity {
-            prefetch(&**awake);
-            awake_replicas.push((awake, depth));
+        let regions = SmallVec::<[_; BATCH_LENGTH]>::from_iter(regions);
+        if regions.len() < 2 {
+            return;
         }
-    }
-    for (awake, depth) in &awake_replicas {
-        awake.pipeline.as_deref().into_iter().for_each(prefetch);
-        if *depth == PrefetchDepth::Queues {
-            awake.group.prefetch();
-            awake.recent_writes.prefetch();
-            awake.barriers.prefetch();
+        let found =
+            regions.into_iter().filter_map(|(id, depth)| Some((&**self.replicas.get(&id)?, depth)));
+        let found = SmallVec::<[_; BATCH_LENGTH]>::from_iter(found);
+        found.iter().for_each(|(replica, _)| prefetch(*replica));
+        let mut awake_replicas = SmallVec::<[_; BATCH_LENGTH]>::new();
+        for (replica, depth) in found {
+            let range = &replica.state.descriptor.range;
+            prefetch(&*range.start);
+            prefetch(&*range.end);
+            prefetch(replica.get_links());
+            if let Activity::Awake(awake) = &replica.activity {
+                prefetch(&**awake);
+                awake_replicas.push((awake, depth));
+            }
         }
-    }
-    for (awake, depth) in awake_replicas {
-        if let (Some(pipeline), PrefetchDepth::Queues) = (&awake.pipeline, depth) {
-            pipeline.prefetch();
+        for (awake, depth) in &awake_replicas {
+            awake.pipeline.as_deref().into_iter().for_each(prefetch);
+            if *depth == PrefetchDepth::Queues {
+                awake.group.prefetch();
+                awake.recent_writes.prefetch();
+                awake.barriers.prefetch();
+            }
         }
-    }
+        for (awake, depth) in awake_replicas {
+            if let (Some(pipeline), PrefetchDepth::Queues) = (&awake.pipeline, depth) {
+                pipeline.prefetch();
+            }
+        }
     }
 
     /// Calls `visit` for each of `items`, whose replicas are prefetched a batch at a time.
@@ -67,4 +68,3 @@ impl Worker {
         }
     }
 }
-

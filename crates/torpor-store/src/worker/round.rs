@@ -112,23 +112,27 @@ impl Worker {
         let mut awake_leader_count = 0;
         let regions = Vec::from_iter(context.awake_regions.iter().copied());
         context.expired_writes.drop_all();
-        self.visit_prefetched(&regions, |region| *region, |worker, &region| {
-            let Self { replicas, context, memory_use, .. } = worker;
-            let replica = replicas.get_mut(&region).expect("an awake region has a replica");
-            replica.observe_claimed_commit(context);
-            replica.check_commit_progress(context);
-            replica.run_barrier(context);
-            replica.check_pipeline(context);
-            replica.check_changes(context);
-            replica.check_replication(is_log_full, context);
-            replica.trim_recent_writes(recent_write_load, context);
-            replica.try_hibernate(context);
-            if let Some(awake) = replica.get_awake() {
-                awake_leader_count += u64::from(replica.is_leader());
-                memory_use.log_tail_bytes += awake.group.get_tail_bytes();
-                memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
-            }
-        });
+        self.visit_prefetched(
+            &regions,
+            |region| *region,
+            |worker, &region| {
+                let Self { replicas, context, memory_use, .. } = worker;
+                let replica = replicas.get_mut(&region).expect("an awake region has a replica");
+                replica.observe_claimed_commit(context);
+                replica.check_commit_progress(context);
+                replica.run_barrier(context);
+                replica.check_pipeline(context);
+                replica.check_changes(context);
+                replica.check_replication(is_log_full, context);
+                replica.trim_recent_writes(recent_write_load, context);
+                replica.try_hibernate(context);
+                if let Some(awake) = replica.get_awake() {
+                    awake_leader_count += u64::from(replica.is_leader());
+                    memory_use.log_tail_bytes += awake.group.get_tail_bytes();
+                    memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
+                }
+            },
+        );
         let context = &self.context;
         StoreReport {
             replica_count: self.replicas.len() as u64,
