@@ -157,7 +157,7 @@ impl Collector {
     ) -> Option<u64> {
         let bounds =
             Bounds { start: version_key.into(), end: get_row_end(get_row_prefix(version_key)) };
-        if buffers.iter().any(|buffer| buffer.find_edge(&bounds, false).is_some()) {
+        if buffers.iter().any(|buffer| buffer.find_first_key(&bounds).is_some()) {
             return None;
         }
         let mut cursor =

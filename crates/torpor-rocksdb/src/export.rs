@@ -170,7 +170,7 @@ fn take_buffered_write(
     since: Timestamp,
 ) -> Option<KeyedWrite> {
     loop {
-        let key = buffer.find_edge(remaining, false)?;
+        let key = buffer.find_first_key(remaining)?;
         if get_commit_ts(&key) > since {
             remaining.start.clone_from(&key);
             remaining.start.push(0);

@@ -49,6 +49,12 @@ impl Bounds {
         Self { start: join_key(space, &range.start, &[]), end }
     }
 
+    /// Returns the bounds of the versions of one row at or above `version_key`.
+    pub fn from_version(version_key: &[u8]) -> Self {
+        let end = get_row_end(get_row_prefix(version_key));
+        Self { start: EngineKey::from_slice(version_key), end }
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         *self.start <= *key && *key < *self.end
     }
@@ -73,7 +79,11 @@ fn join_key(space: u8, user_key: &[u8], suffix: &[u8]) -> EngineKey {
 /// Reverses [`join_key`] for a suffix of `N` bytes.
 fn split_key<const N: usize>(key: &[u8]) -> Option<(Key, [u8; N])> {
     let (escaped, suffix) = key.get(1..)?.split_last_chunk()?;
-    let mut segments = escaped.strip_suffix(&TERMINATOR)?.split_inclusive(|byte| *byte == 0);
+    let escaped = escaped.strip_suffix(&TERMINATOR)?;
+    if !escaped.contains(&0) {
+        return (!escaped.is_empty()).then(|| (Key::copy_from_slice(escaped), *suffix));
+    }
+    let mut segments = escaped.split_inclusive(|byte| *byte == 0);
     let mut user_key = segments.next()?.to_vec();
     for segment in segments {
         user_key.put_slice(segment.strip_prefix(&[u8::MAX])?);
@@ -92,6 +102,10 @@ pub fn encode_version_key(user_key: &[u8], commit_ts: Timestamp) -> EngineKey {
 
 pub fn decode_user_key(version_key: &[u8]) -> Result<Key, FormatError> {
     Ok(split_key::<TIMESTAMP_BYTES>(version_key).ok_or(FormatError("version key"))?.0)
+}
+
+pub fn decode_row_key(row_prefix: &[u8]) -> Result<Key, FormatError> {
+    Ok(split_key::<0>(row_prefix).ok_or(FormatError("version key"))?.0)
 }
 
 pub fn get_commit_ts(version_key: &[u8]) -> Timestamp {

@@ -17,6 +17,7 @@ mod format;
 mod marker;
 mod options;
 mod pack;
+mod partition;
 mod row_cache;
 mod span_points;
 mod storage;

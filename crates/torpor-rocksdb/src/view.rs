@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::sync::Arc;
 
-use itertools::Itertools;
 use rocksdb::ReadTier;
 use torpor_proto::txn::RetryRecord;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
@@ -15,13 +14,16 @@ use crate::database::{Database, Family};
 use crate::error::OrAbort;
 use crate::filter::AtomicCollectionPoint;
 use crate::format::{
-    Bounds, EngineKey, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, append_timestamp,
-    decode_region_key, decode_retry_record, decode_user_key, decode_version, get_first_try_ms,
-    get_row_end, get_row_prefix,
+    Bounds, EngineKey, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, decode_region_key,
+    decode_retry_record, decode_row_key, decode_version, get_first_try_ms, get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket};
 use crate::span_points::SharedSpanPoints;
 use crate::storage::Layers;
+
+const MIN_CHUNK_ROWS: usize = 16;
+const MAX_CHUNK_ROWS: usize = 1024;
+const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 /// Holds every write that ended before its creation: a buffer leaves the layers only when all its
 /// data is in the database. It can hold a version twice, and a newer layer can hold older versions.
@@ -70,22 +72,36 @@ impl View<'_> {
         Ok(pick_newest([buffered, self.database.find_version(version_key, tier)?]))
     }
 
-    fn take_buffered_row(
+    /// Lists the visible rows of `buffer`. They are copied in chunks of growing length, so that a short
+    /// scan copies few that it does not return, and a long one rarely searches or locks.
+    fn iterate_buffered_rows(
         &self,
         buffer: &WriteBuffer,
-        remaining: &mut Bounds,
+        mut remaining: Bounds,
         read_ts: Timestamp,
         is_reverse: bool,
-    ) -> Option<LayerRow> {
-        let row_prefix =
-            EngineKey::from_slice(get_row_prefix(&buffer.find_edge(remaining, is_reverse)?));
-        if is_reverse {
-            remaining.end.clone_from(&row_prefix);
-        } else {
-            remaining.start = get_row_end(&row_prefix);
-        }
-        let version = self.find_buffered_version(buffer, &append_timestamp(&row_prefix, read_ts));
-        Some((row_prefix, version))
+    ) -> impl Iterator<Item = LayerRow> {
+        let mut row_limit = MIN_CHUNK_ROWS;
+        let mut has_more = true;
+        let read_chunk = move || {
+            std::mem::take(&mut has_more).then(|| {
+                let (mut rows, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
+                buffer.take_rows(&mut remaining, read_ts, is_reverse, |newest| {
+                    if let Some((key, version)) = newest {
+                        byte_count += version.len();
+                        let version =
+                            decode_version(key, version).or_abort(self.database.get_directory());
+                        rows.push((EngineKey::from_slice(get_row_prefix(key)), Some(version)));
+                    }
+                    row_count += 1;
+                    has_more = row_count >= row_limit || byte_count >= MAX_CHUNK_BYTES;
+                    !has_more
+                });
+                row_limit = (row_limit * 4).min(MAX_CHUNK_ROWS);
+                rows
+            })
+        };
+        iter::from_fn(read_chunk).flatten()
     }
 
     pub fn scan_rows(
@@ -104,23 +120,27 @@ impl View<'_> {
         let mut layers: Vec<Box<dyn Iterator<Item = LayerRow>>> =
             vec![Box::new(iter::from_fn(|| cursor.take_row(read_ts, is_reverse)))];
         for buffer in self.iterate_buffers() {
-            let mut remaining = bounds.clone();
-            let take_row =
-                move || self.take_buffered_row(buffer, &mut remaining, read_ts, is_reverse);
-            layers.push(Box::new(iter::from_fn(take_row)));
+            layers.push(Box::new(self.iterate_buffered_rows(
+                buffer,
+                bounds.clone(),
+                read_ts,
+                is_reverse,
+            )));
         }
-        let is_before = |left: &LayerRow, right: &LayerRow| {
-            if is_reverse { left.0 > right.0 } else { left.0 < right.0 }
-        };
-        let mut rows = layers.into_iter().kmerge_by(is_before).peekable();
-        while let Some((row_prefix, version)) = rows.next() {
-            let duplicates = iter::from_fn(|| rows.next_if(|row| row.0 == row_prefix));
-            let Some(version) = pick_newest(duplicates.map(|row| row.1).chain([version])) else {
-                continue;
-            };
-            let key = decode_user_key(&append_timestamp(&row_prefix, version.commit_ts));
-            if !visit(key.or_abort(self.database.get_directory()), version) {
+        let mut layers = Vec::from_iter(layers.into_iter().map(Iterator::peekable));
+        loop {
+            let heads = layers.iter_mut().filter_map(|layer| Some(&layer.peek()?.0[..]));
+            let Some(row_prefix) = (if is_reverse { heads.max() } else { heads.min() }) else {
                 return;
+            };
+            let row_prefix = EngineKey::from_slice(row_prefix);
+            let rows =
+                layers.iter_mut().filter_map(|layer| layer.next_if(|row| row.0 == row_prefix));
+            if let Some(version) = pick_newest(rows.map(|row| row.1)) {
+                let key = decode_row_key(&row_prefix).or_abort(self.database.get_directory());
+                if !visit(key, version) {
+                    return;
+                }
             }
         }
     }
@@ -148,7 +168,7 @@ impl View<'_> {
         self.iterate_buffers().any(|buffer| {
             let mut has_record = false;
             buffer.visit_retry_records(&records, |_, _| has_record = true);
-            has_record || buffer.find_edge(&versions, false).is_some()
+            has_record || buffer.find_first_key(&versions).is_some()
         })
     }
 

@@ -40,14 +40,14 @@ impl Page {
     /// Returns whether the page can take more.
     fn add(&mut self, key: Key, version: Option<Version>) -> bool {
         self.visited_count += 1;
-        if let Some(Version { commit_ts, value: Some(value) }) = version {
-            self.byte_count += key.len() + value.len();
-            self.response.rows.push(Row { key: key.clone(), value, commit_ts });
-        }
-        let is_full = self.response.rows.len() >= self.row_limit
+        let live = version.and_then(|version| Some((version.value?, version.commit_ts)));
+        self.byte_count += live.as_ref().map_or(0, |(value, _)| key.len() + value.len());
+        let is_full = self.response.rows.len() + usize::from(live.is_some()) >= self.row_limit
             || self.byte_count >= MAX_READ_BYTES
             || self.visited_count >= MAX_VISITED_KEYS;
-        self.response.last_covered_key = is_full.then_some(key);
+        // The first clone of a key allocates, so only the last key is cloned.
+        self.response.last_covered_key = is_full.then(|| key.clone());
+        self.response.rows.extend(live.map(|(value, commit_ts)| Row { key, value, commit_ts }));
         !is_full
     }
 }
