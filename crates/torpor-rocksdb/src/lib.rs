@@ -132,6 +132,10 @@ impl Engine for RocksEngine {
         self.read_version(key, read_ts, ReadTier::BlockCache)
     }
 
+    fn prefetch_keys(&self, keys: &mut dyn Iterator<Item = &[u8]>) {
+        self.storage.row_cache.prefetch_rows(keys);
+    }
+
     fn scan(
         &self,
         range: &KeyRange,

@@ -6,14 +6,16 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use torpor_proto::txn::Mutation;
-use torpor_proto::{Timestamp, Value};
+use torpor_proto::{Timestamp, Value, cpu_cache};
 use torpor_store::engine::Version;
 
 const SET_BYTES: usize = 4 << 10;
 const MAX_ROW_BYTES: usize = SET_BYTES / 2;
 /// A row's element in its set, with spare capacity, and the allocator's overhead.
 const ROW_OVERHEAD_BYTES: usize = 2 * size_of::<Row>();
+const MAX_PREFETCHED_ROWS: usize = 2 * cpu_cache::BATCH_LENGTH;
 
 pub struct RowCache {
     sets: Vec<Mutex<Set>>,
@@ -99,6 +101,22 @@ impl RowCache {
     fn find_set(&self, key: &[u8]) -> (&Mutex<Set>, u32) {
         let hash = self.hasher.hash_one(key);
         (&self.sets[(hash >> 32) as usize % self.sets.len()], hash as u32)
+    }
+
+    /// Loads the rows of the first few `keys` into the CPU's cache.
+    pub fn prefetch_rows<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let sets = keys.take(MAX_PREFETCHED_ROWS).map(|key| self.find_set(key));
+        let sets = SmallVec::<[_; MAX_PREFETCHED_ROWS]>::from_iter(sets);
+        if sets.len() < 2 {
+            return;
+        }
+        sets.iter().for_each(|(set, _)| cpu_cache::prefetch(*set));
+        sets.iter().for_each(|(set, _)| cpu_cache::prefetch(&*set.lock().rows));
+        for (set, tag) in sets {
+            if let Some(row) = set.lock().rows.iter().rfind(|row| row.tag == tag) {
+                cpu_cache::prefetch(&*row.key_and_value);
+            }
+        }
     }
 
     pub fn get_newest(&self, key: &[u8]) -> Result<Option<Version>, FillPermit> {

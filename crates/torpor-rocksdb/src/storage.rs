@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use torpor_proto::{KeyRange, Timestamp};
+use torpor_proto::{KeyRange, Timestamp, cpu_cache};
 use torpor_store::engine::WriteBatch;
 
 use crate::OpenError;
@@ -86,10 +86,14 @@ impl Storage {
     pub fn insert_batch(&self, mut batch: WriteBatch) {
         // The lock is held throughout, so a flush takes all of the batch or none of it.
         self.layers.read().buffers[0].insert_batch(&mut batch);
-        for write in &batch.writes {
-            let is_bulk = write.mutations.len() >= MIN_BULK_KEYS;
-            for mutation in &write.mutations {
-                self.row_cache.record_write(mutation, write.commit_ts, is_bulk);
+        for writes in batch.writes.chunks(cpu_cache::BATCH_LENGTH) {
+            let mutations = writes.iter().flat_map(|write| &write.mutations);
+            self.row_cache.prefetch_rows(mutations.map(|mutation| &mutation.key()[..]));
+            for write in writes {
+                let is_bulk = write.mutations.len() >= MIN_BULK_KEYS;
+                for mutation in &write.mutations {
+                    self.row_cache.record_write(mutation, write.commit_ts, is_bulk);
+                }
             }
         }
     }

@@ -76,6 +76,9 @@ pub trait Engine: Send + Sync {
     /// Is [`Self::get`] without disk I/O.
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss>;
 
+    /// A hint that gets of `keys` follow, so that their misses in the CPU's cache can overlap.
+    fn prefetch_keys(&self, _keys: &mut dyn Iterator<Item = &[u8]>) {}
+
     /// Visits, in key order or its reverse, the newest version at or below `read_ts` of each key in
     /// `range`, deletions included, until `visit` returns `false`.
     fn scan(

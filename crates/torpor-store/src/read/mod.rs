@@ -16,7 +16,7 @@ use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
 use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
-use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, cpu_cache};
 
 pub(crate) use self::lookup::Lookup;
 pub(crate) use self::read_index::{IndexRequester, hash_key};
@@ -74,6 +74,16 @@ impl Context {
                 format!("store {store} cannot confirm a read of region {region}: {cause}");
             self.reply(read.token, Err(Error::Unavailable(message)));
         }
+    }
+
+    /// Prefetches the first key of each get in the first batch of `ids`.
+    fn prefetch_rows(&self, ids: &[ReadId]) {
+        let reads =
+            ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.reads.get(id));
+        self.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
+            ReadTarget::Keys(keys) => Some(&keys.first()?[..]),
+            ReadTarget::Scan { .. } => None,
+        }));
     }
 
     /// Answers from memory, or hands the read to a thread that may block.
@@ -174,13 +184,17 @@ impl Worker {
 
     pub(crate) fn run_indexed_reads(&mut self) {
         let mut ids = mem::take(&mut self.context.reads.indexed);
-        for id in ids.drain(..) {
+        for (index, &id) in ids.iter().enumerate() {
+            if index.is_multiple_of(cpu_cache::BATCH_LENGTH) {
+                self.context.prefetch_rows(&ids[index..]);
+            }
             let Some(read) = self.context.reads.reads.remove(&id) else { continue };
             match read.find_replica(&self.replicas) {
                 Some(replica) => replica.run_indexed_read(id, read, &mut self.context),
                 None => self.context.reply(read.token, Err(Error::StaleRoute(read.region))),
             }
         }
+        ids.clear();
         self.context.reads.indexed = ids;
     }
 
