@@ -58,14 +58,23 @@ impl<T> Inbox<T> {
 
     /// Waits for an item or for `deadline`, then moves every item into the empty `batch`.
     pub fn take_items(&self, batch: &mut Vec<T>, deadline: Option<Instant>) {
-        assert!(batch.is_empty(), "the previous batch still has {} items", batch.len());
-        batch.shrink_to(RETAINED_ITEM_COUNT);
+        self.wait_for_item(deadline);
+        self.take_present_items(batch);
+    }
+
+    pub fn wait_for_item(&self, deadline: Option<Instant>) {
         let mut content = self.content.lock();
         let is_empty = |content: &mut (Vec<T>, usize)| content.0.is_empty();
         match deadline {
             Some(deadline) => drop(self.filled.wait_while_until(&mut content, is_empty, deadline)),
             None => self.filled.wait_while(&mut content, is_empty),
         }
+    }
+
+    pub fn take_present_items(&self, batch: &mut Vec<T>) {
+        assert!(batch.is_empty(), "the previous batch still has {} items", batch.len());
+        batch.shrink_to(RETAINED_ITEM_COUNT);
+        let mut content = self.content.lock();
         mem::swap(&mut content.0, batch);
         content.1 = 0;
     }

@@ -41,7 +41,12 @@ impl Pacer {
         }
     }
 
-    fn record_batch(&mut self, end: Instant) -> Duration {
+    pub fn is_pacing(&self) -> bool {
+        self.utilization > PACED_UTILIZATION.0
+    }
+
+    /// Returns the time until the next batch may start.
+    pub fn record_batch(&mut self, end: Instant) -> Duration {
         let busy_time = end - self.batch_start;
         let period = end - std::mem::replace(&mut self.previous_batch_end, end);
         let total_time = (AVERAGING_TIME + period).as_secs_f64();

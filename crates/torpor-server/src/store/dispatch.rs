@@ -81,7 +81,7 @@ impl Dispatch<'_> {
     fn submit_batches(mut self) {
         for (worker, batch) in self.store.workers.iter().zip(self.batches) {
             if !batch.items.is_empty() {
-                worker.inbox.push_items(batch.items, batch.bytes);
+                worker.submit_items(batch.items, batch.bytes);
             }
         }
         self.replies.send_output();

@@ -36,7 +36,7 @@ impl StoreHost {
         }
         let (sender, receiver) = oneshot::channel();
         let item = create_item(ReplyTarget::Local(sender));
-        self.0.workers[worker_index].inbox.push_items([item], bytes);
+        self.0.workers[worker_index].submit_items(vec![item], bytes);
         receiver.await.expect("a worker answers every request")
     }
 }

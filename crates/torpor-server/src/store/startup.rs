@@ -19,7 +19,7 @@ use super::dispatch::StoreCore;
 use super::host::StoreHost;
 use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
-use super::worker::{WorkerHandle, WorkerThread};
+use super::worker::{WorkerDriver, WorkerHandle};
 use crate::bootstrap::client::Endpoints;
 use crate::bootstrap::{join, membership};
 use crate::clock;
@@ -117,8 +117,8 @@ fn start_threads(
     options: &StoreOptions,
 ) -> Result<()> {
     for (index, worker) in workers.into_iter().enumerate() {
-        let worker_thread = WorkerThread::new(store.clone(), index, worker);
-        thread::Builder::new().name(format!("worker-{index}")).spawn(|| worker_thread.run())?;
+        let driver = WorkerDriver::new(store.clone(), index, worker);
+        thread::Builder::new().name(format!("worker-{index}")).spawn(|| driver.run())?;
     }
     process.peer_runtime.spawn(store.clone().run_control_timer());
     process.client_runtime.spawn(store.clone().log_state_changes());

@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::request::{RegionOperation, RegionRequest};
@@ -24,6 +24,7 @@ use crate::pacer::Pacer;
 
 /// A read passes through three batches, and a one-region commit through five.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(700);
+const MAX_INLINE_ITEMS: usize = 2;
 
 pub enum WorkerItem {
     Request { target: ReplyTarget, request: RegionRequest, received_at: MonotonicTime },
@@ -64,6 +65,8 @@ struct PendingReply {
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
     pub inbox: Inbox<WorkerItem>,
+    /// `None` until the worker's thread has started.
+    driver: Mutex<Option<WorkerDriver>>,
     window_size: AtomicUsize,
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<TokenTable<PendingReply>>,
@@ -76,6 +79,7 @@ impl WorkerHandle {
         let targets = Mutex::new(TokenTable::new());
         Self {
             inbox: Inbox::new(),
+            driver: Mutex::default(),
             window_size: AtomicUsize::new(usize::MAX),
             targets,
             samples: Mutex::default(),
@@ -84,6 +88,30 @@ impl WorkerHandle {
 
     pub fn push_input(&self, input: WorkerInput) {
         self.inbox.push_items([WorkerItem::Input(input)], 0);
+    }
+
+    /// Queues `items`, or handles a few steps of reads on the calling thread if the worker is idle.
+    /// That saves a read three thread wake-ups. Reads never wait for the disk in a worker.
+    pub fn submit_items(&self, mut items: Vec<WorkerItem>, bytes: usize) {
+        let is_read =
+            |item: &WorkerItem| matches!(item.get_region_use(), Some((_, PrefetchDepth::State)));
+        // Items leave the inbox only under the driver's lock, so these overtake none.
+        if items.len() <= MAX_INLINE_ITEMS
+            && items.iter().all(is_read)
+            && let Some(Some(driver)) = self.driver.try_lock().as_deref_mut()
+            && !driver.pacer.is_pacing()
+            && driver.worker.poll_timeout().is_none()
+            && self.inbox.get_backlog().item_count == 0
+        {
+            driver.run_batch(self, &mut items);
+            driver.pacer.record_batch(Instant::now());
+            if driver.worker.poll_timeout().is_some() {
+                // The worker's thread must learn of the new deadline.
+                self.inbox.push_items([WorkerItem::Query(Box::new(|_| {}))], 0);
+            }
+        } else {
+            self.inbox.push_items(items, bytes);
+        }
     }
 
     fn create_token(
@@ -120,45 +148,53 @@ impl Store {
     }
 }
 
-pub struct WorkerThread {
+/// Whichever thread locks it runs the worker: usually the worker's own.
+pub struct WorkerDriver {
     store: Arc<Store>,
     index: usize,
     worker: Worker,
     outbox: Outbox,
     control_inputs: Vec<ControlInput>,
+    window: RequestWindow,
+    pacer: Pacer,
 }
 
-impl WorkerThread {
+impl WorkerDriver {
     pub fn new(store: Arc<Store>, index: usize, worker: Worker) -> Self {
         let outbox = store.node.create_outbox();
-        Self { store, index, worker, outbox, control_inputs: Vec::new() }
+        let (window, pacer) = (RequestWindow::new(), Pacer::new(MAX_BATCH_INTERVAL));
+        Self { store, index, worker, outbox, control_inputs: Vec::new(), window, pacer }
     }
 
-    pub fn run(mut self) {
-        let store = self.store.clone();
+    /// The body of the worker's thread. It holds the lock except while it waits for an item.
+    pub fn run(self) {
+        let (store, mut items) = (self.store.clone(), Vec::new());
         let handle = &store.workers[self.index];
-        let (mut items, mut window) = (Vec::new(), RequestWindow::new());
-        let mut pacer = Pacer::new(MAX_BATCH_INTERVAL);
+        let mut guard = handle.driver.lock();
+        *guard = Some(self);
         loop {
-            let (now, item_count) = (clock::get_time(), items.len());
-            self.handle_items(handle, now, &mut items);
-            self.worker.flush(clock::get_time());
-            self.perform_actions();
-
-            let window_size = window.record_batch(now, clock::get_time());
-            handle.window_size.store(window_size, Ordering::Relaxed);
-            store.node.metrics.add(Metric::WorkerBatches, 1);
-            store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
-            let mut samples = handle.samples.lock();
-            samples.clear();
-            samples.extend(list_samples(self.worker.get_counters()));
-            drop(samples);
-
-            let deadline = self.worker.poll_timeout().map(clock::convert_to_instant);
-            pacer.finish_batch();
-            handle.inbox.take_items(&mut items, deadline);
-            pacer.start_batch();
+            let driver = guard.as_mut().expect("the driver was installed");
+            handle.inbox.take_present_items(&mut items);
+            driver.run_batch(handle, &mut items);
+            driver.pacer.finish_batch();
+            let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);
+            MutexGuard::unlocked(&mut guard, || handle.inbox.wait_for_item(deadline));
         }
+    }
+
+    fn run_batch(&mut self, handle: &WorkerHandle, items: &mut Vec<WorkerItem>) {
+        self.pacer.start_batch();
+        let (now, item_count) = (clock::get_time(), items.len());
+        self.handle_items(handle, now, items);
+        self.worker.flush(clock::get_time());
+        self.perform_actions();
+        let window_size = self.window.record_batch(now, clock::get_time());
+        handle.window_size.store(window_size, Ordering::Relaxed);
+        self.store.node.metrics.add(Metric::WorkerBatches, 1);
+        self.store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
+        let mut samples = handle.samples.lock();
+        samples.clear();
+        samples.extend(list_samples(self.worker.get_counters()));
     }
 
     fn handle_items(
