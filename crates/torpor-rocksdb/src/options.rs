@@ -41,6 +41,8 @@ pub fn build_database_options(budget: MemoryBudget) -> Options {
 
     // Hundreds of small stores can share one machine, and an idle one must do nothing.
     options.set_max_background_jobs((budget.buffer_bytes / (32 * MIB)).clamp(2, 8) as i32);
+    // Otherwise a file reaches the disk all at once, and the log's syncs queue behind it.
+    options.set_bytes_per_sync(MIB as u64);
     options.set_max_file_opening_threads(1);
     options.set_max_open_files(4096);
     options.set_manifest_preallocation_size(64 << 10);
