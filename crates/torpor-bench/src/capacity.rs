@@ -1,13 +1,16 @@
 //! Searches for the highest rate that meets the service level.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 
+use crate::check::Findings;
 use crate::load::Load;
-use crate::report::{Figures, Report};
+use crate::measurements::Measurements;
+use crate::report::{Figures, Report, TimelineEntry};
 use crate::session::Session;
 use crate::store::Store;
 use crate::workload::MAX_RATE;
@@ -22,6 +25,10 @@ pub struct CapacityStep {
     pub meets_service_level: bool,
     #[serde(flatten)]
     pub figures: Figures,
+    pub server_cpu_us_per_op: Option<f64>,
+    pub client_cpu_us_per_op: Option<f64>,
+    pub errors_by_code: BTreeMap<String, u64>,
+    pub timeline: Vec<TimelineEntry>,
 }
 
 #[derive(Debug, Serialize)]
@@ -48,36 +55,79 @@ impl fmt::Display for CapacityReport {
     }
 }
 
+impl CapacityStep {
+    fn new(offered_rate: f64, measurements: &Measurements) -> Self {
+        let Report {
+            figures,
+            server_cpu_us_per_op,
+            client_cpu_us_per_op,
+            errors_by_code,
+            timeline,
+            ..
+        } = Report::new(measurements, Findings::default(), 0);
+        let meets_service_level = figures.read_p99_ms <= 10.0
+            && figures.txn_p99_ms <= 25.0
+            && figures.resolved_lag_p99_ms <= 1000.0
+            && figures.served_fraction >= 0.999;
+        Self {
+            offered_rate,
+            meets_service_level,
+            figures,
+            server_cpu_us_per_op,
+            client_cpu_us_per_op,
+            errors_by_code,
+            timeline,
+        }
+    }
+}
+
 /// Doubles or halves the rate until one step passes and one fails, then bisects.
 pub async fn find_capacity<S: Store>(
     session: &mut Session<S>,
     initial_rate: f64,
     step_duration: Duration,
 ) -> Result<CapacityReport> {
-    let mut steps = Vec::new();
     let mut search = Search::default();
-    let mut reported_measurements = Default::default();
-    let mut next_rate = Some(initial_rate);
-    while let Some(rate) =
-        next_rate.filter(|_| session.get_checker().get_findings().count_violations() == 0)
+    let choose_rate = |steps: &[CapacityStep]| {
+        let Some(last) = steps.last() else { return Some(initial_rate) };
+        search.record_step(last.offered_rate, last.meets_service_level);
+        search.choose_next_rate()
+    };
+    run_steps(session, step_duration, choose_rate).await
+}
+
+/// Offers each of `rates` in turn.
+pub async fn measure_rates<S: Store>(
+    session: &mut Session<S>,
+    rates: &[f64],
+    step_duration: Duration,
+) -> Result<CapacityReport> {
+    run_steps(session, step_duration, |steps| rates.get(steps.len()).copied()).await
+}
+
+async fn run_steps<S: Store>(
+    session: &mut Session<S>,
+    step_duration: Duration,
+    mut choose_rate: impl FnMut(&[CapacityStep]) -> Option<f64>,
+) -> Result<CapacityReport> {
+    let (mut steps, mut capacity_ops_per_s) = (Vec::new(), 0.0);
+    let mut reported_measurements = Measurements::default();
+    while session.get_checker().get_findings().count_violations() == 0
+        && let Some(rate) = choose_rate(&steps)
     {
         session.show_stage(&format!("Offering {rate:.0} operations/s"));
         session.wait_for_feed().await?;
         let measurements = session.run_load(Load::Open { rate }, step_duration).await?;
-        let figures = Figures::new(&measurements.sum_intervals(), measurements.duration);
-        let meets_service_level = figures.read_p99_ms <= 10.0
-            && figures.txn_p99_ms <= 25.0
-            && figures.resolved_lag_p99_ms <= 1000.0
-            && figures.served_fraction >= 0.999;
-        search.record_step(rate, meets_service_level);
-        if meets_service_level || search.passing_rate.is_none() {
+        let step = CapacityStep::new(rate, &measurements);
+        if step.meets_service_level && rate > capacity_ops_per_s {
+            (capacity_ops_per_s, reported_measurements) = (rate, measurements);
+        } else if capacity_ops_per_s == 0.0 {
             reported_measurements = measurements;
         }
-        steps.push(CapacityStep { offered_rate: rate, meets_service_level, figures });
-        next_rate = search.choose_next_rate();
+        steps.push(step);
     }
     let report = session.finish(reported_measurements).await?;
-    Ok(CapacityReport { capacity_ops_per_s: search.passing_rate.unwrap_or(0.0), report, steps })
+    Ok(CapacityReport { capacity_ops_per_s, report, steps })
 }
 
 #[derive(Default)]

@@ -30,7 +30,7 @@ mod unary_store;
 mod value;
 pub mod workload;
 
-pub use capacity::{CapacityReport, find_capacity};
+pub use capacity::{CapacityReport, find_capacity, measure_rates};
 pub use check::{Findings, ViolationKind};
 #[cfg(feature = "etcd")]
 pub use etcd_store::{EtcdStore, describe_etcd_cluster};

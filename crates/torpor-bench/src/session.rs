@@ -131,11 +131,7 @@ impl<S: Store> Session<S> {
             try_join_all((0..self.options.thread_count).map(|index| self.start_shard(index)))
                 .await?;
         if self.options.is_feed_partitioned {
-            (self.on_progress)(Progress::Stage("Loading the routes"));
-            self.run_on_shards(async |shard, _| {
-                Ok(try_join_all(shard.clients.iter().map(S::load_routes)).await?)
-            })
-            .await?;
+            self.load_routes().await?;
         }
         (self.on_progress)(Progress::Stage("Preloading"));
         if !self.options.is_preload_reused {
@@ -155,6 +151,20 @@ impl<S: Store> Session<S> {
         self.wait_for_feed().await?;
         self.wait_for_feed().await?;
         self.group.synchronize(&self.client, "subscribed").await
+    }
+
+    async fn load_routes(&self) -> Result<()> {
+        (self.on_progress)(Progress::Stage("Loading the routes"));
+        let load_routes = async |shard: Rc<Shard<S>>, _| {
+            Ok(try_join_all(shard.clients.iter().map(S::load_routes)).await?)
+        };
+        self.run_on_shards(load_routes).await.map(drop)
+    }
+
+    /// Fills the clients' route caches, and runs `load` without measuring it.
+    pub async fn warm_up(&self, load: Load, duration: Duration) -> Result<()> {
+        self.load_routes().await?;
+        self.run_load(load, duration).await.map(drop)
     }
 
     async fn start_shard(&self, shard_index: usize) -> Result<LocalThread<Shard<S>>> {

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use torpor_bench::store::Cluster;
 use torpor_bench::{
     Load, MAX_IN_FLIGHT_COUNT, RunOptions, Session, Store, TorporStore, UnaryStore, Workload,
-    choose_thread_count, describe_cluster, find_capacity,
+    choose_thread_count, describe_cluster, find_capacity, measure_rates,
 };
 
 use super::scenario::{self, Scenario};
@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_parser = parse_period)]
     duration: Option<Duration>,
     /// First run the load for this long without measuring it, to fill the caches of routes and rows
-    #[arg(long, value_name = "DURATION", value_parser = parse_period, conflicts_with = "find_capacity")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     warm_up: Option<Duration>,
     /// Keep this many operations in flight, instead of offering a rate
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["rate", "find_capacity"])]
@@ -40,6 +40,11 @@ pub struct Args {
     /// Search from --rate for the highest rate that meets the service level
     #[arg(long, conflicts_with = "processes")]
     find_capacity: bool,
+    /// Offer these rates in turn, such as 50000,100000, and report each
+    #[arg(long, value_name = "OPS", value_delimiter = ',')]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    #[arg(conflicts_with_all = ["processes", "find_capacity", "closed_loop", "idle"])]
+    rates: Vec<u32>,
     /// Do not write the --preload rows, because an earlier run has written the same
     #[arg(long, requires = "preload")]
     reuse_preload: bool,
@@ -89,6 +94,7 @@ struct Plan {
     warm_up: Option<Duration>,
     duration: Option<Duration>,
     is_capacity_search: bool,
+    rates: Vec<f64>,
     is_verbose: bool,
 }
 
@@ -119,7 +125,7 @@ pub struct WorkloadArgs {
     /// The number of load threads [default: by the rate and the cores]
     #[arg(long, value_name = "COUNT")]
     threads: Option<usize>,
-    /// The least number of clients, each with its own connections [default: 1 per thread and zone]
+    /// The least number of clients, each with its own connections [default: 1 per thread]
     #[arg(long, value_name = "COUNT")]
     clients: Option<usize>,
 }
@@ -160,7 +166,8 @@ pub async fn run(args: Args) -> Result<()> {
         .map_or(Load::Open { rate }, |count| Load::Closed { concurrency: count as usize });
     if args.workload.threads.is_none() {
         let own_load = load.divide(0, options.process_count.max(1).into());
-        options.thread_count = choose_thread_count((!args.find_capacity).then_some(own_load));
+        options.thread_count =
+            choose_thread_count((!args.find_capacity && args.rates.is_empty()).then_some(own_load));
     }
     options.validate()?;
     // A workload on a pipe cannot be read a second time.
@@ -178,6 +185,7 @@ pub async fn run(args: Args) -> Result<()> {
         warm_up: args.warm_up,
         duration: args.duration,
         is_capacity_search: args.find_capacity,
+        rates: args.rates.into_iter().map(f64::from).collect(),
     };
     let is_json = args.client.json;
     match args.driver {
@@ -206,15 +214,18 @@ async fn run_plan<S: Store>(
     plan: Plan,
     is_json: bool,
 ) -> Result<()> {
-    if plan.is_capacity_search {
+    if plan.is_capacity_search || !plan.rates.is_empty() {
         let capacity = run_with_progress(plan.is_verbose, async |on_progress| {
             let mut session = Session::<S>::start(cluster, options, on_progress).await?;
-            find_capacity(
-                &mut session,
-                plan.rate,
-                plan.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION),
-            )
-            .await
+            if let Some(warm_up) = plan.warm_up {
+                session.warm_up(plan.load, warm_up).await?;
+            }
+            let step_duration = plan.duration.unwrap_or(DEFAULT_CAPACITY_STEP_DURATION);
+            if plan.is_capacity_search {
+                find_capacity(&mut session, plan.rate, step_duration).await
+            } else {
+                measure_rates(&mut session, &plan.rates, step_duration).await
+            }
         })
         .await?;
         let print_result = print_report(&capacity, is_json);
@@ -227,7 +238,7 @@ async fn run_plan<S: Store>(
             tokio::time::sleep(idle).await;
         }
         if let Some(warm_up) = plan.warm_up {
-            session.run_load(plan.load, warm_up).await?;
+            session.warm_up(plan.load, warm_up).await?;
         }
         let measurements =
             session.run_load(plan.load, plan.duration.unwrap_or(DEFAULT_DURATION)).await?;
