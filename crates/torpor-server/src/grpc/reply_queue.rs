@@ -122,7 +122,7 @@ mod tests {
         let mut payload = Vec::new();
         queue.encode_reply(&mut payload, 1, &read);
         queue.encode_reply(&mut payload, 2, &Ok(Response::Done));
-        queue.pop_payload(Waker::noop()).unwrap();
+        queue.pop_payload(&mut Context::from_waker(std::task::Waker::noop())).unwrap();
         queue.encode_reply(&mut payload, 3, &read);
 
         let replies: Vec<(u64, Reply)> =
