@@ -178,10 +178,12 @@ impl WriteBuffer {
         partition.iterate_versions(&bounds).next().map(|(key, version)| decode(key, version))
     }
 
-    /// Returns the first version key in `bounds`.
+    /// Returns the first version key in `bounds`. It sorts whole partitions, so that a caller that
+    /// steps through them does not search their unsorted versions at each step.
     pub fn find_first_key(&self, bounds: &Bounds) -> Option<EngineKey> {
+        let all_versions = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
         self.get_partitions(bounds).iter().find_map(|partition| {
-            let partition = read_sorted(partition, bounds);
+            let partition = read_sorted(partition, &all_versions);
             partition.iterate_versions(bounds).next().map(|(key, _)| EngineKey::from_slice(key))
         })
     }
