@@ -13,7 +13,8 @@ use torpor_proto::request::RegionOperation;
 
 use crate::inbox::Backlog;
 
-/// A batch that takes longer shrinks the window. `journal/overload.md` compares other values.
+/// Two longer batches in a row shrink the window. One alone is usually a round or a page fault, after
+/// which a worker with spare capacity catches up. `journal/overload.md` compares other values.
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(25);
 /// Fewer requests are never refused, so a pause of a lightly loaded worker causes no refusal.
 const MIN_WINDOW: f64 = 256.0;
@@ -43,17 +44,24 @@ impl Admission {
 pub struct RequestWindow {
     size: f64,
     last_batch_end: MonotonicTime,
+    last_batch_duration: Duration,
 }
 
 impl RequestWindow {
     pub fn new() -> Self {
-        Self { size: MAX_WINDOW, last_batch_end: MonotonicTime::default() }
+        Self {
+            size: MAX_WINDOW,
+            last_batch_end: MonotonicTime::default(),
+            last_batch_duration: Duration::ZERO,
+        }
     }
 
     /// Adapts the window to a batch that ran from `start` to `end`, and returns its size.
     pub fn record_batch(&mut self, start: MonotonicTime, end: MonotonicTime) -> usize {
         let elapsed = end - std::mem::replace(&mut self.last_batch_end, end);
-        let size = match TARGET_BATCH_DURATION.div_duration_f64(end - start) {
+        let duration =
+            std::mem::replace(&mut self.last_batch_duration, end - start).min(end - start);
+        let size = match TARGET_BATCH_DURATION.div_duration_f64(duration) {
             ratio if ratio < 1.0 => self.size * ratio.max(0.5),
             _ => self.size + WINDOW_GROWTH_PER_SECOND * elapsed.as_secs_f64(),
         };
@@ -103,7 +111,8 @@ mod tests {
             now = start + Duration::from_millis(duration_ms);
             window.record_batch(start, now)
         };
-        assert_eq!(run_batch(0, 10_000), 4096, "one pause at most halves the window");
+        assert_eq!(run_batch(0, 10_000), 8192, "one pause does not shrink the window");
+        assert_eq!(run_batch(0, 10_000), 4096, "a second one at most halves it");
         assert_eq!((0..10).map(|_| run_batch(0, 100)).last(), Some(256));
         assert_eq!(run_batch(499, 1), 256 + 1024);
         assert_eq!(run_batch(60_000, 0), 8192);
