@@ -23,8 +23,13 @@ pub fn start_background_purging() {
 ///
 /// Huge pages avoid most TLB misses in a large cache. But they cost each thread several megabytes,
 /// and tens of milliseconds at the start, so only long-running, busy processes should use them.
+///
+/// A fault on a huge page stalls its thread for up to 8 ms on a virtual machine. So freed pages stay
+/// resident for two minutes, in few arenas, where the next write buffer or batch reuses them.
 pub fn restart_with_huge_pages() {
-    restart_with_configuration("thp:always,metadata_thp:auto");
+    restart_with_configuration(
+        "thp:always,metadata_thp:auto,dirty_decay_ms:120000,oversize_threshold:0,narenas:8",
+    );
 }
 
 /// Replaces this process with one whose allocator holds little unused memory, unless it is that one.
