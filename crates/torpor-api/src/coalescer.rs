@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep_until};
 
-const SEND_INTERVAL: Duration = Duration::from_micros(500);
+const SEND_INTERVAL: Duration = Duration::from_micros(350);
 const MIN_UNANSWERED_COUNT: usize = 12;
 
 /// The next entry after the interval usually releases a message. The timer, whose resolution is a

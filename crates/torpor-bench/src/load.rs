@@ -18,9 +18,12 @@ use crate::workload::Burst;
 
 /// Bounds a shard's memory when the store stalls. Further arrivals count as errors.
 pub const MAX_IN_FLIGHT_COUNT: u32 = 1 << 16;
-/// The shortest time between two timer wake-ups, which cost several microseconds each. The delay
+/// The shortest time between two timer wake-ups, which cost tens of microseconds each. The delay
 /// counts as latency.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(100);
+/// A thread with at least `BUSY_RATE` would otherwise spend most of its time on wake-ups.
+const BUSY_WAKE_INTERVAL: Duration = Duration::from_micros(400);
+const BUSY_RATE: f64 = 8000.0;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Load {
@@ -81,13 +84,14 @@ async fn start_arrivals<S: Store>(
     let mut timer = PreciseTimer::new()?;
     let mut arrival =
         draw_arrival(Duration::ZERO, rate, burst, &mut shard.operation_rng.borrow_mut());
+    let wake_interval = if rate < BUSY_RATE { MIN_WAKE_INTERVAL } else { BUSY_WAKE_INTERVAL };
     let mut wake_offset = Duration::ZERO;
     let mut client_index = 0;
     while arrival < duration {
         if shard.context.is_load_stopped.load(Ordering::Relaxed) {
             return Ok(());
         }
-        timer.sleep_until(start_time + arrival.max(wake_offset + MIN_WAKE_INTERVAL)).await?;
+        timer.sleep_until(start_time + arrival.max(wake_offset + wake_interval)).await?;
         wake_offset = start_time.elapsed();
         let rng = &mut *shard.operation_rng.borrow_mut();
         // Every due arrival starts or is refused now. With a limit per wake-up, a saturated thread
