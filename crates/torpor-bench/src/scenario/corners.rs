@@ -1,6 +1,8 @@
 //! Times unusual loads through each interface, to find the slowest.
 
 use std::cell::{Cell, RefCell};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -88,6 +90,24 @@ impl Timer<'_> {
             p99_ms: get_ms(99),
         });
         Ok(())
+    }
+
+    /// Times the echo of a row over TCP from another thread: the floor of one hop of a request.
+    async fn time_round_trip(&mut self) -> Result<()> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let (client, server) = (TcpStream::connect(listener.local_addr()?)?, listener.accept()?.0);
+        client.set_nodelay(true)?;
+        server.set_nodelay(true)?;
+        std::thread::spawn(move || {
+            let mut row = [0; ROW_BYTES];
+            while (&server).read_exact(&mut row).and_then(|()| (&server).write_all(&row)).is_ok() {}
+        });
+        let echo = async |_, _| {
+            let mut row = [0; ROW_BYTES];
+            (&client).write_all(&row)?;
+            Ok((&client).read_exact(&mut row)?)
+        };
+        self.time_corner("round_trip", 1, echo).await
     }
 
     async fn time_store<S: Store>(&mut self, config: &S::Config) -> Result<()> {
@@ -220,7 +240,9 @@ pub async fn run_corners(
     cluster.wait_for_hibernation().await?;
     on_progress(Progress::Stage("Measuring"));
     let mut timings = Vec::new();
-    let mut timer = Timer { interface: "rust", duration, timings: &mut timings };
+    let mut timer = Timer { interface: "tcp", duration, timings: &mut timings };
+    timer.time_round_trip().await?;
+    timer.interface = "rust";
     timer.time_store::<TorporStore>(&config).await?;
     timer.interface = "grpc";
     timer.time_store::<UnaryStore>(&config).await?;
