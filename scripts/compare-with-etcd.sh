@@ -36,9 +36,12 @@ members=()
 for index in 0 1 2; do
     members+=("etcd-$index=http://127.0.0.1:$((base_port + 3 + index))")
 done
+# Each read of etcd 3.4 copies the writes since the last backend commit, and collecting those copies
+# takes most of its CPU time. A small batch limit and a high GOGC avoid that.
 for index in 0 1 2; do
     client_url=http://127.0.0.1:$((base_port + index)) peer_url=${members[index]#*=}
-    etcd --name "etcd-$index" --data-dir "$directory/etcd-$index" --log-level error \
+    GOGC=800 etcd --name "etcd-$index" --data-dir "$directory/etcd-$index" \
+        --logger zap --log-level error --backend-batch-limit "${ETCD_BATCH_LIMIT:-100}" \
         --listen-client-urls "$client_url" --advertise-client-urls "$client_url" \
         --listen-peer-urls "$peer_url" --initial-advertise-peer-urls "$peer_url" \
         --initial-cluster "$(IFS=, && echo "${members[*]}")" \

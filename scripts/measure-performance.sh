@@ -7,7 +7,8 @@
 #   small-pages    The same without transparent huge pages
 #   remora         The Remora mix at 20,000 operations/s
 #   etcd           compare-with-etcd.sh, with its prerequisites
-#   many-regions   The Remora mix at four rates on 2,000,000 regions
+#   many-regions   The Remora mix at rising rates on 2,000,000 regions
+#   sustained      The same at SUSTAINED_RATE (200,000 operations/s) for 3 minutes; needs 30 GB
 #   capacity       The capacity, a paused store at 70% of it, and an overload at 200%
 #   corners        corner, then interface=operations per second/p50 in ms; names are abbreviated
 #   pause-in-turn  One store and each placement member, paused one after another
@@ -87,7 +88,7 @@ measure_pause() {
 
 measure_capacity() {
     local capacity rate store_count
-    measure_new_cluster 20000 at-capacity 100 --find-capacity --rate 15000 --duration 4s
+    measure_new_cluster 20000 at-capacity 100 --find-capacity --rate 25000 --duration 4s
     print_result capacity '"\(.capacity_ops_per_s | round) " + (.steps
         | map("\(.offered_rate | round)\(if .meets_service_level then "+" else "-" end)") | join(" "))'
     capacity=$(jq '.capacity_ops_per_s // 0 | round' "$result" 2>/dev/null)
@@ -100,11 +101,24 @@ measure_capacity() {
     measure_new_cluster 20000 "overload@$rate" 50 --rate $rate --duration 8s --timeout 1s
 }
 
+many_region_options=(--threads 12 --timeout 3s --warm-up 4s)
+
 measure_many_regions() {
-    local rate
-    start_cluster 2000000 && for rate in 50000 150000 300000 550000; do
-        run_benchmark "2M@$rate" 70 --rate $rate --warm-up 6s --duration 8s --threads 8 --timeout 3s
-    done
+    start_cluster 2000000 && run_step 150 "$TORPOR" bench --endpoints "$endpoints" --json \
+        "${many_region_options[@]}" --rate 100000 --duration 5s \
+        --rates 50000,100000,150000,200000,300000,550000
+    jq -r "$definitions"'.violations as $count | .steps[]
+        | "2M@\(.offered_rate | round) " + (.violations = $count | format_summary)' "$result"
+    stop_cluster
+}
+
+measure_sustained() {
+    start_cluster 2000000 && run_benchmark sustained 300 "${many_region_options[@]}" \
+        --rate "${SUSTAINED_RATE:-200000}" --duration 180s
+    print_result "data=$(du -sh "$directory/cluster" | cut -f 1) by_30_s:" '[.timeline[:180]
+        | range(6) as $index | .[$index * 30:][:30]
+        | [(map(.txn_per_s + .reads_per_s) | add / 30), (map(.read_p99_ms) | sort[15]),
+            (map(.txn_p99_ms) | sort[15])] | format_list] | join(" ")'
     stop_cluster
 }
 
@@ -129,6 +143,7 @@ for part in "$@"; do
         sed 's/"//g; s/_per_s//g; s/_cpu_us_per_op//; s/errors/err/; s/violations/viol/' "$result"
         ;;
     many-regions) measure_many_regions ;;
+    sustained) measure_sustained ;;
     capacity) measure_capacity ;;
     corners) measure_corners ;;
     pause-in-turn)

@@ -158,3 +158,24 @@ fn route_is_replaced_when_all_its_stores_are_gone() {
         assert_eq!(result.store, NodeId(4));
     });
 }
+
+#[test]
+fn new_commits_fail_at_once_while_many_retry_an_overloaded_store() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let commit = async || router.commit(make_commit(&[0], "v"), TIMEOUT).await;
+        commit().await.unwrap();
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let commit_late = async {
+            cluster.sleep(SECOND).await;
+            let (result, duration) = cluster.measure(commit()).await;
+            assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+            assert_eq!(duration, Duration::ZERO);
+            cluster.lock().model.overloaded_store = None;
+        };
+        let (burst, ()) = futures::join!(join_all((0..1000).map(|_| commit())), commit_late);
+        assert!(burst.iter().all(Result::is_ok), "a burst is retried, and not refused");
+        commit().await.unwrap();
+        assert_eq!(cluster.lock().model.writes.len(), 1002);
+    });
+}

@@ -204,11 +204,13 @@ impl Model {
                 blocker: None,
             }))),
             _ if store != leader => Err(Error::NotLeader { region, leader: Some(leader) }),
+            RegionOperation::Commit(_) | RegionOperation::Lock(_)
+                if self.overloaded_store == Some(store) =>
+            {
+                Err(Error::Overloaded("too many pending requests".into()))
+            }
             RegionOperation::Commit(txn) if txn.is_within(range) => {
                 Ok(Response::Outcome(self.commit_txn(*txn)))
-            }
-            RegionOperation::Lock(_) if self.overloaded_store == Some(store) => {
-                Err(Error::Overloaded("too many pending requests".into()))
             }
             RegionOperation::Lock(lock) if lock.part.is_within(range) => {
                 Ok(Response::Lock(self.lock_part(region, *lock)))
