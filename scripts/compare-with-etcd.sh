@@ -27,7 +27,7 @@ trap clean_up EXIT
 
 run_mix() {
     "$torpor" bench --driver "$1" --endpoints "$2" --workload simple --clients "$3" --closed-loop "$4" \
-        --threads 7 --duration "$duration" --timeout 60s --json |
+        --threads 7 --warm-up 3s --duration "$duration" --timeout 60s --json |
         grep -oE '"(txn_per_s|reads_per_s|server_cpu_us_per_op|errors|violations)":[0-9]+(\.[0-9])?' |
         head -n 5 | paste -s -d ' ' | sed "s/^/$1 /"
 }
@@ -40,7 +40,7 @@ done
 # takes most of its CPU time. A small batch limit and a high GOGC avoid that.
 for index in 0 1 2; do
     client_url=http://127.0.0.1:$((base_port + index)) peer_url=${members[index]#*=}
-    GOGC=800 etcd --name "etcd-$index" --data-dir "$directory/etcd-$index" \
+    GOGC=${GOGC:-800} etcd --name "etcd-$index" --data-dir "$directory/etcd-$index" \
         --logger zap --log-level error --backend-batch-limit "${ETCD_BATCH_LIMIT:-100}" \
         --listen-client-urls "$client_url" --advertise-client-urls "$client_url" \
         --listen-peer-urls "$peer_url" --initial-advertise-peer-urls "$peer_url" \
@@ -51,7 +51,7 @@ for index in 0 1 2; do
 done
 sleep 4
 run_mix etcd "127.0.0.1:$base_port,127.0.0.1:$((base_port + 1)),127.0.0.1:$((base_port + 2))" \
-    63 "${ETCD_CONCURRENCY:-4096}"
+    63 "${ETCD_CONCURRENCY:-2048}"
 stop_etcd
 
 # Each Rust client connects to all three stores, so 21 of them also make 63 connections.

@@ -63,9 +63,22 @@ impl Cursor<'_> {
     }
 
     fn advance_past(&mut self, row_prefix: &[u8], read_ts: Timestamp) -> Option<Version> {
-        self.advance_to(&append_timestamp(row_prefix, read_ts));
-        let newest = self.get_version(row_prefix);
-        self.advance_to(&get_row_end(row_prefix));
+        let mut newest = None;
+        for _ in 0..MAX_STEPS {
+            match self.get_entry().filter(|(key, _)| key.starts_with(row_prefix)) {
+                None => return newest,
+                Some((key, version)) if newest.is_none() && get_commit_ts(key) <= read_ts => {
+                    newest = Some(decode_version(key, version).or_abort(self.directory));
+                }
+                Some(_) => {}
+            }
+            self.iterator.next();
+        }
+        if newest.is_none() {
+            self.iterator.seek(append_timestamp(row_prefix, read_ts));
+            newest = self.get_version(row_prefix);
+        }
+        self.iterator.seek(get_row_end(row_prefix));
         newest
     }
 
