@@ -1,6 +1,6 @@
 # Bulk data: import, export, backup and restore
 
-The goal is 100 MB/s in 256-byte rows (390,000 rows/s), in memory that does not depend on the size. Every figure here
+The goal is 100 MB/s in 256-byte rows (390,000 rows/s), in memory that does not depend on the size. Unless stated, a figure here
 is one run of `torpor bench scenario bulk` at 1 GB, on 32 cores with a load average of 38 to 126 from other work.
 Differences below a factor of two may be noise.
 
@@ -30,10 +30,40 @@ Now windows with disjoint key ranges run in separate lanes, and each starts its 
 measured only together. A repeated `Split` makes a boundary permanent, so the loader polls with `Locate` instead, and
 the regions can merge after their data is deleted.
 
-**Import still misses the goal on this machine.** In a profile of the one-writer version, over half of the stores'
-samples were the kernel clearing fresh pages (`init_pages_in_batches`). In a six-lane run, one follower was suspected
-and needed 220 MB of snapshots, and 220 commits were resent copies. An idle machine must show how much of this is the
-overload.
+## The third replica falls behind
+
+Import ran at anything from 21 to 159 MB/s on the shared machine. The stores' counters showed one cause that was not the machine's
+load. A commit waits for two replicas, so the third falls behind, and needs a snapshot once its leader suspects it or hands over.
+If that snapshot skips a split, the child needs one too. A sorted import splits its last region several times a second, so that
+store never rejoins: in the worst run it applied 4 of 56 splits, and pulled all the data as snapshots.
+
+| Import of 1.5 GB, load average 29 to 68 | Seconds | Snapshot data |
+| --- | --- | --- |
+| No pacing | 22.3, 14.2 | 470 MB, 168 MB |
+| Each batch waits for a fresh read at every replica, for 3 s at most | 26.1, 16.1 | 1,618 MB, 31 MB |
+
+The first version's timeout was too short: it gave up on a store at the moment when that needed the pause. It now waits 10 s for a
+store that answers a probe. That version was not compared by itself, so **a gain in speed is not shown**. It stays because regions
+otherwise have two copies during an import.
+
+Holding back a return of leadership while any follower lags (commit 23818dd, removed by the next) would avoid the snapshot after a
+hand-over. Two scripted tests showed its cost: a follower that is stuck then blocks every change of the preferred leader. Keeping more
+than one round of entries at followers was not tried.
+
+## Fresh memory
+
+Half of the stores' samples in the first GB were the kernel clearing pages. On this virtual machine the first touch of a huge page
+runs at 240 MB/s, a second touch at 8,300 MB/s, and small pages at 1,300 MB/s. An import also filled the row cache, 1.6 GB in each
+store, with rows that nobody had read. A write of 128 keys or more now only updates rows that are cached. Clearing pages fell from
+over half of the samples to a fifth or less, and `record_write` left the profile, in runs at different machine loads.
+
+## At 10 GB
+
+On a quiet machine, in one run: import 91 MB/s, export 341, backup 346, restore 105. Import and restore use the same writer, and 85
+and 81 CPU-seconds of the stores for each GB, so the 32 cores are a quarter busy. The limit was not isolated. The candidates are the
+one thread of each store that flushes (a third of its samples, with RocksDB's half), the one disk under three logs and three
+engines, and the size measurement of each new region (14%). An import makes a region of each 25 MB window, and a restore of each
+chunk of up to 50 MB.
 
 ## `--if-absent` and repeated keys
 
@@ -67,3 +97,6 @@ rest of the file into memory. So the reader compares each record with its source
 Rewriting sample files as spreadsheets and editors save them found no silent misread in CSV, JSON Lines, `txn` input
 or workload files. It found two in `--split-keys` files: CR line ends gave one long key, and trailing spaces became
 part of a key. Both are fixed.
+
+A second pass found a JSON Lines file with CR line ends refused as "trailing characters", which now names the cause. `--retain 7`
+meant seven seconds, so a retention now needs a unit.

@@ -13,8 +13,24 @@ retention, has one consumer, and gives neither the rows that already exist nor t
 | The placement state, validated by the leader before it proposes, like a directory change | One entry in flight at a time, shared with splits and joins. A collection point in flight must also block it. Not built. |
 | The placement state, validated when the entry is applied | Chosen. The point is lowered to the feeds when it is applied, so both orders of the two entries are right, and acknowledgements pipeline. |
 
-The collection point is one value, so a feed holds every key's history. Holding only its spans needs a point for each replica,
-carried through splits, merges and snapshots, and a compaction filter and change index that expire by range.
+## Holding only a feed's own keys
+
+At first the collection point was one value, so a stalled feed on one prefix kept the history of every key.
+
+| Option | Verdict |
+| --- | --- |
+| A point for each replica, carried through splits, merges and snapshots | The engine's keys have no region, so the compaction filter would need a table of all regions, and each move of the point would visit idle ones. Not built. |
+| Replace the point with a function of the key | Three rules rest on collected deletions: discarding a replica that missed one, repeating a chunk, and the conflict of an old read set. Each would need a range. Not built. |
+| Keep the point, and add *span points* that drop only overwritten versions | Chosen. Those three rules are unchanged. The cost is that deletion markers wait for the oldest feed. |
+
+Span points are a step function with two steps for each range of a feed. They merge by the maximum, so their order of arrival
+does not matter. A snapshot chunk carries the sender's, and the receiver logs them before the chunk. Otherwise a moved replica
+could serve a history with holes. The log has a new command for them: replaying an old `Collect` entry with the new rule would
+refuse a later `Create` that had succeeded.
+
+The collector does not know the keys of its garbage, so it counts a flush twice: when the highest span point passes it, and when the
+collection point does. In the engine's test, 10 MB of history of which a feed holds 2% falls below 0.9 MB. `retained_bytes` still
+counts every key, because a group of the change index has one size.
 
 ## Fencing
 
@@ -58,6 +74,28 @@ replay's two single runs. A read also skips the write buffers that are outside i
 From table files, the cost is one RocksDB get per version, and the filters hold rows, so a hot row's get probes every file that has the
 row. The next steps are filters on whole keys, or values in the change index, which makes a replay sequential and doubles the
 history's disk space. Neither was tried.
+
+### Selecting a page
+
+A bucket of the change index spans 4 s and is in key order, so a page of a hot key's changes is selected from a hundred times as many
+entries. Each candidate went into a B-tree of sets, with two allocations, and a row's entries arrive newest first, so none was
+skipped. Candidates now go into one vector, which `select_nth_unstable` halves, and versions are read 32 at a time with `MultiGet`.
+The two changes were measured together, in one run each, at a load average of 47 to 97.
+
+| Replay | Before | After |
+| --- | --- | --- |
+| `feed-outage --history 800MB --memory 1GB` | 56,000/s, 22 µs of catch-up CPU each | 136,000/s, 6.4 µs |
+| `feed-throughput`, 297,000 transactions, `--memory 512MB`: the Rust client | 189,000/s, 8.8 µs of cluster CPU | 177,000/s, 8.9 µs |
+| The same through four `Feed` calls | 310,000/s, 11.5 µs | 297,000/s, 11.8 µs |
+
+So it gains nothing for the Remora mix, whose versions rarely share a block. The table also shows that the earlier
+80,000/s came from the machine's load: the old code already passed 150,000/s. Version sizes in the index would allow an exact page
+before any lookup, but need a new format, and were not tried.
+
+### The load generator limited the first full-size resume
+
+With its default of two threads for 110,000 operations/s, the generator served 19,000 of 30,000 transactions/s, and every latency was
+its own queue of 1.4 s. The scenarios now use six threads.
 
 ## A wrong guess in the outage scenario
 

@@ -63,8 +63,10 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::Unavailable => {
             "check --endpoints and `torpor status`, or start a local cluster with `torpor cluster up`"
         }
-        ErrorCode::DiskFull => "nothing was written; `torpor node list` shows the full stores",
-        ErrorCode::Overloaded => "nothing was written; lower the request rate and try again",
+        ErrorCode::DiskFull => {
+            "this request wrote nothing; `torpor node list` shows the full stores"
+        }
+        ErrorCode::Overloaded => "this request wrote nothing; lower the request rate and try again",
         ErrorCode::PermissionDenied => {
             "pass --tls-dir with credentials from this cluster's authority that allow the request; `torpor cert client` creates them"
         }

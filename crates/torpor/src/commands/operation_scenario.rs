@@ -81,6 +81,7 @@ pub enum OperationScenario {
     /// Replay the warm-up's writes through the Rust client, and through the Feed call across shards
     #[command(mut_arg("warm_up", |arg| arg.default_value("60s")))]
     #[command(mut_arg("rate", |arg| arg.default_value("110000").help(FEED_RATE_HELP)))]
+    #[command(mut_arg("threads", |arg| arg.default_value("6").help("The number of load threads")))]
     FeedThroughput {
         /// The number of shards, each with one Feed call
         #[arg(long, value_name = "COUNT", default_value_t = 4)]
@@ -101,6 +102,7 @@ pub enum OperationScenario {
     /// Resume a feed that has missed the warm-up; report the rate, the memory and the load's latency
     #[command(mut_arg("warm_up", |arg| arg.default_value("5m")))]
     #[command(mut_arg("rate", |arg| arg.default_value("110000").help(FEED_RATE_HELP)))]
+    #[command(mut_arg("threads", |arg| arg.default_value("6").help("The number of load threads")))]
     #[command(mut_arg("preload", |arg| arg.default_value("10GB")))]
     FeedResume(PlanArgs),
 }
