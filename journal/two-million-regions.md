@@ -3,61 +3,116 @@
 **Problem.** Two million idle regions on 30 stores may take 1 core, 2 MB/s and 1,000 bytes per replica, and a stopped
 store may cost 3 s of lag. The current figures are in [docs/performance.md](../docs/performance.md#region-count).
 
-Every comparison here is one run per variant on a shared 32-core machine, so only large differences count. Unless
-stated: 30 stores, 200,000 regions, a feed attached, and for the failover one store stopped under the default mix.
+Every comparison here is from a shared 32-core machine at load averages of 50 to 200, so only large differences in
+time count. Unless stated: 30 stores, 200,000 regions, a feed attached, and for the failover one store stopped under
+the default mix. The variants of an idle comparison ran at the same time, three times. Every run is shown.
 
 ## Round interval
 
 | `round_interval` | Idle cores | KB/s | Idle lag, ms | Failover lag, ms |
 | --- | --- | --- | --- | --- |
-| 50 ms | 1.07 | 619 | 164 | 872 |
-| **100 ms** | 0.58 | 314 | 307 | 881 |
-| 200 ms | 0.48 | 181 | 604 | 979 |
+| 50 ms | 1.23, 1.33, 1.34 | 655-661 | 162-175 | 1,016, 1,098 |
+| **100 ms** | 0.82, 0.88, 0.95 | 337-339 | 307-322 | 942, 1,073 |
+| 200 ms | 0.56, 0.62, 0.67 | 189-193 | 608-611 | 1,204, 1,335 |
 
-The idle lag is three rounds. The failover lag hardly depends on the interval, since the suspicion timeout dominates it.
-50 ms exceeds the core. 200 ms doubles the lag and saves only a sixth of the CPU time.
+An earlier single run at a lower load gave 1.07, 0.58 and 0.48 cores, and failover lags of 872, 881 and 979 ms. One
+failover at 50 ms had 112 failed requests, whose codes were not recorded.
+
+The idle lag is three rounds. The suspicion timeout dominates the failover lag. 50 ms exceeds the core and fails over no
+sooner. 200 ms saves a third of the CPU time, doubles the idle lag, and uses half of the failover's margin to 1.5 s.
 
 ## Copyset width
 
-| Neighbors per store | Idle cores | KB/s | Packets/s | Failover lag, ms | Elections |
-| --- | --- | --- | --- | --- | --- |
-| 6 | 0.62 | 175 | 5,708 | 881 | 6,666 |
-| **14** | 0.58 | 314 | about 9,300 | 909 | 6,824 |
+Commit 363e739 has the switch `EXPERIMENT_LAYER_COUNT`. A layer of copysets gives a store two neighbors.
 
-The narrow variant changed only the number of layers in the cycle of copysets, from seven to three, and was not
-committed. I expected CPU time to follow the packets, and it did not, or the gain is below the machine's
-noise. Traffic is far under the limit either way. Fourteen stays, because a lost store is then rebuilt
-from more sources. That benefit was not measured.
+| Neighbors per store | Idle cores | KB/s | Packets/s per store | Failover lag, ms |
+| --- | --- | --- | --- | --- |
+| 2 | 0.36, 0.39, 0.42 | 114-119 | 131-139 | 1,327, 1,352 |
+| 6 | 0.53, 0.53, 0.57 | 190-193 | 197-198 | |
+| **14** | 0.79, 0.79, 0.79 | 341-361 | 320-344 | 942, 1,073 |
+| 18 | 0.89, 0.90, 0.94 | 417-425 | 388-403 | |
+
+A neighbor costs each store about 1 ms of CPU time a second. A first comparison, of one run each at different times, had
+shown no gain from six neighbors (0.62 against 0.58 cores), and was noise. With two neighbors, two stores hold all of a
+failed store's elections, and the lag is 330 ms higher. Fourteen stays: it fits the core, and also spreads a repair over
+more sources, which was not measured.
 
 ## The form of a hibernated replica
 
-Three stores, 100,000 regions, one worker each, after one store was killed, which wakes a third of the regions. The
-second row sets `hibernation_delay = "1h"`, so those replicas keep their Raft nodes.
+Commit 363e739 has the switch `EXPERIMENT_KEEP_RAFT_GROUPS`, with which a hibernated replica keeps its Raft group, but
+has no timer and is not visited. Three stores with 100,000 regions and one worker each. An import wrote every region four
+times, 9 s apart, on both variants at once.
 
-| | One store's CPU time in 5 s | Its anonymous memory |
+| | Stores' CPU time to wake, write and hibernate a region, µs | Resident bytes per replica |
 | --- | --- | --- |
-| **A plain record, with the Raft node dropped** | 0.05 s | 59 MB |
-| The Raft node kept | 2.57 s | 183 MB |
+| **A plain record, with the Raft group dropped** | 152, 170, 168, 170 | 918 |
+| The Raft group kept | 154, 141, 157, 166 | 4,871 |
 
-The second row is an upper bound for a design that keeps the node but stops its timers, which was not built: that would
-save the CPU time and not the memory. An awake replica adds 1,144 bytes and raft-rs's own allocations to the record.
+Both build their groups in the first pass. After it, keeping them saves 9% of the CPU time, for five times the memory.
+Not hibernating at all (`hibernation_delay = "1h"`, a third of the regions awake) took 2.57 s of one store's CPU time in
+5 s, against 0.05 s.
 
-The record went from 344 to about 296 bytes. With 200,000 replicas and random 40-byte keys, a store then took about 670
-bytes per replica when new and 830 after a restart, everything included.
+A packed form, of varints that are decoded at each access, was not built. It would save about 190 of the record's 256
+bytes, and is the largest remaining step towards 500 bytes per replica.
 
-## Misses
+## Memory
 
-- **1,147 bytes per replica** after every region had been written. The caches then hold rows, and the allocator keeps
-  pages of the wake-ups. Neither share was measured by itself.
-- **A consumer's start takes 7 to 10 s** at two million regions, against 5 s, at load averages of 60 to 85. It grows
-  with the region count, and was not profiled.
-- **A restart of every node** took 54 s at two million regions, and leadership was still returning afterwards, at 6.9
-  cores. Every region elects a leader, so this cost follows the region count.
-- **A per-region consumer took 0.48 core** during that period, against 0.2. It was not measured in a settled cluster of
-  that size.
-- **`--memory 256MB` peaked at 343 MB** in a run that preloaded ten times as much.
-- Not measured: p99 of the unaffected regions by themselves during a failover, and isolation as a benchmark.
+A replica took 1,230 bytes after every region had been written. I guessed at the caches. jemalloc's heap profile, of six
+stores with 200,000 replicas each, showed mostly memory that was no longer needed:
 
-These misses are from a sweep on the shared machine. A second sweep on a quiet one changed only the times: the restart of
-every node took 26 s, and a consumer's start 4.0 s after the writes and 7.9 s after the restart. A replica took 1,230
-bytes after the writes and 1,123 after the restart.
+| Change | Gain by itself, per store |
+| --- | --- |
+| A checkpoint once the log has been idle for 2 s. The write buffer had kept the burst for up to a minute | 1,429 to 1,064 bytes per replica. A killed store served after 1.9 s instead of 5.7 s |
+| Freed pages return within 500 ms instead of 10 s, from two arenas | Resident memory had exceeded the active pages by up to 250 MB after a burst. With 1 s: 1,045 to 905 bytes after a restart, together with the next row |
+| Inboxes and the worker's vectors shrink after a burst | They had kept 18 MB, or 90 bytes per replica, after a restart |
+| The record shrank from 288 to 256 bytes: one word for the locks, 24 bytes for the role | 64 bytes, because its size class was 320 |
+
+What remains per replica: the record 256, the range's keys 70, the coverage map 67, the hash table 26, a leader's links 27
+and the sessions' sets 17. The row cache adds 80 after the writes, and the program's own pages 135.
+
+**`--memory 256MB` peaked at 313 to 343 MB** with ten times that data. At most 226 MB was allocated, and 130 MB was
+freed pages. With those returned sooner and smaller caches, one run peaked at **547 MB** instead. That peak was not profiled.
+The inbox of a follower that waits for a flush could hold 256 MiB, whatever the budget. With the queues sized from the budget
+the peak was 272 MB, and with another 32 MiB taken from the caches 216 MB.
+
+Gets that miss the caches also shared four threads with the scans of hot rows, and now have their own pool. Its gain was
+not measured by itself.
+
+## Mass elections
+
+A restart of every node took 26 s, and leadership then returned for minutes. An election takes 130 µs of CPU time over its
+three replicas, in a flat profile, so two million need 8 s of 32 cores. The rest was waste:
+
+- **A rank's delay of 250 ms is meaningless behind a backlog of seconds.** Whichever voter reached a region first won it.
+  Six stores with 400,000 regions ran 728,624 campaigns for 465,551 elections. Lower ranks now wait while their own
+  backlog is long and moving, which needs no message.
+- **The bound on campaigns was an open loop.** A campaign expired after 250 ms, and another replaced it, although its messages
+  were still queued. After the machine had stalled for 90 s, an idle cluster of two million regions stayed in an election
+  storm until I stopped it five minutes later: the queues delayed the rounds, so the stores suspected each other. The
+  bound now shrinks when campaigns expire.
+- **An awake replica takes 3 KB**, and stayed for a second. A store peaked at 617 MB during a catch-up. One that has no recent
+  writes now hibernates after 125 ms while thousands are awake, and the peak was 353 MB.
+
+With the first two changes the six stores ran 403,393 campaigns, and 30 stores on an overloaded machine 1,145,035 for
+1,116,914 elections. They were not measured apart, and the stall was not repeated.
+
+**Failed: pacing the campaigns.** While a zone is stopped, the other regions' p99 is hundreds of milliseconds. I started
+one campaign every 150 µs, so that requests would not queue behind them. In two alternating pairs, get p99 went from 414
+and 656 ms to 635 and 207 ms, and the lag from 1.7 and 1.9 s to 3.9 and 2.4 s. It was not committed. Pacing cannot be
+enough either: a leader confirms a read with one follower, and asks the other only one or two rounds later. So some reads
+of every region wait 100 ms or more when a zone stops.
+
+## A consumer's start
+
+It took 4 to 10 s at two million regions. The gigabyte that it seemed to hold was mostly the benchmark's own, so the sweep
+now runs consumers as processes. The profile was cache misses on spans, routes and the map from regions to spans.
+
+| `torpor feed` to its first resolved timestamp, alternating | Time, s | Peak memory, MB |
+| --- | --- | --- |
+| Before | 4.3, 4.1 | 444, 445 |
+| Eight consecutive region IDs per map entry, spans in chunks, and lookups in loops of their own so that misses overlap | 3.2, 2.6 | 379, 374 |
+
+The route pages still load one after another, since each starts at the previous one's end.
+
+A per-region consumer's 0.45 core was a symptom of the leadership that was returning: every election causes an extra round,
+and every round a frame.
