@@ -204,6 +204,8 @@ pub enum PlacementRequest {
     Feed(FeedRequest),
     /// Divides the regions into a bounded number of equal spans, from the member's own state.
     GetRegionSpans,
+    /// Returns the topology if it has a node with a higher ID, and otherwise `Done`.
+    GetTopologyAbove(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -70,6 +70,12 @@ impl Member {
         let directory = &self.state.directory;
         let result = match request {
             PlacementRequest::GetTopology => Ok(PlacementResponse::Topology(self.get_topology())),
+            PlacementRequest::GetTopologyAbove(known) => Ok(
+                match self.state.directory.list_nodes(&self.config).any(|node| node.id > known) {
+                    true => PlacementResponse::Topology(self.get_topology()),
+                    false => PlacementResponse::Done,
+                },
+            ),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::GetRegionSpans => {
                 directory.list_region_spans().map(PlacementResponse::RegionSpans)

@@ -39,7 +39,7 @@ pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
 pub use self::status::FeedStatus;
 use crate::route_page::{Position, RoutePage};
-use crate::router::Hedging;
+use crate::router::{DISCOVERY_INTERVAL, Hedging};
 use crate::{CallError, Network, Router};
 
 const ROUTE_PAGE_LENGTH: u32 = 8192;
@@ -102,6 +102,7 @@ enum Completion {
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
     AddressRefresh,
+    Discovery,
     ScanPage(Result<Page, Error>),
     RescanPage(Result<Page, Error>),
     Report(Result<(), Error>),
@@ -135,6 +136,7 @@ impl<N: Network> Feed<N> {
             error: None,
         };
         feed.schedule_tick(now);
+        feed.schedule_discovery();
         feed.continue_scan(start.scan_key.as_ref());
         feed
     }
@@ -201,6 +203,7 @@ impl<N: Network> Feed<N> {
                 self.schedule_tick(time);
                 self.start_report(time);
             }
+            Completion::Discovery => self.schedule_discovery(),
             Completion::ScanPage(page) => {
                 let Page { rows, next_key } = page?;
                 self.continue_scan(next_key.as_ref());
@@ -349,6 +352,15 @@ impl<N: Network> Feed<N> {
         self.calls.push(Box::pin(async move {
             router.get_network().sleep_until(time).await;
             Completion::Tick(time)
+        }));
+    }
+
+    fn schedule_discovery(&mut self) {
+        let router = self.router.clone();
+        self.calls.push(Box::pin(async move {
+            router.get_network().sleep_until(router.compute_deadline(DISCOVERY_INTERVAL)).await;
+            router.discover_nodes(router.compute_deadline(DISCOVERY_INTERVAL)).await;
+            Completion::Discovery
         }));
     }
 

@@ -24,6 +24,8 @@ use crate::network::expect_response;
 
 /// While nodes are unreachable, a router asks this often whether their addresses have changed.
 const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a feed asks whether nodes have joined.
+pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a region's report waits for a replica that is down, or for a majority.
 const REGION_INFO_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most nodes that one request tries when any store or any member can serve it.
@@ -175,6 +177,18 @@ impl<N: Network> Router<N> {
         if self.claim_refresh(&self.shared.address_refresh_time, ADDRESS_REFRESH_INTERVAL)
             && let Some(PlacementResponse::Topology(topology)) =
                 self.try_placement(PlacementRequest::GetTopology, deadline).await
+        {
+            self.merge_topology(&topology);
+        }
+    }
+
+    /// Makes one try to learn of nodes that have joined, unless another request has just done so. Such
+    /// a node can later be the only one that a feed reaches.
+    pub(crate) async fn discover_nodes(&self, deadline: MonotonicTime) {
+        let last_node = self.get_topology().nodes.last().map(|node| node.id).unwrap_or_default();
+        if self.claim_refresh(&self.shared.discovery_time, DISCOVERY_INTERVAL / 2)
+            && let Some(PlacementResponse::Topology(topology)) =
+                self.try_placement(PlacementRequest::GetTopologyAbove(last_node), deadline).await
         {
             self.merge_topology(&topology);
         }

@@ -26,6 +26,7 @@ use torpor_proto::{MonotonicTime, NodeId};
 
 use self::cache::RouteCache;
 pub(crate) use self::call::Target;
+pub(crate) use self::cluster::DISCOVERY_INTERVAL;
 pub use self::cluster::RegionInfo;
 pub use self::commit::CommitRequest;
 pub use self::disaster::{LostRegion, RecoveryReport};
@@ -58,6 +59,7 @@ struct Shared<N> {
     /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
     address_refresh_time: AtomicU64,
+    discovery_time: AtomicU64,
     route_refresh_time: AtomicU64,
     backoff_request_count: AtomicU32,
 }
@@ -81,6 +83,7 @@ impl<N: Network> Router<N> {
             routes: RwLock::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),
+            discovery_time: AtomicU64::new(network.now().0),
             route_refresh_time: AtomicU64::new(network.now().0),
             backoff_request_count: AtomicU32::new(0),
             network,

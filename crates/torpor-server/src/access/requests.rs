@@ -93,9 +93,9 @@ impl Caller {
 
     fn authorize_placement(&self, request: &mut PlacementRequest) -> Result<(), Error> {
         match request {
-            PlacementRequest::GetTopology | PlacementRequest::GetStatus => {
-                self.check_role(Role::ReadOnly)
-            }
+            PlacementRequest::GetTopology
+            | PlacementRequest::GetTopologyAbove(_)
+            | PlacementRequest::GetStatus => self.check_role(Role::ReadOnly),
             PlacementRequest::GetRoutes { range, limit: _ } => {
                 self.narrow_range(range, |allowed, range| allowed.contains(&range.start))
             }

@@ -121,7 +121,9 @@ impl Replica {
         } else if self.is_leader() && self.state.merge.is_none() {
             self.wake(context);
             // A lock could commit at any time, and the frozen log could not take that commit.
-            if self.can_append() && self.get_pipeline().is_some_and(|it| !it.has_locks()) {
+            if self.can_begin_change(context)
+                && self.get_pipeline().is_some_and(|it| !it.has_locks())
+            {
                 self.propose_admin(AdminCommand::Freeze { target: query.target }, context);
             }
         }

@@ -163,6 +163,7 @@ impl Model {
             self.directory.iter().filter(move |region| region.range.overlaps(&range)).cloned()
         };
         let response = match request {
+            PlacementRequest::GetTopologyAbove(_) => PlacementResponse::Done,
             PlacementRequest::GetTopology => PlacementResponse::Topology(self.get_topology()),
             PlacementRequest::GetRoutes { range, limit } => {
                 let limit = (limit as usize).min(self.max_response_rows);
