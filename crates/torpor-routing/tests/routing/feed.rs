@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
+use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::Request;
 use torpor_proto::txn::{Mutation, Txn};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, NodeId, Timestamp, Value};
@@ -206,9 +207,7 @@ fn feed_is_exact_and_recovers_under_random_faults_splits_merges_and_moves() {
 async fn list_polled_stores(consumer: &mut Consumer) -> Vec<u32> {
     consumer.cluster.lock().client_calls.clear();
     consumer.read_events(SECOND).await;
-    let is_discovery = |request: &Request| {
-        matches!(request, Request::Placement(it) if matches!(**it, PlacementRequest::GetTopologyAbove(_)))
-    };
+    let is_discovery = |request: &Request| matches!(request, Request::Placement(it) if matches!(**it, PlacementRequest::GetTopologyAbove(_)));
     let calls = std::mem::take(&mut consumer.cluster.lock().client_calls);
     let stores = BTreeSet::from_iter(calls.iter().filter(|c| !is_discovery(&c.1)).map(|c| c.0.0));
     stores.into_iter().collect()

@@ -51,7 +51,8 @@ pub(super) fn check_silence(history: &History, config: &ClusterConfig) -> CheckR
             activity.check_record(&history.timeline, record)?;
         }
     }
-    check_shared_traffic(history, config)
+    let return_times = regions.values().flat_map(|activity| &activity.return_times).copied();
+    check_shared_traffic(history, config, &Vec::from_iter(return_times))
 }
 
 /// What has happened in one region so far. Every earlier message had a cause.
@@ -64,6 +65,8 @@ struct RegionActivity {
     leader: NodeId,
     /// Each earlier leader, with the time at which the next one appeared.
     replaced_leaders: Vec<(NodeId, VirtualTime)>,
+    /// When leadership returned to the preferred leader.
+    return_times: Vec<VirtualTime>,
     last_read: Option<VirtualTime>,
     /// The last write request, or the start of the run.
     last_write: VirtualTime,
@@ -84,6 +87,7 @@ impl RegionActivity {
             term: Term(0),
             leader: region.voters[0].store,
             replaced_leaders: Vec::new(),
+            return_times: Vec::new(),
             last_read: None,
             last_write: VirtualTime(0),
             last_lock: None,
@@ -129,6 +133,9 @@ impl RegionActivity {
         if let TrafficKind::LeaderMessage(term) = record.kind
             && term > self.term
         {
+            if record.store == self.preferred_leader && record.store != self.leader {
+                self.return_times.push(record.time);
+            }
             self.replaced_leaders.push((self.leader, record.time));
             (self.term, self.leader) = (term, record.store);
         }
@@ -244,7 +251,11 @@ impl RegionActivity {
 }
 
 /// Checks that the traffic between two stores does not grow with the number of their regions.
-fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResult {
+fn check_shared_traffic(
+    history: &History,
+    config: &ClusterConfig,
+    return_times: &[VirtualTime],
+) -> CheckResult {
     let round_count = SETTLE_DURATION.div_duration_f64(config.store_tuning.round_interval) as usize;
     let servers = config.get_initial_stores() | NodeSet::MEMBERS;
     let is_calm = |start: VirtualTime, end| {
@@ -255,7 +266,9 @@ fn check_shared_traffic(history: &History, config: &ClusterConfig) -> CheckResul
             .filter(|record| record.kind == TrafficKind::Change)
             .map(|record| record.time);
         let mut break_times = history.session_breaks.iter();
-        connectivity.is_faultless
+        // Leadership returns up to `leader_return_delay` after a fault, and each election adds rounds.
+        !return_times.iter().any(|time| (start..=end).contains(time))
+            && connectivity.is_faultless
             && !break_times.any(|time| (start - SETTLE_DURATION..=end).contains(time))
             && connectivity.is_clique(servers)
             && !change_times.any(|time| (start - CHANGE_DURATION..=end).contains(&time))

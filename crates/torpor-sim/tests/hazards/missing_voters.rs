@@ -64,3 +64,23 @@ fn discarded_replica_is_created_by_a_source_that_has_not_applied_its_floor() {
         assert_eq!(script.get(&get_key(REGION, 0), discarded).unwrap().unwrap(), "floor");
     });
 }
+
+/// The leader is the only store that has applied the split, and it fails after the discard.
+#[test]
+fn parent_elects_a_leader_after_a_vacancy_although_no_survivor_has_applied_the_split() {
+    run_script(|script| {
+        let (leader, [missing, other]) = script.get_roles();
+        script.hold_messages(leader, missing, MESSAGES_OF_REGION);
+        script.hold_messages(leader, other, filters::COMMIT_NOTICES);
+        script.start_split();
+        script.expect_message(filters::APPEND_ACCEPTANCES);
+        script.hold_messages(leader, other, filters::ALL);
+        script.wait_for_count("splits", SECOND);
+        script.cut_links(leader, other);
+        script.start_put("new");
+        script.wait_until(MAX_LAG, |script| script.inspect_replica(CHILD, missing).is_some());
+
+        script.cut_power(leader);
+        script.wait_for_new_leader(2 * MAX_LAG);
+    });
+}

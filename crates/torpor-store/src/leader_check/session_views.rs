@@ -173,15 +173,13 @@ impl SessionViews {
         self.0.entry(neighbor).or_default().lagging_regions.insert(region);
     }
 
-    /// Returns up to `limit` regions per neighbor whose lagging follower can be reached again.
+    /// Returns up to `limit` regions whose lagging follower can be reached again.
     pub fn take_lagging_regions(&mut self, liveness: &Liveness, limit: usize) -> Vec<RegionId> {
-        let mut regions = Vec::new();
-        for (&neighbor, view) in &mut self.0 {
-            if !view.lagging_regions.is_empty() && liveness.can_replicate_to(neighbor) {
-                regions.extend(std::iter::from_fn(|| view.lagging_regions.pop_first()).take(limit));
-            }
-        }
-        regions
+        let reachable = self.0.iter_mut().filter(|(id, _)| liveness.can_replicate_to(**id));
+        reachable
+            .flat_map(|(_, view)| std::iter::from_fn(|| view.lagging_regions.pop_first()))
+            .take(limit)
+            .collect()
     }
 
     pub fn add_displaced_region(&mut self, preferred_store: NodeId, region: RegionId) {

@@ -69,10 +69,8 @@ impl Worker {
                 let replica = &self.replicas[&holder];
                 let (hard_state, epoch) =
                     (replica.get_hard_state(), replica.state.descriptor.epoch);
-                self.discard_replica(
-                    holder,
-                    Tombstone::Outdated { replica: replica.id, hard_state, epoch },
-                );
+                let tombstone = Tombstone::Outdated { replica: replica.id, hard_state, epoch };
+                self.discard_replica(holder, tombstone);
             }
         }
         self.context.checkpoints.expedite_deletion(self.context.now);

@@ -1,4 +1,4 @@
-//! Reads at any replica, by ReadIndex. None of this wakes a hibernated replica.
+//! Reads at any replica, by ReadIndex. None of this wakes a replica, unless it is behind.
 //!
 //! A read takes a timestamp if it needs one, gets a read index from a confirmed leader
 //! ([`read_index`]), waits until that index is applied, asks for the decisions of the locks in its

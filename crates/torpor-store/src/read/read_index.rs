@@ -123,6 +123,15 @@ impl Replica {
         scope: ReadScope,
         context: &mut Context,
     ) {
+        // Only an awake leader brings the follower up to the read index.
+        let applied_index = self.get_applied().index;
+        if self
+            .get_links()
+            .iter()
+            .any(|link| link.peer == from && link.matched_index < applied_index)
+        {
+            self.wake(context);
+        }
         self.find_read_index(IndexRequester::Follower(from, id), (from, term), scope, context);
     }
 

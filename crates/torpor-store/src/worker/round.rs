@@ -12,6 +12,9 @@ use crate::internal::{ControlEvent, RoundInput, RoundReport};
 
 /// The most regions per neighbor that one round checks for an election.
 const MAX_CONSIDERED_REGIONS: usize = 32_768;
+/// The most leaders that one worker wakes per second for followers that are back. Waking all at once
+/// delays a busy store's rounds until its neighbors suspect it. A read or a write does not wait for this.
+const CATCH_UPS_PER_SECOND: f64 = 2500.0;
 
 /// What the awake replicas held at the previous round.
 #[derive(Clone, Copy, Default)]
@@ -91,8 +94,11 @@ impl Worker {
         let max_budget = (rate * tuning.round_interval.as_secs_f64()).max(1.0);
         let budget = (context.leader_return_budget + rate * elapsed.as_secs_f64()).min(max_budget);
         context.leader_return_budget = budget;
-        let mut regions =
-            context.sessions.take_lagging_regions(&context.liveness, tuning.max_campaigns);
+        let catch_up_count =
+            CATCH_UPS_PER_SECOND * elapsed.min(tuning.round_interval).as_secs_f64();
+        let mut regions = context
+            .sessions
+            .take_lagging_regions(&context.liveness, catch_up_count.ceil() as usize);
         regions.extend(context.sessions.take_displaced_regions(budget as usize));
         for region in regions {
             self.with_replica(region, |replica, context| {
