@@ -43,3 +43,22 @@ The 25 ms target is the only variant that caused no suspicion, so it is the choi
 are cheap per operation but take seconds to answer. With 4,096 operations in flight it served 100,000 and 37,000
 a second against 117,000 and 52,000, in two pairs with a rising load average. Whether refusals, the client's
 retries or the smaller batches cost the most has not been measured.
+
+## The queue was in the client
+
+At twice the saturation rate, requests took 1 to 4 s. The stores refused them within milliseconds, 76,000 a second at
+one store, but the router retried each until its timeout, and the load generator spent its time on those retries.
+
+Now a router counts the unfinished requests that each store has refused. From 256 on, it refuses *new* requests for that
+store without sending them. Requests that were already sent keep retrying, so a burst still succeeds, and so does a
+caller with bounded concurrency such as an import.
+
+| 500,000 operations/s offered, one run each | Served, 1,000/s | Read p50, p99, ms | Transaction p50, p99, ms |
+| --- | --- | --- | --- |
+| Retry until the timeout | 345 | 954, 3,260 | 1,049, 3,768 |
+| Refuse new requests, with the host taking 2.8 cores more | 235 | 72, 285 | 92, 457 |
+
+The second run also refused a sixth of an offered 300,000, while its workers were only 56% busy. The guess was that
+single long batches, a round or a page fault, kept the window small. It now shrinks only after two slow batches in a
+row. That change was not measured by itself; [docs/performance.md](../docs/performance.md#latency-against-load) has the
+result with it.

@@ -80,3 +80,9 @@ Tiered compaction is the first thing to retry if the disk's bandwidth becomes th
   of cache misses it would save about 4 µs, and scans would have to sort.
 - Catch-up took 11 µs per change. A sparse range pays two seeks for each group of the index in its
   interval (1.4 ms for 30 changes in 9 s), and a step for each of its buffered versions.
+
+## Scans
+
+A scan of buffered rows searched the partition's tree twice for each row, under a new lock. It now copies chunks of 16
+to 1,024 rows in one pass. A page no longer clones each key, which allocated, and a forward scan of flushed rows steps
+through a row in one loop. [docs/performance.md](../docs/performance.md#corners) has their combined result.

@@ -71,14 +71,63 @@ looks above a failed step.
   liveness, visited 400,000 replicas per worker in one step. The stores suspected each other, and then spent
   minutes moving leadership back. The first visit was unnecessary, and the second now takes 32,768 per round.
 
+## The Remora mix at two million regions
+
+The mix saturated at 260,000 operations/s and 100 µs each. A profile of one store, on the shared machine at 52,000
+operations/s, in inclusive shares of its CPU:
+
+| Share | Work |
+| --- | --- |
+| 22% | gRPC threads: socket writes and wake-ups, the coordinator, feed frames, reads that miss the cache |
+| 13% | Check rounds: claims, the visit of each awake replica, freeing old writes, feed frames |
+| 12% | Raft and apply |
+| 9% | Engine writes: write buffer and row cache |
+| 7% | Flushes, half of it first touches of huge pages |
+| 6%, 3% | Peer threads; the log thread |
+| 4% | Gets in the workers |
+| 1% | Waking replicas |
+
+**Wrong guess:** that waking and hibernating warm regions dominates. It is under 2%. No function had more than 4% by
+itself, and the leaves were cache misses, page faults and context switches. The load generator mattered as much as the
+stores: it had 24 clients with 72 connections and a cold route cache each, so a gRPC message carried about 7 requests
+even under overload.
+
+### Attempts
+
+| Change | Result |
+| --- | --- |
+| One client per load thread, and routes loaded before the measurement | The unchanged stores went from 260,000 to 345,000 operations/s, and from 100 to 71 µs. **This is a change of the benchmark, and the largest gain** |
+| [Coalescing](../crates/torpor-api/src/coalescer.rs) on `Direct` streams | Request messages per store fell from 17,400 to 9,100 a second at 100,000 operations/s, and from 19,600 to 7,900 at 200,000. The gRPC threads went from 4.6 to 4.0 cores. Read p50 rose from 3.3 to 4.0 ms, so the interval was cut from 500 to 350 µs |
+| [Prefetching](../crates/torpor-store/src/worker/prefetch.rs) the replicas, partitions and cached rows of a batch; freeing old writes between rounds; sorting only the buffered versions that a read needs | Together, the workers went from 8.1 to 7.3 cores at 200,000 operations/s |
+| Freed pages kept resident, in 4 arenas | 78.6 to 71.1 µs at 200,000, and the worst lag from 395 to 315 ms. Kept, with a decay of two minutes and 8 arenas |
+| Reads of an idle worker run on the delivering thread | Three of a get's eight thread wake-ups are gone. See the [light-load figures](../docs/performance.md#light-load) |
+| No huge pages | 79.7 against 78.6 µs, and read p99 of 82 against 42 ms. Not kept |
+| Thin LTO with 4 code generation units | 79.2 against 78.6 µs. Not kept |
+| 8 workers instead of 5 | 85.1 against 78.6 µs, and read p99 of 70 against 42 ms. Not kept |
+| Table files written back every MiB | Not measured by itself |
+
+Each figure is one run on a machine that ran nothing else. Its host took 0.2 cores from the first run, which had the
+unchanged stores, and 2 to 4 from the others. So differences under 10%, and most latencies, are within the noise.
+
+**A regression on the way.** With partial sorting, an export searched a partition's unsorted versions again for each
+version that it read. A profile of a starved cluster showed it, and an export now sorts whole partitions.
+
+**Rejected by a count of misses, not built:** a row cache as a ring with a hash index. A write would cost one miss
+instead of four, but overwritten rows would occupy the ring, and the additional misses of gets would cancel the gain.
+
+## Why etcd cost five times more
+
+With default settings, etcd 3.4.16 took 941 µs per operation on the shared machine, and 58% of its profile was Go's
+garbage collector. Each read copies the writes since the last backend commit (`txReadBuffer.unsafeCopy`, another 17%),
+and by default that commit comes every 100 ms or 10,000 writes. `--backend-batch-limit 100` with 1,024 requests in
+flight gave 389 µs. `GOGC=800` then doubled the throughput at the same cost, a third of which was first touches of the
+growing heap, so the comparison now has a warm-up. Neither Debian nor conda-forge offered a release newer than 3.4.
+
 ## What remains
 
-Inclusive shares of one store's CPU on the simple mix, before the last row of the table: engine writes 14%,
-gRPC threads 14%, Raft and apply 13%, peer reads 7%, the log 6%, peer writes 5%, cache lookups 5%. The Remora
-mix costs more than twice the simple one. Its transactions write twice as many versions, and at two million
-regions every uniform read and warm write misses the cache on its replica, its route and its row. The next
-steps would be to ingest flushed buffers as files instead of passing them through a memtable, to prefetch the
-replicas of a batch, and to give each worker its own sockets.
+The goal of 40 µs needs about half of every row of the profile to go. The next steps would be to batch the
+coordinator's calls, which cost a socket write each; to give each worker its own sockets, which removes the peer and gRPC
+threads from the path; and to split a round into slices, since its length sets the p99 of reads.
 
 ## A stopped store at high load
 
