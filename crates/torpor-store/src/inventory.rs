@@ -99,10 +99,11 @@ mod tests {
     use std::sync::Arc;
 
     use torpor_proto::region::RegionDescriptor;
-    use torpor_proto::txn::{AttemptId, Mutation};
+    use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, TxnHeader};
     use torpor_proto::{RegionId, Term};
 
     use super::*;
+    use crate::engine::{MemoryEngine, WriteBatch};
     use crate::region::LockContent;
 
     fn create_lock(nonce: u64) -> Lock {
@@ -115,6 +116,21 @@ mod tests {
         };
         let attempt = AttemptId { begin_ts: Timestamp(1), nonce };
         Lock { attempt, min_commit_ts: Timestamp(2), content: Arc::new(content) }
+    }
+
+    #[test]
+    fn search_finds_the_named_transactions_on_every_page() {
+        let writes = [1, 2, 3, 4].map(|txn: u8| {
+            let header = TxnHeader { id: TxnId([txn; 16]), ..TxnHeader::default() };
+            let value = vec![0; CHANGE_PAGE_BYTES].into();
+            let mutations = vec![Mutation::Put { key: "k".into(), value }];
+            Arc::new(CommittedWrite::new(Timestamp(txn.into()), header, mutations))
+        });
+        let engine = MemoryEngine::default();
+        engine.write(WriteBatch { writes: writes.into(), ..WriteBatch::default() });
+        let txns = [2, 4, 5].map(|txn| TxnId([txn; 16]));
+        let commits = find_commits(&engine, &txns.into(), Timestamp::ZERO, Timestamp(9));
+        assert_eq!(commits, [(txns[0], Timestamp(2)), (txns[1], Timestamp(4))]);
     }
 
     #[test]

@@ -25,10 +25,11 @@ use crate::history::{HistoryWriter, Timestamp};
 use crate::wait::wait_until;
 
 pub const BULK_HISTORY_FILE: &str = "bulk-history.jsonl";
-/// The rows are under `rows/0/` to `rows/7/`, and each of those is a region.
+/// The rows are under `rows/000/` to `rows/111/`, and each of those is a region.
 const GROUP_COUNT: usize = 8;
 const VALUE_BYTES: usize = 200;
-const DELETED_PREFIX: &str = "rows/";
+/// Half of the groups, so that a restore still needs rows of the full backup.
+const DELETED_PREFIX: &str = "rows/0";
 /// The CPU time after which a command is interrupted. A whole run takes several times as much.
 const MIN_PROGRESS: Duration = Duration::from_millis(10);
 const MAX_PROGRESS: Duration = Duration::from_millis(40);
@@ -58,7 +59,7 @@ impl BulkRun {
     ) -> Result<Self> {
         let client = testbed.get_client().with_timeout(STEP_TIMEOUT);
         for group in 0..GROUP_COUNT {
-            client.apply_change(ClusterChange::Split(format!("rows/{group}/").into())).await?;
+            client.apply_change(ClusterChange::Split(format!("rows/{group:03b}/").into())).await?;
         }
         Ok(Self {
             command_line: CommandLine::new(
@@ -114,7 +115,7 @@ impl BulkRun {
         let (mut file, mut rows) = (String::from("key,value\n"), Rows::new());
         let row_count = if self.options.form == Form::Long { 48_000 } else { 24_000 };
         for index in (self.import_count * row_count / 2..).take(row_count) {
-            let key = format!("rows/{}/{index:08}", index % GROUP_COUNT);
+            let key = format!("rows/{:03b}/{index:08}", index % GROUP_COUNT);
             let value = Alphanumeric.sample_string(&mut testbed.rng, VALUE_BYTES);
             writeln!(file, "{key},{value}")?;
             rows.insert(key, hash_value(value.as_bytes()));
@@ -144,7 +145,7 @@ impl BulkRun {
         fault: BulkFault,
         line: &str,
     ) -> Result<Value> {
-        let key = format!("rows/{}/", testbed.rng.random_range(0..GROUP_COUNT));
+        let key = format!("rows/{:03b}/", testbed.rng.random_range(0..GROUP_COUNT));
         let leader = wait_until("the region has a leader", STEP_TIMEOUT, async || {
             self.client.get_region(key.clone()).await?.leader.context("no replica knows a leader")
         });
