@@ -115,6 +115,33 @@ product once, and run against one scenario of the short form. All nine runs fail
 | Witnesses never object | `old-placement-disk` | `outage` |
 | The log's checksums are ignored | `damaged-data` | The store did not recover from a torn tail |
 
+## Bulk commands and disasters
+
+**The feed is the oracle for bulk commands.** It is checked by itself, and it knows every key at every timestamp. So one replay
+judges exports, restores, imports and deletions, the recorder's concurrent writes included.
+
+**Interrupting a command that takes 0.2 s.** A delay would mostly miss it, and more data would take minutes. The suite waits for
+10 to 40 ms of the command's CPU time, and counts the interruptions that met a running command. That count showed that the
+deletion ended before any of them. Its fault now comes first, and stalls it.
+
+**Disasters have their own history**, since the other checkers rightly reject any lost write. Each transaction writes new
+keys, so a final scan shows which are lost or partial.
+
+The bulk commands showed no violation. The disasters found [one defect](disaster-recovery.md#the-placement-service). Each of these
+changes was made to the product, and run against the short form:
+
+| Change | Scenario | Failure |
+| --- | --- | --- |
+| An import gives up a batch after 400 ms | `bulk-data` | `bulk` |
+| An export reads each page at a fresh timestamp | `bulk-data` | `bulk` |
+| A resumed restore skips the rest of the full backup | `bulk-data` | RESULT |
+| A resumed restore skips one chunk | `bulk-data` | None in 3 runs. The first chunk holds the hottest keys, which the increment overwrites |
+| A recovery records no gap | `disasters` | `loss`, in 2 of 2 runs |
+| A recovery completes no transaction | `disasters` | `loss`, in 4 of 5 runs |
+| A store does not mark its frames after a recovery | `disasters` | `feed` |
+
+The surviving change showed that the deletion removed every imported row of the full backup. It now removes half.
+
 ## The full suite at commit eceada6
 
 One run with the default seed on an 8-core virtual machine: all eleven scenarios passed. The worst resolved lag was

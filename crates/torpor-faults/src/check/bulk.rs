@@ -16,7 +16,7 @@ pub type Rows = BTreeMap<String, u64>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BulkEvent {
-    /// A command was killed, or met a fault.
+    /// A command was killed before its end, or its next run was in progress when a fault could begin.
     Interruption {
         is_kill: bool,
     },
@@ -79,7 +79,7 @@ fn check_event(event: &BulkEvent, changes: &[Change], report: &mut Report) -> Re
     };
     match event {
         BulkEvent::Interruption { is_kill: true } => report.add_count("bulk commands killed"),
-        BulkEvent::Interruption { is_kill: false } => report.add_count("bulk commands in a fault"),
+        BulkEvent::Interruption { is_kill: false } => report.add_count("bulk commands run again"),
         BulkEvent::Imported { start_ts, end_ts, rows } => {
             report.add_count("imports");
             let mut written = BTreeMap::new();

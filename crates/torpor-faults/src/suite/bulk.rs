@@ -33,6 +33,8 @@ const DELETED_PREFIX: &str = "rows/0";
 /// The CPU time after which a command is interrupted. A whole run takes several times as much.
 const MIN_PROGRESS: Duration = Duration::from_millis(10);
 const MAX_PROGRESS: Duration = Duration::from_millis(40);
+/// After the failover of the timestamp service, and before that of a store.
+const FAILOVER_KILL_DELAY: Duration = Duration::from_millis(600);
 const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
 
 /// What happens to a store, to the placement leader and to the command, after it has been killed once.
@@ -77,13 +79,15 @@ impl BulkRun {
     /// The incremental backup holds new, overwritten and deleted rows, and the recorder's writes.
     pub async fn run_commands(&mut self, testbed: &mut Testbed, fault: BulkFault) -> Result<()> {
         let backup = format!("backup-{}", self.import_count);
-        self.import_rows(testbed, fault).await?;
-        self.run_in_fault(testbed, fault, &format!("backup {backup}")).await?;
+        // In the short form, half of the commands are only killed.
+        let long_fault = Some(fault).filter(|_| self.options.form == Form::Long);
+        self.import_rows(testbed, Some(fault)).await?;
+        self.run_in_fault(testbed, long_fault, &format!("backup {backup}")).await?;
         self.delete_rows(testbed, fault).await?;
-        self.import_rows(testbed, fault).await?;
-        let summary = self.run_in_fault(testbed, fault, &format!("backup {backup}")).await?;
+        self.import_rows(testbed, long_fault).await?;
+        let summary = self.run_in_fault(testbed, Some(fault), &format!("backup {backup}")).await?;
         ensure!(summary["kind"] == "incremental", "the second backup is {summary}");
-        let export = self.run_in_fault(testbed, fault, "export --output export.jsonl").await?;
+        let export = self.run_in_fault(testbed, long_fault, "export --output export.jsonl").await?;
         self.record_snapshot("export", parse_timestamp(&export["read_ts"])?)?;
         self.restore_backup(fault, testbed.fault_duration, &backup).await?;
         self.record_snapshot("restore", parse_timestamp(&summary["ts"])?)
@@ -111,7 +115,7 @@ impl BulkRun {
     }
 
     /// Each import shares half of its keys with the previous one.
-    async fn import_rows(&mut self, testbed: &mut Testbed, fault: BulkFault) -> Result<()> {
+    async fn import_rows(&mut self, testbed: &mut Testbed, fault: Option<BulkFault>) -> Result<()> {
         let (mut file, mut rows) = (String::from("key,value\n"), Rows::new());
         let row_count = if self.options.form == Form::Long { 48_000 } else { 24_000 };
         for index in (self.import_count * row_count / 2..).take(row_count) {
@@ -132,7 +136,7 @@ impl BulkRun {
     async fn delete_rows(&self, testbed: &mut Testbed, fault: BulkFault) -> Result<()> {
         let start_ts = self.client.get_timestamp().await?;
         let line = format!("delete --prefix {DELETED_PREFIX} --origin {DELETE_ORIGIN} --yes");
-        self.run_in_fault(testbed, fault, &line).await?;
+        self.run_in_fault(testbed, Some(fault), &line).await?;
         let (end_ts, prefix) = (self.client.get_timestamp().await?, DELETED_PREFIX.into());
         self.history.append(BulkEvent::Deleted { start_ts, end_ts, prefix });
         Ok(())
@@ -142,27 +146,46 @@ impl BulkRun {
     async fn run_in_fault(
         &self,
         testbed: &mut Testbed,
-        fault: BulkFault,
+        fault: Option<BulkFault>,
         line: &str,
     ) -> Result<Value> {
-        let key = format!("rows/{:03b}/", testbed.rng.random_range(0..GROUP_COUNT));
+        let mut lines = match fault {
+            Some(fault) => self.run_in_disruption(testbed, fault, line).await?,
+            None => self.spawn_and_kill(testbed, line).await?.wait_for_success().await?,
+        };
+        lines.pop().with_context(|| format!("`torpor {line}` has printed nothing"))
+    }
+
+    async fn run_in_disruption(
+        &self,
+        testbed: &mut Testbed,
+        fault: BulkFault,
+        line: &str,
+    ) -> Result<Vec<Value>> {
+        let key = format!("rows/{:03b}/", testbed.rng.random_range(0..GROUP_COUNT / 2));
         let leader = wait_until("the region has a leader", STEP_TIMEOUT, async || {
             self.client.get_region(key.clone()).await?.leader.context("no replica knows a leader")
         });
         let victims =
             vec![testbed.find_node(leader.await?.0)?, testbed.find_timestamp_leader().await?];
-        let command = self.spawn_and_kill(testbed, line).await?;
         // The signals precede the disruption, which needs longer than a command may have left.
-        signal_nodes(&victims, fault)?;
+        let command = if line.starts_with("delete") {
+            signal_nodes(&victims, fault)?;
+            self.spawn_and_kill_in_failover(line).await?
+        } else {
+            let command = self.spawn_and_kill(testbed, line).await?;
+            signal_nodes(&victims, fault)?;
+            command
+        };
         let mut disruption = Disruption { key: testbed.choose_key(), ..Disruption::default() };
         match fault {
             BulkFault::KillNodes => disruption.killed = victims,
             BulkFault::PauseAll => disruption.paused = victims,
         }
         let completion = complete_command(command, fault, testbed.fault_duration / 2);
-        let (mut lines, ()) = try_join(completion, testbed.run_disruption(&disruption)).await?;
+        let (lines, ()) = try_join(completion, testbed.run_disruption(&disruption)).await?;
         testbed.wait_until_recovered().await?;
-        lines.pop().with_context(|| format!("`torpor {line}` has printed nothing"))
+        Ok(lines)
     }
 
     /// Returns the second run of the command, once it has made some progress.
@@ -177,6 +200,18 @@ impl BulkRun {
         };
         spawn_command(true).await?.kill().await?;
         spawn_command(false).await
+    }
+
+    /// For a command that would end before it can be interrupted, unless a region stalls it.
+    async fn spawn_and_kill_in_failover(&self, line: &str) -> Result<RunningCommand> {
+        let command = self.command_line.spawn(line)?;
+        tokio::time::sleep(FAILOVER_KILL_DELAY).await;
+        if command.is_running()? {
+            self.history.append(BulkEvent::Interruption { is_kill: true });
+        }
+        command.kill().await?;
+        self.history.append(BulkEvent::Interruption { is_kill: false });
+        self.command_line.spawn(line)
     }
 
     /// Restores into a new cluster of another size, and exports that to `export.jsonl`.
