@@ -134,7 +134,7 @@ changes was made to the product, and run against the short form:
 | --- | --- | --- |
 | An import gives up a batch after 400 ms | `bulk-data` | `bulk` |
 | An export reads each page at a fresh timestamp | `bulk-data` | `bulk` |
-| A resumed restore skips the rest of the full backup | `bulk-data` | RESULT |
+| A resumed restore skips the rest of the full backup | `bulk-data` | `bulk` |
 | A resumed restore skips one chunk | `bulk-data` | None in 3 runs. The first chunk holds the hottest keys, which the increment overwrites |
 | A recovery records no gap | `disasters` | `loss`, in 2 of 2 runs |
 | A recovery completes no transaction | `disasters` | `loss`, in 4 of 5 runs |
