@@ -142,9 +142,7 @@ none. The seeds in brackets are as of commit 330c77f or of the run that found th
 36. **An outdated parent blocked the child** (23438, 31227), and had itself no leader to update it. It is now dropped, if its log
     has no unapplied change. Pulling the child on top of the parent's data was rejected without being built: a late
     entry of the parent could bring back a version whose deletion had been collected. The first version dropped a parent
-    in the middle of its own election, and then two stores blocked each other (37264). It now spares an active one. That
-    deadlock is still possible when the only other reachable parent has the split in its log and has forgotten its commit;
-    closing it needs the split's position in the child's state.
+    in the middle of its own election, and then two stores blocked each other (37264). It now spares an active one; see also bug 50.
 37. **A discarded replica refused the only source** (48125, 49424, 49950), which had the floor's entry and did not know that it was
     committed. The tombstone now says so.
 38. **A leader with held appends was elected again** (4820, 27107, 36873, 47793), since it had the longest log and the best rank, and
@@ -169,6 +167,15 @@ none. The seeds in brackets are as of commit 330c77f or of the run that found th
     A wait is now answered within 150 ms. With that, a coordinator also learns of a wound, and an attempt that validation will refuse
     no longer waits. All seven seeds pass. One more (20271) starved a one-key write, which now goes first. Wait-die and ordered
     locking were considered, and not built once the trace showed the cause.
+48. **That fix starved the oldest attempt** (5237). It wounded a holder, was answered `Locked` just before the release, and was absent when the lock
+    went to the next one: 57 grants and no commit in a second. An attempt now keeps its turn while its coordinator asks again.
+49. **A demoted replica with the longest log** (45022) refused the voters, which did not know that the joint configuration had ended, and could not lead. It
+    now tells them its commit index.
+50. **The deadlock of bug 36** needed only one failure, as a script of the review showed. The dropped replica lacked the entry that ended its epoch, so both
+    other voters have it, and it is committed. The tombstone now keeps the epoch, and tells a source so. That needs no position in the child.
+51. **A source was frozen again 60 ms after each rollback** (1522), and **a consumer never asked for new stores** (2265). The second had first been put down to the
+    checker; the review showed that the store had joined 4.5 s before the cut.
+52. **A follower acknowledged an entry and then discarded itself** for an older offer (4060). Its hibernated leader saw nothing to send.
 
 ## Does it catch bugs?
 

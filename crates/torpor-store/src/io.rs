@@ -18,6 +18,11 @@ use crate::task::{Task, TaskResult};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Token(pub u64);
 
+impl Token {
+    /// Stands for a request that has had its reply, and whose work goes on. No driver issues it.
+    pub(crate) const ANSWERED: Self = Self(u64::MAX);
+}
+
 #[derive(Debug)]
 pub enum WorkerInput {
     /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).

@@ -150,6 +150,10 @@ impl Replica {
             self.update_group(context, |group| group.observe_term(verdict.term));
         } else {
             self.set_acceptance(from, verdict.is_accepted && verdict.term == term, context);
+            // The follower may have been dropped, which only an awake leader finds out.
+            if self.is_leader() && !verdict.is_accepted {
+                context.sessions.add_lagging_region(from, self.get_region_id());
+            }
         }
     }
 

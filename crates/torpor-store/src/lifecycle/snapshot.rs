@@ -377,7 +377,8 @@ impl Worker {
         let region = offer.state.descriptor.id;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
         // The log has overtaken the pull, and an older state says nothing about a merge in progress.
-        if offer.applied.index <= replica.get_applied().index {
+        replica.observe_commit(offer.applied, &mut self.context);
+        if offer.applied.index <= replica.wake(&mut self.context).group.get_commit().index {
             return self.abandon_pull(region);
         }
         // It may have reported the source as frozen, and must then keep that data for the merge.

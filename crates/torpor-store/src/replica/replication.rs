@@ -225,7 +225,9 @@ impl Replica {
             let has_progress =
                 mem::replace(&mut link.matched_index, matched_index) != matched_index;
             let next_retransmit_at = context.now + context.get_rounds(RETRANSMIT_ROUNDS);
-            if matched_index == awake.group.get_last_index() {
+            // A follower that ignores its claim may have dropped its replica, which an append reveals.
+            let is_unclaimed = !link.is_accepting && context.liveness.is_answering(link.peer.store);
+            if matched_index == awake.group.get_last_index() && !is_unclaimed {
                 link.retransmit_at = None;
                 continue;
             }

@@ -3,6 +3,7 @@
 //! The timestamp service holds every decision, so a leader can finish any lock without its
 //! coordinator, and without any other region.
 
+use std::mem;
 use std::time::Duration;
 
 use torpor_proto::placement::{Decision, DecisionIntent};
@@ -88,13 +89,23 @@ impl Pipeline {
         }
     }
 
-    /// Answers the requests that have waited for a lock for half a round, so within 1.5 rounds. A
-    /// caller that still wants the lock asks again, and the request of one that has left takes none.
+    /// Answers the requests that have waited for a lock for half a round, so within 1.5 rounds.
+    ///
+    /// An attempt keeps its turn while its coordinator asks again. Otherwise the oldest could wound one
+    /// holder after another, and be absent whenever the lock is released.
     pub(super) fn refuse_long_waits(&mut self, region: RegionId, context: &mut Context) {
-        let (now, max_wait) = (context.now, context.get_rounds(1) / 2);
-        for blocked in self.blocked.extract_if(.., |blocked| now - blocked.since >= max_wait) {
-            context.reply(blocked.token, Err(Error::Locked(region)));
-        }
+        let (max_wait, max_absence) = (context.get_rounds(1) / 2, context.get_rounds(5));
+        self.blocked.retain_mut(|blocked| {
+            let wait = context.now - blocked.since;
+            if wait < max_wait {
+                return true;
+            }
+            context.reply(
+                mem::replace(&mut blocked.token, Token::ANSWERED),
+                Err(Error::Locked(region)),
+            );
+            blocked.proposal.get_attempt().is_some() && wait < max_absence
+        });
     }
 
     /// Asks about each lock that has held the resolved timestamp back for more than a round.
@@ -149,6 +160,11 @@ impl Proposer<'_> {
         }
         self.context.counters.increment(Counter::LockWaits);
         let blocker = holder.lock.attempt;
+        if attempt.is_some() && token != Token::ANSWERED {
+            let is_previous =
+                |it: &Blocked| it.token == Token::ANSWERED && it.proposal.get_attempt() == attempt;
+            self.pipeline.blocked.retain(|blocked| !is_previous(blocked));
+        }
         self.pipeline.blocked.push(Blocked { token, proposal, blocker, since });
         None
     }

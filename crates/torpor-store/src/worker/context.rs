@@ -188,6 +188,9 @@ impl Context {
     }
 
     pub fn reply(&mut self, token: Token, reply: Reply) {
+        if token == Token::ANSWERED {
+            return;
+        }
         self.pending_request_count -= 1;
         self.actions.push(WorkerAction::Reply { token, reply });
     }
