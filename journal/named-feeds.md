@@ -92,10 +92,18 @@ So it gains nothing for the Remora mix, whose versions rarely share a block. The
 80,000/s came from the machine's load: the old code already passed 150,000/s. Version sizes in the index would allow an exact page
 before any lookup, but need a new format, and were not tried.
 
-### The load generator limited the first full-size resume
+### At full size
 
-With its default of two threads for 110,000 operations/s, the generator served 19,000 of 30,000 transactions/s, and every latency was
-its own queue of 1.4 s. The scenarios now use six threads.
+On a quiet machine the Rust client replayed 289,000 transactions/s, four `Feed` calls 684,000, and a resume beside 10 GB 181,000.
+
+The resume's latencies were useless. Only 76,000 of 110,000 operations/s were served, also before the catch-up, and the median was
+1.4 s. The cluster saturates at 260,000, so the probable limit is the generator's default of two threads, and the scenarios now use six.
+That is unconfirmed: a second run with six threads, at a load average of 58 to 93, was overloaded too, and caught up at only 34,000/s.
+
+Two runs of `feed-outage --history 4GB` at a load average of 70 to 99 were stopped after 240 s, the second during the move. A move
+now takes 48 MiB/s, which explains the 54 s at 2 GB. Put latency there rose from 2.7 to 4.6 ms, but from 0.77 to 0.87 and from 1.0 to
+1.3 ms in two runs at 800 MB, so some of it may be noise. A scan was 3.3 to 3.9 times slower in all three: it takes 16 steps and a
+seek for each row.
 
 ## A wrong guess in the outage scenario
 
