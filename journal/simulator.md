@@ -269,17 +269,19 @@ narrowed. `checker/tests.rs` has a test for each, with cases on both sides of it
 | --- | --- | --- |
 | P5, the first 300 ms of an isolation | Yes, it demanded the impossible. In seed 6472 a store answered a transfer in the instant of its crash. No store can tell that from being connected until checks are missing, which takes two rounds and some scheduling | It excused the preferred leader, which never begins a return, with no message to answer. It also counted messages that were sent after the isolation began, and so could not have arrived. Both are violations again. Still loose, as before: a replica that is awake on an isolated store may send any number of messages |
 | P5, a broken connection ends a calm period | Yes, it demanded something unpromised: reconnections add rounds, and every other fault already ended the period | A break at a placement member counted too, although it resets no check session. Only one between stores does now. The limit of 10 checks per round still applies |
-| P4, a store that the consumer cannot know | Yes, it demanded the impossible, for a store that joined after the consumer was cut from every other node | It also excused a store that had joined before the cut and became a voter after it, and one that the consumer could have learned of through another new store. A consumer now counts as knowing every node that ran for 500 ms while it reached one that it knew. Seed 2265 fails again: its store had joined 4.5 s before the cut, so the consumer could have known it |
+| P4, a store that the consumer cannot know | Yes, it demanded the impossible, for a store that joined after the consumer was cut from every other node | It also excused a store that had joined before the cut and became a voter after it, and one that the consumer could have learned of through another new store. A consumer now counts as knowing every node that ran for 500 ms while it reached one that it knew. Seed 2265 then failed again: its store had joined 4.5 s before the cut. A feed now asks for new nodes |
 | P4, a joint configuration until a second voter has left it | Unpromised, but not impossible. In seed 33599 two of the region's four replicas were cut off, so no majority of them was reachable. Yet a configuration that takes effect on append, as in the Raft thesis, would have elected a leader. This is a real limit, and `docs/guarantees.md` states it | It held even if the voter that had left was in the connected majority, and could tell the other. And the second voter's exit began no new interval, so a stall that started before it stayed excused until the next fault or change. Both are violations again |
 
-Ten of the new liveness rules got a script and a mutation (`rules/liveness.toml`). Each script passes with 30 other
+Eleven of the new liveness rules got a script and a mutation (`rules/liveness.toml`). Each script passes with 30 other
 script seeds, and fails without its rule with all of 10. The script for flapping sessions at first passed without its rule
 too: a broken connection resets a session only if it loses a check, and a small session is synchronized again within milliseconds.
 
 The review of the rules themselves found no wrong answer and no lost write, and two bugs:
 
 - **A stored format changed.** `Tombstone::Discarded` gained a field, so an older store's tombstone no longer decoded. The
-  upgrade fixture holds none. The check message also gained two fields under the same protocol version.
+  upgrade fixture holds none. The check message also gained two fields under the same protocol version. The tombstone now has
+  new variants instead, and the protocol version is 2.
 - **Dropping an outdated parent could leave it without a leader** (P4, *script*) until a failed store returned. It needs no
   restart: the leader alone applies a split, its child displaces the parent on the store that missed the split, and the
-  leader fails. The third store can offer only the parent from before the split, which overlaps that child.
+  leader fails. The third store can offer only the parent from before the split, which overlaps that child. The tombstone
+  now tells it that the split is committed.
