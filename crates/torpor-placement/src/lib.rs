@@ -26,5 +26,6 @@ pub use config::{MEMBER_IDS, MemberConfig, MoveLimit, SchedulerTuning, Tuning};
 pub use counters::{Counter, Counters};
 pub use io::{Action, Input, Token};
 pub use member::Member;
+pub use message::format_member_message;
 pub use rebuild::{InDoubtTxn, Rebuild, RebuildReport, RecoveredNodes};
 pub use recovery::{Recovery, RecoveryError};

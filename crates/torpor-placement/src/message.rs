@@ -11,7 +11,7 @@ use torpor_proto::placement::{
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{Error, NodeId, Term, Timestamp};
+use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
 use crate::clock::RunningTime;
 use crate::directory::DirectoryRequest;
@@ -24,6 +24,14 @@ pub(crate) struct Envelope {
     pub unix_ms: u64,
     pub sync_latency: Duration,
     pub body: Body,
+}
+
+/// Renders the payload of a message between members, for a trace.
+pub fn format_member_message(payload: &[u8]) -> String {
+    match codec::decode::<Envelope>(payload) {
+        Ok(Envelope { term, body, .. }) => format!("Member {{ term: {term}, {body:?} }}"),
+        Err(error) => error.to_string(),
+    }
 }
 
 /// A number chosen by a leader. Never reused, because one process at most leads a term.

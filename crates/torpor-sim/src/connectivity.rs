@@ -5,6 +5,7 @@ use std::time::Duration;
 use torpor_proto::NodeId;
 
 use crate::fault::Fault;
+use crate::members::Members;
 use crate::node_set::{NODE_ID_LIMIT, NodeSet};
 use crate::time::VirtualTime;
 
@@ -23,6 +24,8 @@ pub(crate) struct Connectivity {
     /// Nodes that are connected to every member that is not absent, as those are to each other.
     pub unimpaired: NodeSet,
     pub correct_clocks: NodeSet,
+    /// Every node that is a placement member at some instant.
+    pub members: Members,
     /// No fault is active, not even one that is mild enough to leave the other facts true.
     pub is_faultless: bool,
     /// For each sender, the nodes that receive all of its messages promptly and in order.
@@ -30,17 +33,22 @@ pub(crate) struct Connectivity {
 }
 
 impl Connectivity {
-    pub fn new<'a>(serving: NodeSet, faults: impl Iterator<Item = &'a Fault>) -> Self {
+    pub fn new<'a>(
+        serving: NodeSet,
+        members: Members,
+        faults: impl Iterator<Item = &'a Fault>,
+    ) -> Self {
         let mut connectivity = Self {
             running: serving,
             absent: NodeSet::ALL - serving,
             unimpaired: NodeSet::EMPTY,
             correct_clocks: NodeSet::ALL,
+            members,
             is_faultless: true,
             receivers: [NodeSet::ALL; NODE_ID_LIMIT],
         };
         faults.for_each(|fault| connectivity.apply_fault(fault));
-        let present_members = NodeSet::MEMBERS - connectivity.absent;
+        let present_members = members.get_nodes() - connectivity.absent;
         connectivity.unimpaired =
             serving.iter().filter(|node| connectivity.is_clique(present_members | *node)).collect();
         connectivity
@@ -100,15 +108,21 @@ impl Connectivity {
         nodes.iter().all(|node| self.receivers[node.0 as usize].contains_all(nodes))
     }
 
+    /// Returns the majorities of the placement members whose nodes are all connected.
+    pub fn find_member_majorities(&self) -> impl Iterator<Item = NodeSet> {
+        self.members.list_majorities().filter(|majority| self.is_clique(*majority))
+    }
+
     /// Returns whether `node` is connected to a member of a connected majority of the members.
     pub fn reaches_timestamp_service(&self, node: NodeId) -> bool {
-        self.find_majorities(NodeSet::MEMBERS)
+        self.find_member_majorities()
             .any(|majority| majority.iter().any(|member| self.are_connected(node, member)))
     }
 
     fn intersect(mut self, other: &Self) -> Self {
         self.running = self.running & other.running;
         self.absent = self.absent & other.absent;
+        self.members = self.members.join(other.members);
         self.is_faultless &= other.is_faultless;
         self.unimpaired = self.unimpaired & other.unimpaired;
         self.correct_clocks = self.correct_clocks & other.correct_clocks;
@@ -124,7 +138,10 @@ pub(crate) struct Timeline(Vec<(VirtualTime, Connectivity)>);
 
 impl Default for Timeline {
     fn default() -> Self {
-        Self(vec![(VirtualTime(0), Connectivity::new(NodeSet::EMPTY, std::iter::empty()))])
+        Self(vec![(
+            VirtualTime(0),
+            Connectivity::new(NodeSet::EMPTY, Members::default(), std::iter::empty()),
+        )])
     }
 }
 

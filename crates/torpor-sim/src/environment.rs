@@ -14,6 +14,7 @@ use crate::coverage::Coverage;
 use crate::fault::MessageFilter;
 use crate::filters::find_region_request;
 use crate::history::{Recorder, TrafficKind, TrafficRecord};
+use crate::members::Members;
 use crate::network::{Packet, Payload, SimulatedNetwork, Transit};
 use crate::node::LocalEvent;
 use crate::node_set::{NODE_ID_LIMIT, NodeSet};
@@ -50,6 +51,8 @@ pub(crate) struct Environment {
     pub coverage: Coverage,
     /// What a starting process is told about the cluster.
     pub topology: Topology,
+    /// The members in `topology`: the newest that any member has applied.
+    pub members: Members,
     /// For each node, the peers that have its greeting on the current connection.
     pub greeted_peers: [NodeSet; NODE_ID_LIMIT],
     /// Numbers calls across all processes, so that no ID is reused.
@@ -68,6 +71,7 @@ impl Environment {
             recorder: Rc::default(),
             trace: Trace::new(config.trace_filter.clone()),
             coverage: Coverage::default(),
+            members: Members::from_topology(&topology),
             topology,
             greeted_peers: Default::default(),
             call_count: 0,
@@ -80,6 +84,15 @@ impl Environment {
     pub fn set_time(&mut self, now: VirtualTime) {
         self.now = now;
         self.recorder.now.set(now);
+    }
+
+    pub fn learn_members(&mut self, topology: &Topology) {
+        let merged = self.topology.merge(topology);
+        let members = Members::from_topology(&merged);
+        if members != self.members {
+            self.trace.record_fault(self.now, format_args!("members {:?}", members.get_nodes()));
+            (self.topology, self.members) = (merged, members);
+        }
     }
 
     pub fn count_branch(&mut self, branch: &'static str) {
@@ -97,7 +110,7 @@ impl Environment {
     pub fn transmit(&mut self, packet: Packet) {
         let nodes = (packet.from, packet.to);
         let description = packet.get_message().filter(|_| self.trace.is_enabled());
-        let description = description.map(|message| (find_topic(message), format!("{message:?}")));
+        let description = description.map(|message| (find_topic(message), format_message(message)));
         let fate = match self.network.transmit(self.now, &mut self.random, packet) {
             Transit::Arrives(time, packet) => {
                 self.queue.push(time, Event::Arrival(packet));
@@ -154,6 +167,13 @@ impl Environment {
             };
             self.awaited_message = Some((SentMessage { from, to, region }, message.clone()));
         }
+    }
+}
+
+fn format_message(message: &NodeMessage) -> String {
+    match message {
+        NodeMessage::Member(payload) => torpor_placement::format_member_message(payload),
+        message => format!("{message:?}"),
     }
 }
 

@@ -14,6 +14,7 @@ mod executor;
 mod fault;
 pub mod filters;
 mod history;
+mod members;
 mod network;
 mod node;
 mod node_set;

@@ -16,6 +16,7 @@ pub struct NodeSet(u32);
 impl NodeSet {
     pub const EMPTY: Self = Self(0);
     pub const ALL: Self = Self(u32::MAX);
+    /// The founding members of the placement service.
     pub const MEMBERS: Self = Self(0b1110);
 
     pub fn contains(self, node: NodeId) -> bool {

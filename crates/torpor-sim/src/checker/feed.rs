@@ -9,7 +9,6 @@ use super::model::Model;
 use super::{CheckResult, Property};
 use crate::config::ClusterConfig;
 use crate::history::{FeedRecord, History, SubscriptionRecord, decode_origin};
-use crate::node_set::NodeSet;
 use crate::time::VirtualTime;
 
 /// Wrong clocks on two members put timestamps ahead of real time, by less than this.
@@ -76,10 +75,10 @@ fn check_ending(
         _ => None,
     });
     let resolved_time = VirtualTime::from_timestamp(last_minimum.unwrap_or(subscription.start_ts));
-    let correct_clocks = history.timeline.get_throughout(VirtualTime(0), end_time).correct_clocks;
+    let connectivity = history.timeline.get_throughout(VirtualTime(0), end_time);
     let may_be_collected = end_time - resolved_time >= config.settings.history_retention
         || (config.settings.history_retention < MAX_CLOCK_LEAD
-            && (NodeSet::MEMBERS - correct_clocks).count_nodes() > 1);
+            && (connectivity.members.get_nodes() - connectivity.correct_clocks).count_nodes() > 1);
     if matches!(error, Error::TooOld(_)) && may_be_collected && !subscription.is_named {
         return Ok(());
     }

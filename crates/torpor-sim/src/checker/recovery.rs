@@ -7,7 +7,7 @@ use torpor_proto::keys::get_successor;
 use torpor_proto::operator::{ClusterSettings, NodeSummary};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{Mutation, Outcome};
-use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp, Value};
+use torpor_proto::{Error, Key, RegionId, Timestamp, Value};
 use torpor_routing::{Freshness, ReadOptions, Scan};
 
 use super::{Audit, CheckResult, Property, Violation};
@@ -15,6 +15,7 @@ use crate::cluster::Cluster;
 use crate::config::AUDITOR;
 use crate::history::{FeedRecord, ObservedRow};
 use crate::node::Runtime;
+use crate::node_set::NodeSet;
 use crate::regions::get_voter_stores;
 use crate::session::{ConsumerOptions, FeedProgress, Session, TxnDraft};
 use crate::time::VirtualTime;
@@ -28,11 +29,15 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(20);
 /// Checks that every region commits writes, alone and with another region, and that every replica
 /// serves reads. A node on an old disk is excused.
 pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
-    let servers = (cluster.get_stores() | crate::NodeSet::MEMBERS) - cluster.get_old_disk_nodes();
+    let get_servers = |cluster: &Cluster| {
+        (cluster.get_stores() | cluster.get_members()) - cluster.get_old_disk_nodes()
+    };
     let deadline = cluster.get_time() + RECOVERY_TIMEOUT;
-    while !cluster.get_serving_nodes().contains_all(servers | AUDITOR) {
+    while let missing = (get_servers(cluster) | AUDITOR) - cluster.get_serving_nodes()
+        && !missing.is_empty()
+    {
         if cluster.get_time() >= deadline {
-            let message = format!("nodes {:?} do not serve", servers - cluster.get_serving_nodes());
+            let message = format!("nodes {missing:?} do not serve");
             return Err(Property::Recovery.report(cluster.get_time(), None, message));
         }
         cluster.advance(Duration::from_millis(10));
@@ -40,12 +45,32 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
     wait_until_settled(cluster)?;
     wait_for_clocks(cluster);
     let regions = cluster.get_regions();
+    probe_regions(cluster, async |session, region, next_region| {
+        probe_writes(session, [region, next_region].map(get_first_key)).await
+    })?;
+    // A region without a leader can hold a change that no one has applied or reported. The writes
+    // have committed it.
+    if cluster.get_regions() != regions {
+        wait_until_settled(cluster)?;
+    }
+    let servers = get_servers(cluster);
+    probe_regions(cluster, async move |session, region, _| {
+        probe_reads(session, get_first_key(region), get_voter_stores(region) & servers).await
+    })
+}
+
+/// Runs `probe` on all regions at once. It also gets the next region.
+fn probe_regions(
+    cluster: &mut Cluster,
+    probe: impl AsyncFn(&Session<Runtime>, &RegionDescriptor, &RegionDescriptor) -> Result<(), String>
+    + 'static,
+) -> CheckResult {
+    let regions = cluster.get_regions();
     let results = cluster.execute(AUDITOR, async move |session| {
         let session = &session.with_timeout(RECOVERY_TIMEOUT);
         let probes = regions.iter().enumerate().map(async |(index, region)| {
-            let stores = (get_voter_stores(region) & servers).to_vec();
-            let keys = [region, &regions[(index + 1) % regions.len()]].map(get_first_key);
-            probe_region(session, keys, stores).await.map_err(|error| (region.id, error))
+            let next_region = &regions[(index + 1) % regions.len()];
+            probe(session, region, next_region).await.map_err(|error| (region.id, error))
         });
         join_all(probes).await
     });
@@ -82,11 +107,15 @@ fn wait_until_settled(cluster: &mut Cluster) -> CheckResult {
             if list.operation_count == 0
                 && emptying.is_empty()
                 && moving.is_none()
+                && !is_replacement_pending(cluster)
                 && regions == previous_regions
             {
                 return Ok(());
             }
-            state = format!("{} operations, stores {emptying:?}, {moving:?}", list.operation_count);
+            let (operation_count, members) = (list.operation_count, cluster.get_members());
+            state = format!(
+                "{operation_count} operations, stores {emptying:?}, members {members:?}, {moving:?}"
+            );
             // A drain can be stuck for lack of another store in its zone.
             for (store, _) in
                 emptying.into_iter().filter(|(_, state)| *state == NodeState::Draining)
@@ -104,6 +133,12 @@ fn wait_until_settled(cluster: &mut Cluster) -> CheckResult {
     ))
 }
 
+/// A successor that has lost its own disk stays a learner until another process joins.
+fn is_replacement_pending(cluster: &Cluster) -> bool {
+    let successor = cluster.get_members().iter().last().expect("the service has members");
+    cluster.is_replacing_member() && !cluster.get_old_disk_nodes().contains(successor)
+}
+
 /// Wrong clocks on two members can have put timestamps, and with them the retry window, ahead.
 fn wait_for_clocks(cluster: &mut Cluster) {
     let timestamp = cluster.execute(AUDITOR, async |session| {
@@ -117,10 +152,9 @@ fn get_first_key(region: &RegionDescriptor) -> Key {
     if region.range.start.is_empty() { Key::from_static(b"\0") } else { region.range.start.clone() }
 }
 
-async fn probe_region(
+async fn probe_writes(
     session: &Session<Runtime>,
     [key, other_key]: [Key; 2],
-    stores: Vec<NodeId>,
 ) -> Result<(), String> {
     let value = Value::from(format!("probe of {key:?}"));
     for mut keys in [vec![key.clone()], vec![key.clone(), get_successor(&other_key)]] {
@@ -134,7 +168,11 @@ async fn probe_region(
             return Err(format!("a write to {keys:?} gave {result:?}"));
         }
     }
-    for store in stores {
+    Ok(())
+}
+
+async fn probe_reads(session: &Session<Runtime>, key: Key, stores: NodeSet) -> Result<(), String> {
+    for store in stores.iter() {
         let options = ReadOptions { freshness: Freshness::Fresh, store: Some(store) };
         let result = session.get(key.clone(), options).await;
         result.map_err(|error| format!("a read at store {store} gave {error:?}"))?;

@@ -213,11 +213,9 @@ fn are_voters_reachable(
 
 fn is_reachable(connectivity: &Connectivity, voters: NodeSet, consumer: NodeId) -> bool {
     // The service takes the median of three clocks, so a wrong one must be outvoted by the others.
-    let correct_members = connectivity.correct_clocks & NodeSet::MEMBERS;
-    let has_real_time = correct_members == NodeSet::MEMBERS
-        || connectivity
-            .find_majorities(NodeSet::MEMBERS)
-            .any(|pair| correct_members.contains_all(pair));
+    let are_correct = |members| connectivity.correct_clocks.contains_all(members);
+    let has_real_time = are_correct(connectivity.members.get_nodes())
+        || connectivity.find_member_majorities().any(are_correct);
     has_real_time
         && connectivity.find_majorities(voters).any(|majority| {
             majority.iter().any(|store| connectivity.reaches_timestamp_service(store))

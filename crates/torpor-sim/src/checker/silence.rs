@@ -184,8 +184,9 @@ impl RegionActivity {
 
     /// A change ends only when every replica knows of it, those that it removed included.
     fn may_be_changing(&self, timeline: &Timeline, now: VirtualTime) -> bool {
-        let is_connected =
-            |connectivity: &Connectivity| connectivity.is_clique(self.stores | NodeSet::MEMBERS);
+        let is_connected = |connectivity: &Connectivity| {
+            connectivity.is_clique(self.stores | connectivity.members.get_nodes())
+        };
         self.last_change.is_some_and(|change_time| {
             timeline.find_interval(change_time, CHANGE_DURATION, now, is_connected).is_none()
         })
@@ -246,7 +247,7 @@ impl RegionActivity {
         let before = timeline.get_throughout(quiet_since, start - Duration::from_micros(1));
         self.last_write < quiet_since
             && self.last_messages.get(&record.store).is_none_or(|time| *time < quiet_since)
-            && before.is_clique(self.voters | NodeSet::MEMBERS)
+            && before.is_clique(self.voters | before.members.get_nodes())
     }
 }
 
@@ -257,7 +258,6 @@ fn check_shared_traffic(
     return_times: &[VirtualTime],
 ) -> CheckResult {
     let round_count = SETTLE_DURATION.div_duration_f64(config.store_tuning.round_interval) as usize;
-    let servers = config.get_initial_stores() | NodeSet::MEMBERS;
     let is_calm = |start: VirtualTime, end| {
         let connectivity = history.timeline.get_throughout(start - SETTLE_DURATION, end);
         let mut change_times = history
@@ -270,7 +270,8 @@ fn check_shared_traffic(
         !return_times.iter().any(|time| (start..=end).contains(time))
             && connectivity.is_faultless
             && !break_times.any(|time| (start - SETTLE_DURATION..=end).contains(time))
-            && connectivity.is_clique(servers)
+            && connectivity
+                .is_clique(config.get_initial_stores() | connectivity.members.get_nodes())
             && !change_times.any(|time| (start - CHANGE_DURATION..=end).contains(&time))
     };
     let mut send_times = BTreeMap::<_, Vec<_>>::new();

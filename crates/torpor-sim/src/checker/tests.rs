@@ -212,7 +212,7 @@ fn message_of_an_isolated_store_violates_silence() {
             let isolation = Fault::CutLinks(Links::around(store));
             history.timeline.record_change(
                 time - Duration::from_millis(isolation_ms),
-                Connectivity::new(serving, std::iter::once(&isolation)),
+                Connectivity::new(serving, Default::default(), std::iter::once(&isolation)),
             );
         });
         assert_eq!(violated, [Property::Silence]);

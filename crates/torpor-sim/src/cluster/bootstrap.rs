@@ -18,7 +18,7 @@ use crate::node_set::NodeSet;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub(super) fn create_initial_topology() -> Topology {
+pub(crate) fn create_initial_topology() -> Topology {
     let create_member = |id| NodeInfo {
         id,
         role: NodeRole::Placement,

@@ -36,6 +36,7 @@ impl Cluster {
         self.apply_faults();
         if let Fault::Crash { node, .. } | Fault::HandOver(node) = fault
             && !self.nodes[node.0 as usize].conditions.is_crashed
+            && !self.is_member_joining(node)
         {
             let node = &mut self.nodes[node.0 as usize];
             if matches!(fault, Fault::HandOver(_)) {
@@ -117,7 +118,11 @@ impl Cluster {
     }
 
     pub(super) fn record_connectivity(&mut self) {
-        let connectivity = Connectivity::new(self.get_serving_nodes(), self.faults.values());
+        let connectivity = Connectivity::new(
+            self.get_serving_nodes(),
+            self.environment.members,
+            self.faults.values(),
+        );
         let mut history = self.environment.recorder.history.borrow_mut();
         history.timeline.record_change(self.get_time(), connectivity);
     }

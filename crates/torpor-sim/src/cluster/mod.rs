@@ -5,6 +5,7 @@
 mod bootstrap;
 mod faults;
 mod operator;
+mod replacement;
 mod requests;
 
 use std::collections::BTreeMap;
@@ -28,6 +29,7 @@ use crate::node_set::{FIRST_CLIENT_ID, NODE_ID_LIMIT, NodeSet};
 use crate::regions::get_voter_stores;
 use crate::time::VirtualTime;
 use crate::trace::Trace;
+pub(crate) use bootstrap::create_initial_topology;
 pub use operator::Joining;
 pub use requests::Pending;
 
@@ -57,7 +59,7 @@ impl Cluster {
     }
 
     pub(crate) fn create_stopped(config: ClusterConfig) -> Self {
-        let mut environment = Environment::new(config, bootstrap::create_initial_topology());
+        let mut environment = Environment::new(config, create_initial_topology());
         let node_ids = (0..NODE_ID_LIMIT as u32).map(NodeId);
         Self {
             nodes: node_ids.map(|id| Node::new(id, &mut environment)).collect(),
@@ -132,13 +134,15 @@ impl Cluster {
         self.event_count += 1;
         (self.environment.now, id).hash(&mut self.digest);
         let node = &mut self.nodes[id.0 as usize];
-        let was_serving = node.is_serving();
+        let (was_serving, members) = (node.is_serving(), self.environment.members);
         node.handle_event(&mut self.environment, event);
         if node.is_serving() != was_serving {
             let change = if was_serving { "stops serving" } else { "serves" };
             self.environment
                 .trace
                 .record_fault(self.environment.now, format_args!("n{id} {change}"));
+            self.record_connectivity();
+        } else if self.environment.members != members {
             self.record_connectivity();
         }
     }

@@ -20,13 +20,13 @@ use torpor_proto::region::RegionCommand;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// A store that joins keeps trying, as long as a task may take.
+/// A node that joins keeps trying, as long as a task may take.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(110);
 
-/// A store that has asked to join.
+/// A store or a member that has asked to join.
 pub struct Joining {
-    zone_index: usize,
-    task: Pending<Result<PlacementResponse, Error>>,
+    pub(super) zone_index: usize,
+    pub(super) task: Pending<Result<PlacementResponse, Error>>,
 }
 
 impl Joining {
@@ -88,7 +88,11 @@ impl Cluster {
         self.retired_stores =
             self.retired_stores | replaces.into_iter().collect::<crate::NodeSet>();
         let (zone, addresses) = (ZONES[zone_index].into(), create_addresses(token));
-        let request = PlacementRequest::Join { token, zone, addresses, replaces };
+        self.send_join(neighbor, PlacementRequest::Join { token, zone, addresses, replaces })
+    }
+
+    pub(super) fn send_join(&mut self, neighbor: NodeId, request: PlacementRequest) -> Joining {
+        let zone_index = self.environment.network.get_zone_index(neighbor);
         let task = self.spawn(AUDITOR, async |session| {
             session.get_router().call_placement(request, JOIN_TIMEOUT).await
         });
@@ -104,7 +108,7 @@ impl Cluster {
         let environment = &mut self.environment;
         environment.trace.record_fault(environment.now, format_args!("n{store} joins"));
         environment.count_branch("stores_joined");
-        environment.network.set_zone_index(store, joining.zone_index);
+        environment.topology.nodes.retain(|node| node.id != store);
         environment.topology.nodes.push(NodeInfo {
             id: store,
             role: NodeRole::Store,
@@ -113,8 +117,17 @@ impl Cluster {
         });
         environment.topology.nodes.sort_by_key(|node| node.id);
         self.stores = self.stores | store;
-        self.nodes[store.0 as usize].schedule_start(environment);
+        self.start_joined_node(store, joining.zone_index);
         store
+    }
+
+    pub(super) fn start_joined_node(&mut self, node: NodeId, zone_index: usize) {
+        self.environment.network.set_zone_index(node, zone_index);
+        let node = &mut self.nodes[node.0 as usize];
+        // Otherwise the repair of the crash starts it.
+        if !node.conditions.is_crashed {
+            node.schedule_start(&mut self.environment);
+        }
     }
 }
 

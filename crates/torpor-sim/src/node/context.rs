@@ -11,6 +11,7 @@ use torpor_witness::Witness;
 use super::log_writer::LogWriter;
 use super::{Conditions, LocalEvent};
 use crate::environment::{Environment, Event};
+use crate::members::Members;
 use crate::network::Payload;
 use crate::node_set::is_client;
 use crate::time::VirtualTime;
@@ -31,6 +32,19 @@ pub(super) struct Machine {
 pub(super) struct ServerState {
     pub log_writer: LogWriter,
     pub witness: Witness,
+    /// The members that this process knows of.
+    pub members: Members,
+}
+
+impl ServerState {
+    /// Returns whether `members` differ from the known ones.
+    pub fn set_members(&mut self, members: Members) -> bool {
+        let is_changed = std::mem::replace(&mut self.members, members) != members;
+        if is_changed {
+            self.witness.set_placement_members(members.get_nodes().to_vec());
+        }
+        is_changed
+    }
 }
 
 pub(super) struct Context<'a> {

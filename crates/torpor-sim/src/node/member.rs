@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 use torpor_log::SegmentId;
 use torpor_placement::{Action, Input, Member, MemberConfig, Recovery, Token};
 use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::Topology;
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId};
 
@@ -11,9 +12,14 @@ use super::LocalEvent;
 use super::context::Context;
 use super::log_writer::SyncedBatch;
 use super::thread::{Thread, ThreadId};
+use crate::cluster::create_initial_topology;
+use crate::coverage::Coverage;
+use crate::members::Members;
 
 pub(super) struct MemberDriver {
     pub member: Member,
+    /// What the process was told at its start, and what the member has applied since.
+    topology: Topology,
     thread: Thread<Input>,
     /// The caller of each unanswered request, by call ID.
     callers: FxHashMap<u64, NodeId>,
@@ -22,22 +28,35 @@ pub(super) struct MemberDriver {
 
 impl MemberDriver {
     pub fn start(context: &mut Context<'_>, recovery: Recovery) -> Self {
-        let topology = &context.environment.topology;
+        let Topology { cluster, nodes: founders, .. } = create_initial_topology();
         let config = MemberConfig {
-            cluster: topology.cluster,
-            members: std::array::from_fn(|index| topology.nodes[index].clone()),
+            cluster,
+            members: founders.try_into().expect("the service has three founders"),
             id: context.machine.node,
             incarnation: context.get_server().witness.get_incarnation().counter,
             seed: context.environment.random.draw_u64(),
             tuning: context.environment.config.member_tuning.clone(),
         };
         let member = recovery.finish(config, context.get_now(), context.get_unix_ms());
-        Self {
+        let mut driver = Self {
             member: member.expect("the member recovers"),
+            topology: context.environment.topology.clone(),
             thread: Thread::start(context, ThreadId::Main),
             callers: FxHashMap::default(),
             checkpoint_segment: None,
-        }
+        };
+        driver.publish_topology(context);
+        driver
+    }
+
+    pub fn add_coverage(&self, coverage: &mut Coverage) {
+        coverage.add_counters("placement", self.member.get_counters().iter());
+    }
+
+    fn publish_topology(&mut self, context: &mut Context<'_>) {
+        self.topology = self.topology.merge(&self.member.get_topology());
+        context.get_server().set_members(Members::from_topology(&self.topology));
+        context.environment.learn_members(&self.topology);
     }
 
     pub fn handle_message(
@@ -85,6 +104,7 @@ impl MemberDriver {
         let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
         self.thread.take_inputs().for_each(|input| self.member.handle_input(now, unix_ms, input));
         self.member.flush(now, unix_ms);
+        let mut is_topology_changed = false;
         for action in self.member.drain_actions() {
             match action {
                 Action::Send { to, message, .. } => context.send_message(to, message),
@@ -98,8 +118,11 @@ impl MemberDriver {
                     let segment = self.checkpoint_segment.take().expect("a checkpoint has started");
                     context.get_server().log_writer.request_deletion(segment);
                 }
-                Action::TopologyChanged => {}
+                Action::TopologyChanged => is_topology_changed = true,
             }
+        }
+        if is_topology_changed {
+            self.publish_topology(context);
         }
         self.thread.set_timeout(context, self.member.poll_timeout());
     }

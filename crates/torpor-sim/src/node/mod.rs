@@ -135,6 +135,7 @@ impl Conditions {
 
 pub(crate) struct Node {
     pub id: NodeId,
+    pub is_member: bool,
     pub storage: Storage,
     pub process: Option<Process>,
     pub conditions: Conditions,
@@ -148,6 +149,7 @@ impl Node {
     pub fn new(id: NodeId, environment: &mut Environment) -> Self {
         Self {
             id,
+            is_member: NodeSet::MEMBERS.contains(id),
             storage: Storage::new(environment),
             process: None,
             conditions: Conditions::default(),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::LocalBoxFuture;
 use torpor_log::{Log, Stream};
 use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::NodeRole;
 use torpor_proto::{Error, MonotonicTime, NodeId, Term};
 use torpor_routing::{CallError, GatewayNetwork, Router};
 
@@ -37,8 +38,8 @@ enum Role {
     Store(Box<StoreDriver>),
     Member(Box<MemberDriver>),
     Client(RuntimeDriver, Router<Runtime>),
-    /// Has found its disk old, and exits once that verdict is durable.
-    Stale,
+    /// Has found its disk old or itself replaced, and exits once its log is durable.
+    Exiting,
 }
 
 enum Recovery {
@@ -85,11 +86,11 @@ impl Process {
     }
 
     pub fn is_serving(&self) -> bool {
-        !matches!(self.role, Role::Starting(_) | Role::Stale)
+        !matches!(self.role, Role::Starting(_) | Role::Exiting)
     }
 
     pub fn has_exited(&self) -> bool {
-        matches!(self.role, Role::Stale)
+        matches!(self.role, Role::Exiting)
             && self.machine.server.as_ref().is_some_and(|server| server.log_writer.is_idle())
     }
 
@@ -122,10 +123,8 @@ impl Process {
     pub fn add_coverage(&self, coverage: &mut Coverage) {
         match &self.role {
             Role::Store(driver) => driver.add_coverage(coverage),
-            Role::Member(driver) => {
-                coverage.add_counters("placement", driver.member.get_counters().iter());
-            }
-            Role::Starting(_) | Role::Client(..) | Role::Stale => {}
+            Role::Member(driver) => driver.add_coverage(coverage),
+            Role::Starting(_) | Role::Client(..) | Role::Exiting => {}
         }
     }
 
@@ -140,7 +139,7 @@ impl Process {
                 driver.gateway.get_router().clone(),
                 recorder,
             ))),
-            Role::Starting(_) | Role::Member(_) | Role::Stale => None,
+            Role::Starting(_) | Role::Member(_) | Role::Exiting => None,
         }
     }
 
@@ -155,7 +154,7 @@ impl Process {
         match &mut self.role {
             Role::Store(driver) => Some(&mut driver.runtime_driver),
             Role::Client(driver, _) => Some(driver),
-            Role::Starting(_) | Role::Member(_) | Role::Stale => None,
+            Role::Starting(_) | Role::Member(_) | Role::Exiting => None,
         }
     }
 
@@ -165,12 +164,17 @@ impl Process {
             (LocalEvent::WitnessTimer, _) => {
                 let now = context.get_now();
                 if self.witness_timer.take_if(|time| *time <= now).is_some() {
+                    if matches!(self.role, Role::Starting(_)) {
+                        // A starting server keeps asking its endpoints for the topology.
+                        let members = context.environment.members;
+                        context.get_server().set_members(members);
+                    }
                     context.get_server().witness.flush(now);
                     self.drive_witness(environment);
                 }
             }
             (LocalEvent::SyncLog, role) => {
-                let ServerState { log_writer, witness } = context.get_server();
+                let ServerState { log_writer, witness, .. } = context.get_server();
                 let batch = log_writer.sync_batch(witness);
                 match role {
                     Role::Store(driver) => driver.handle_synced_batch(context, batch),
@@ -271,16 +275,16 @@ impl Process {
             self.witness_timer = Some(timeout);
             context.schedule_at(timeout, LocalEvent::WitnessTimer);
         }
-        if is_stale && !matches!(self.role, Role::Stale) {
+        if is_stale && !matches!(self.role, Role::Exiting) {
             let node = context.machine.node;
             assert!(
                 context.machine.is_disk_old,
                 "node {node} took its current disk for an old one"
             );
             context.environment.count_branch("old_disks_detected");
-            self.role = Role::Stale;
+            self.role = Role::Exiting;
         } else if is_serving && matches!(self.role, Role::Starting(_)) {
-            let Role::Starting(recovery) = std::mem::replace(&mut self.role, Role::Stale) else {
+            let Role::Starting(recovery) = std::mem::replace(&mut self.role, Role::Exiting) else {
                 unreachable!("the role was just matched")
             };
             self.role = match recovery {
@@ -300,9 +304,14 @@ impl Process {
         match &mut self.role {
             Role::Store(driver) => driver.run_gateway(context),
             Role::Client(driver, _) => _ = driver.run_tasks(context),
-            Role::Starting(_) | Role::Member(_) | Role::Stale => {}
+            Role::Member(driver) if driver.member.is_removed() => {
+                context.environment.count_branch("replaced_members_exited");
+                driver.add_coverage(&mut context.environment.coverage);
+                self.role = Role::Exiting;
+            }
+            Role::Starting(_) | Role::Member(_) | Role::Exiting => {}
         }
-        if let Some(ServerState { log_writer, witness }) = &mut context.machine.server
+        if let Some(ServerState { log_writer, witness, .. }) = &mut context.machine.server
             && log_writer.write_batch(witness)
         {
             context.schedule_disk_operation(LocalEvent::SyncLog);
@@ -311,7 +320,7 @@ impl Process {
 }
 
 fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, Recovery) {
-    let mut recovery = if NodeSet::MEMBERS.contains(node.id) {
+    let mut recovery = if node.is_member {
         Recovery::Member(Box::default())
     } else {
         let applied_writes = environment.recorder.history.borrow().applied_writes.clone();
@@ -334,12 +343,19 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
         Ok(())
     });
     let mut log = log.expect("the log recovers");
+    let members = environment.members;
+    let own_member: NodeSet = node.is_member.then_some(node.id).into_iter().collect();
     let config = WitnessConfig {
         node: node.id,
-        placement_members: NodeSet::MEMBERS.to_vec(),
+        // A replaced member keeps its role until it learns of its removal.
+        placement_members: (members.get_nodes() | own_member).to_vec(),
         neighbors: match &recovery {
             Recovery::Store { recovery, .. } => recovery.get_stores(),
-            Recovery::Member(_) => Vec::new(),
+            Recovery::Member(_) if NodeSet::MEMBERS.contains(node.id) => Vec::new(),
+            // A successor's witness has not heard from any store yet.
+            Recovery::Member(_) => {
+                environment.topology.list_nodes(NodeRole::Store).map(|info| info.id).collect()
+            }
         },
         random_id: environment.random.draw_u64(),
         leader_timeout: environment.config.store_tuning.leader_timeout,
@@ -348,5 +364,5 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
         witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));
     log.append(Stream::Witness, &record);
     witness.handle_log_synced(log.sync().expect("the log syncs"));
-    (ServerState { log_writer: LogWriter::new(log), witness }, recovery)
+    (ServerState { log_writer: LogWriter::new(log), witness, members }, recovery)
 }

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{Decision, DecisionRequest};
+use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
@@ -19,6 +19,7 @@ use torpor_store::StoreConfig;
 use super::LocalEvent;
 use super::context::Context;
 use crate::executor::Executor;
+use crate::members::Members;
 use crate::random::Random;
 use crate::time::VirtualTime;
 
@@ -66,6 +67,7 @@ pub(super) enum StoreCommand {
     GetTimestamp(oneshot::Sender<Option<Timestamp>>),
     Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
     Finalize(AttemptId),
+    SetMembers(Members),
 }
 
 impl Runtime {
@@ -109,6 +111,12 @@ impl Network for Runtime {
 
     fn get_random(&self) -> u64 {
         self.0.state.lock().random.draw_u64()
+    }
+
+    fn learn_topology(&self, topology: &Topology) {
+        self.push_command(Command::Store(StoreCommand::SetMembers(Members::from_topology(
+            topology,
+        ))));
     }
 }
 

@@ -1,6 +1,8 @@
 //! Drives a store: its control, its workers, its blocking tasks and its gateway.
 
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
@@ -8,7 +10,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Decision;
 use torpor_proto::request::{RegionOperation, Reply, Request};
 use torpor_proto::{NodeId, RegionId, Timestamp};
-use torpor_routing::Gateway;
+use torpor_routing::{Gateway, Network};
 use torpor_store::engine::Engine;
 use torpor_store::{
     Control, ControlAction, ControlInput, Counter, Recovery, StoreConfig, Task, TaskOutput, Token,
@@ -25,8 +27,12 @@ use super::{Conditions, LocalEvent};
 
 use crate::coverage::Coverage;
 use crate::history::TrafficKind;
-use crate::node_set::{NodeSet, is_client};
+use crate::node_set::is_client;
 use crate::trace::Topic;
+
+/// The server's timing of its requests for the topology.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct StoreDriver {
     config: StoreConfig,
@@ -41,6 +47,8 @@ pub(super) struct StoreDriver {
     checkpointer: Checkpointer,
     /// The latest traced descriptions of the selected region and of the store's liveness.
     traced_states: [String; 2],
+    /// A task that reloads the topology holds a clone.
+    refresh_guard: Rc<()>,
 }
 
 enum Caller {
@@ -86,12 +94,12 @@ impl StoreDriver {
         is_first_start: bool,
     ) -> Self {
         let store = context.machine.node;
-        let mut placement_members = NodeSet::MEMBERS.to_vec();
-        placement_members.rotate_left(context.environment.network.get_zone_index(store));
+        let members = context.environment.members;
+        context.get_server().set_members(members);
         let config = StoreConfig {
             store,
             incarnation: context.get_server().witness.get_incarnation().counter,
-            placement_members,
+            placement_members: list_nearest_members(context),
             worker_count: context.environment.config.get_worker_count(store),
             seed: context.environment.random.draw_u64(),
             tuning: context.environment.config.store_tuning.clone(),
@@ -114,6 +122,7 @@ impl StoreDriver {
             callers: Callers::default(),
             checkpointer: Checkpointer::start(context, config.worker_count),
             traced_states: Default::default(),
+            refresh_guard: Rc::default(),
             config,
         };
         driver.handle_conditions(context, Conditions::default());
@@ -308,7 +317,24 @@ impl StoreDriver {
         }
     }
 
+    /// A server reloads the topology when an unknown node contacts it, or a dial fails. A new member
+    /// causes the first, and the exit of the replaced one the second.
+    fn follow_members(&mut self, context: &mut Context<'_>) {
+        let members = context.environment.members;
+        if context.get_server().members == members || Rc::strong_count(&self.refresh_guard) > 1 {
+            return;
+        }
+        let (gateway, guard) = (self.gateway.clone(), self.refresh_guard.clone());
+        self.runtime_driver.spawn(Box::pin(async move {
+            _ = gateway.get_router().refresh_topology(REFRESH_TIMEOUT).await;
+            let runtime = gateway.get_host();
+            runtime.sleep_until(runtime.now() + REFRESH_INTERVAL).await;
+            drop(guard);
+        }));
+    }
+
     pub fn run_gateway(&mut self, context: &mut Context<'_>) {
+        self.follow_members(context);
         for command in self.runtime_driver.run_tasks(context) {
             match command {
                 StoreCommand::CallWorker { worker_index, request, sender } => {
@@ -339,9 +365,21 @@ impl StoreDriver {
                 StoreCommand::Finalize(attempt) => {
                     self.control_thread.push_input(context, ControlInput::Finalize(attempt));
                 }
+                StoreCommand::SetMembers(members) => {
+                    if context.get_server().set_members(members) {
+                        let input =
+                            ControlInput::SetPlacementMembers(list_nearest_members(context));
+                        self.control_thread.push_input(context, input);
+                    }
+                }
             }
         }
     }
+}
+
+fn list_nearest_members(context: &mut Context<'_>) -> Vec<NodeId> {
+    let zone_index = context.environment.network.get_zone_index(context.machine.node);
+    context.get_server().members.list_nearest(zone_index)
 }
 
 fn count_changes(worker: &Worker) -> u64 {

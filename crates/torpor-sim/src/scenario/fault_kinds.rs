@@ -67,13 +67,13 @@ pub(super) fn draw_faults(
     kind: FaultKind,
     node: NodeId,
 ) -> Vec<Fault> {
-    let stores = cluster.get_stores();
-    let servers = stores | NodeSet::MEMBERS;
+    let (stores, members) = (cluster.get_stores(), cluster.get_members());
+    let servers = stores | members;
     let clients: NodeSet = cluster.get_clients().into_iter().collect();
     let get_zone_index = |node| cluster.environment.network.get_zone_index(node);
     let zone: NodeSet =
         servers.iter().filter(|id| get_zone_index(*id) == get_zone_index(node)).collect();
-    let peers = if NodeSet::MEMBERS.contains(node) { NodeSet::MEMBERS } else { stores } - node;
+    let peers = if members.contains(node) { members } else { stores } - node;
     let one_peer = NodeSet::from(random.choose(&peers.to_vec()));
     let others = random.choose(&[one_peer, peers, servers - node, (servers | clients) - node]);
     let one_way = random.choose(&[Links::one_way(node, others), Links::one_way(others, node)]);
@@ -88,7 +88,7 @@ pub(super) fn draw_faults(
     let fault = match kind {
         FaultKind::Isolate => Fault::CutLinks(Links::around(node)),
         FaultKind::CutFromPeers => Fault::CutLinks(Links::between(node, peers)),
-        FaultKind::CutFromPlacement => Fault::CutLinks(Links::between(node, NodeSet::MEMBERS)),
+        FaultKind::CutFromPlacement => Fault::CutLinks(Links::between(node, members)),
         FaultKind::CutFromClients => Fault::CutLinks(Links::between(node, clients)),
         FaultKind::CutOneLink => Fault::CutLinks(Links::between(node, one_peer)),
         FaultKind::CutOneWay => Fault::CutLinks(one_way),
@@ -126,8 +126,7 @@ pub(super) fn draw_faults(
         FaultKind::HandOver => Fault::HandOver(node),
         FaultKind::HangDisk => Fault::HangDisk(node),
         FaultKind::StepMemberClocksAndKill => {
-            let steps =
-                NodeSet::MEMBERS.iter().map(|node| Fault::StepClock { node, offset_ms: -2000 });
+            let steps = members.iter().map(|node| Fault::StepClock { node, offset_ms: -2000 });
             let leader = cluster.get_placement_leader();
             let kill = leader.map(|node| Fault::Crash { node, is_power_loss: false });
             return kill.into_iter().chain(steps).collect();
@@ -135,7 +134,7 @@ pub(super) fn draw_faults(
         FaultKind::StepClock => {
             let offset_ms =
                 random.choose(&[100, 2000, 20_000, 3_600_000]) * random.choose(&[-1, 1]);
-            let member = random.choose(&NodeSet::MEMBERS.to_vec());
+            let member = random.choose(&members.to_vec());
             Fault::StepClock { node: random.choose(&[node, member]), offset_ms }
         }
     };

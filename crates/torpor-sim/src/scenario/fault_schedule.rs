@@ -11,7 +11,6 @@ use crate::fault::{Fault, FaultId, MessageFilter};
 use crate::filters;
 use crate::history::TrafficKind;
 use crate::node::Storage;
-use crate::node_set::NodeSet;
 use crate::random::Random;
 use crate::time::VirtualTime;
 
@@ -64,7 +63,7 @@ pub(super) struct FaultSchedule {
 /// Faults that began together, each with the time of its repair.
 type FaultGroup = Vec<(FaultId, VirtualTime)>;
 
-/// At most one node per run loses its disk, since the node never returns.
+/// At most one node per run loses its disk, so every group keeps a majority of its disks.
 struct OldDiskPlan {
     node: NodeId,
     copy_time: VirtualTime,
@@ -74,7 +73,7 @@ struct OldDiskPlan {
 impl FaultSchedule {
     pub fn draw(mut random: Random, cluster: &Cluster) -> Self {
         let now = cluster.get_time();
-        let servers = (cluster.get_stores() | NodeSet::MEMBERS).to_vec();
+        let servers = (cluster.get_stores() | cluster.get_members()).to_vec();
         let old_disk = random.draw_bool(15).then(|| OldDiskPlan {
             node: random.choose(&servers),
             copy_time: now + random.draw_duration(Duration::from_secs(40)),
@@ -91,7 +90,7 @@ impl FaultSchedule {
             next_fault: now + random.draw_duration(Duration::from_secs(6)),
             trigger: None,
             target: None,
-            drifting_member: random.choose(&NodeSet::MEMBERS.to_vec()),
+            drifting_member: random.choose(&cluster.get_members().to_vec()),
             old_disk,
             random,
         }
@@ -138,7 +137,7 @@ impl FaultSchedule {
     /// Ends the faults. Some runs first cut all power, so that only what is durable remains.
     pub fn finish(mut self, cluster: &mut Cluster) {
         if self.random.draw_bool(25) {
-            for node in (cluster.get_stores() | NodeSet::MEMBERS).iter() {
+            for node in (cluster.get_stores() | cluster.get_members()).iter() {
                 cluster.inject(Fault::Crash { node, is_power_loss: true });
             }
         }
@@ -153,7 +152,7 @@ impl FaultSchedule {
         for mut fault in draw_faults(&mut self.random, cluster, kind, target) {
             if let Fault::StepClock { node, offset_ms } = &mut fault
                 && *node != self.drifting_member
-                && NodeSet::MEMBERS.contains(*node)
+                && cluster.is_member(*node)
             {
                 *offset_ms =
                     (*offset_ms).clamp(-MAX_MAJORITY_CLOCK_OFFSET_MS, MAX_MAJORITY_CLOCK_OFFSET_MS);
@@ -166,7 +165,7 @@ impl FaultSchedule {
     }
 
     fn draw_target(&mut self, cluster: &Cluster) -> NodeId {
-        let any_member = self.random.choose(&NodeSet::MEMBERS.to_vec());
+        let any_member = self.random.choose(&cluster.get_members().to_vec());
         match self.random.draw_usize(0, 9) {
             0..4 => cluster.get_leader(self.draw_busy_region(cluster)),
             4..7 => self.random.choose(&cluster.get_stores().to_vec()),
@@ -189,6 +188,12 @@ impl FaultSchedule {
         let Some(plan) = self.old_disk.as_mut().filter(|plan| plan.copy_time <= now) else {
             return;
         };
+        // A member that has been replaced passes the plan on to its successor.
+        if cluster.is_member(plan.node) && !cluster.get_members().contains(plan.node) {
+            let zone_index = cluster.environment.network.get_zone_index(plan.node);
+            let successors = cluster.environment.members.get_zone(zone_index).to_vec();
+            (plan.node, plan.copy) = (successors[0], None);
+        }
         if plan.copy.is_none() {
             let is_empty = self.random.draw_bool(30);
             plan.copy = Some(if is_empty {
@@ -207,7 +212,7 @@ impl FaultSchedule {
 
 /// Returns whether every server has been in contact with `node` for long enough since `copy_time`.
 fn has_witnesses(cluster: &Cluster, node: NodeId, copy_time: VirtualTime) -> bool {
-    let servers = cluster.get_stores() | NodeSet::MEMBERS;
+    let servers = cluster.get_stores() | cluster.get_members();
     let timeline = &cluster.environment.recorder.history.borrow().timeline;
     let contact =
         timeline.find_interval(copy_time, OLD_DISK_CONTACT, cluster.get_time(), |connectivity| {

@@ -3,6 +3,7 @@
 mod consumers;
 mod fault_kinds;
 mod fault_schedule;
+mod member_replacer;
 mod operations;
 mod operator;
 mod workload;
@@ -18,6 +19,7 @@ use crate::random::Random;
 use crate::trace::{Trace, TraceFilter};
 use consumers::Consumers;
 use fault_schedule::FaultSchedule;
+use member_replacer::MemberReplacer;
 use operator::Operator;
 use workload::Workload;
 
@@ -75,12 +77,14 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     let mut consumers = Consumers::draw(random.fork(), cluster);
     let mut faults = FaultSchedule::draw(random.fork(), cluster);
     let mut operator = Operator::draw(random.fork(), cluster);
+    let mut replacer = MemberReplacer::draw(random.fork(), cluster);
     while cluster.get_time() < end_time {
         let next_times = [
             workload.run_due(cluster),
             consumers.run_due(cluster),
             operator.run_due(cluster),
             faults.run_due(cluster),
+            replacer.run_due(cluster),
         ];
         let next_time = next_times.into_iter().fold(end_time, Ord::min);
         faults.advance_until(cluster, next_time);
@@ -88,5 +92,6 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     faults.finish(cluster);
     workload.finish(cluster);
     operator.finish(cluster);
+    replacer.finish(cluster);
     cluster.find_violations()
 }

@@ -9,7 +9,6 @@ use torpor_routing::{Freshness, GetResult, MultiGetResult, Network, ReadOptions,
 
 use super::Session;
 use crate::history::{Moment, ObservedRow, ReadExpectation, ReadRecord};
-use crate::node_set::NodeSet;
 
 /// The time after a fault of a member within which timestamps follow the clock again.
 const CLOCK_RECOVERY_DURATION: Duration = Duration::from_secs(1);
@@ -103,8 +102,9 @@ impl<N: Network> Session<N> {
         let may_lag_clock = || {
             let start = invocation.moment.time - CLOCK_RECOVERY_DURATION;
             let connectivity = history.timeline.get_throughout(start, self.recorder.now.get());
-            !connectivity.is_clique(NodeSet::MEMBERS)
-                || !connectivity.correct_clocks.contains_all(NodeSet::MEMBERS | self.node)
+            let members = connectivity.members.get_nodes();
+            !connectivity.is_clique(members)
+                || !connectivity.correct_clocks.contains_all(members | self.node)
         };
         // The bound can be above every issued timestamp. Then only a fresh snapshot qualifies.
         let expectation = match invocation.expectation {
