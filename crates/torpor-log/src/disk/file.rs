@@ -3,11 +3,17 @@
 use std::fs::{self, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 use super::{Disk, DiskFile};
 use crate::LogError;
+
+/// A removed file is freed in steps of this size, at up to 200 MiB/s.
+const MAX_FREED_BYTES: u64 = 1 << 20;
+const SHRINK_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug)]
 pub struct FileDisk {
@@ -40,6 +46,18 @@ fn create_directory(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
+/// Frees the blocks of an unlinked file in steps. A file system that discards freed blocks stalls
+/// every sync meanwhile, for hundreds of milliseconds if it frees a whole segment.
+fn shrink_file(file: File) -> io::Result<()> {
+    let mut length = file.metadata()?.len();
+    while length > 0 {
+        length = length.saturating_sub(MAX_FREED_BYTES);
+        file.set_len(length)?;
+        thread::sleep(SHRINK_INTERVAL);
+    }
+    Ok(())
+}
+
 impl Disk for FileDisk {
     type File = File;
 
@@ -66,7 +84,16 @@ impl Disk for FileDisk {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.get_path(name))
+        let path = self.get_path(name);
+        let file = File::options().write(true).open(&path);
+        fs::remove_file(path)?;
+        // Without the thread, closing the file frees its blocks at once.
+        if let Ok(file) = file
+            && file.metadata().is_ok_and(|it| it.nlink() == 0 && it.len() > MAX_FREED_BYTES)
+        {
+            let _ = thread::Builder::new().name("log-delete".into()).spawn(|| shrink_file(file));
+        }
+        Ok(())
     }
 
     fn sync_directory(&self) -> io::Result<()> {
