@@ -18,7 +18,8 @@ never change. Then writing a version twice is harmless, and so is holding versio
 - A snapshot is pulled by the follower, and only above `min(newest commit, oldest lock - 1)` of its own
   state. The sender keeps no engine snapshot and no state. A missed election is one message.
 - Chunks are written to the log, not ingested as files, so one mechanism makes everything durable. It
-  doubles the bytes written during a repair. Not yet compared with SST ingestion.
+  doubles the bytes written during a repair. Not yet compared with SST ingestion. [The repair rate](operating-a-cluster.md#repair-rate)
+  has the measurements.
 
 Rejected: keeping log tails of hibernated regions for absent followers. It needs a budget and an eviction
 rule, does not survive a restart, and the incremental snapshot is as cheap.

@@ -1,6 +1,8 @@
 # Operating a changing cluster
 
-## Figures
+## First figures
+
+[docs/operations.md](../docs/operations.md#measurements) has the current ones.
 
 Each is `torpor bench scenario ...` under the Remora mix at 5,500 operations/s, on one 32-core machine that other builds
 and tests kept at a load average of 50 to 110. Transaction p99 was 15 to 400 ms before any change began, so latencies and
@@ -27,6 +29,75 @@ during which a build ran beside it.
 between commit timestamps in the feed showed otherwise: 304 ms without a commit, up to six times in a row, at leader
 transfers. The successor gets the last commit index and `TimeoutNow` in one batch, has not applied that index yet, and drops
 the request. Stepping it after the apply left no gap above 86 ms in two runs. The table was measured without that change.
+
+## Repair rate
+
+A repair of 3 GB ran at 115 MB/s. The profile of the destination showed three causes.
+
+- Its two workers wrote the chunks to the engine, up to 16 MiB in one batch, and used 1.3 cores at 170 MB/s.
+- The rate limit charged the decoded size of a chunk, 1.5 times the received bytes, so 256 MiB/s allowed 178 MB/s.
+- The limit was refilled once a round, so the chunks came in bursts.
+
+| Version | Busy machine, 3 GB | Quiet machine |
+| --- | --- | --- |
+| Before | 115 MB/s at load 40. Workers 0.7 to 1.3 cores | Not run |
+| A task imports and encodes each chunk; encoded bytes are charged; 256 KiB chunks for learners; refill in every batch | 160 MB/s at load 105. Workers 0.2 cores | 211 MB/s with 4 GB. Transaction p99 487 ms |
+| Also: imports leave the last fifth of the write buffer to the workers | 55 MB/s at load 120, where the flush thread starves | Not run by itself |
+| Also: table files are written back, and log segments freed, gradually | Not run | 200.5 MB/s with 10 GB. Transaction p99 63 ms |
+
+The changes within a row were not measured apart, and the last two rows differ from the second in other commits too.
+Every figure includes about 2 s in which the failure is detected. The 10 GB run stayed below the limit of 268 MB/s. The
+likely bottleneck is the flush, which fills a memtable and then writes it, one after the other, but that run was not
+profiled. Writing table files directly would skip the memtable and the log. It was not built.
+
+## Growing from 6 to 9 stores
+
+The benchmark's own `before` was wrong: it included the first second, with a p99 of 100 ms for connecting, and so hid the
+rise. Without it, the normal p99 on a quiet machine is 6.7 ms for transactions and 2.2 ms for reads. With 1 GB, the
+typical second's p99 while data moved was:
+
+| Rate into each new store | Transactions | Reads |
+| --- | --- | --- |
+| 256 MiB/s | 20 to 28 ms | 9 to 11 ms |
+| 64 MiB/s | 11 to 14 ms | 4.6 to 6.4 ms |
+| 24 MiB/s | 9 to 11 ms | 3.2 to 5.1 ms |
+
+So rebalancing got its own rate, 48 MiB/s. The receiver tells a repair from rebalancing by whether the source suspects
+a voter. The workers share the token bucket, or one large region would get an eighth of that rate.
+
+The read p99 stayed at 4.5 ms long after the last move, even with no preload. Each client's first request to a moved region
+met `StaleRoute`, and slept for a backoff before it reloaded the route. Without that first sleep, the p99 after the moves
+is 2.5 ms.
+
+What remains are a few slow seconds. On the busy machine, with 1.5 GB and real-time priority, the transaction p99 rose
+from 7.1 to 9.2 ms on a tmpfs, and from 18 to 860 ms on the disk. The guess that large syncs of table files caused that was
+wrong, or incomplete: with `bytes_per_sync` it was 807 ms. The stalls came in seconds with much discard traffic, which
+ext4 issues for deleted files, though other processes caused some of it. A log segment of 256 MiB is now freed 1 MiB at a
+time. That change was not measured by itself. With it, 3 GB on the quiet machine give 7.3 and 32.5 ms, so the goal of twice
+the normal p99 is missed. RocksDB still deletes whole table files, since its Rust binding lacks the `SstFileManager`. A
+machine with one disk per store was not measured.
+
+## Overwrites for 30 minutes
+
+The first full run, with a retention of 20 s, was void: the whole machine stood still for about 100 s, the checker's feed
+fell behind the retention, and the load generator later refused its own writes. Memory and disk had been level until then.
+The second run used 2 minutes. In the first, each member's memory rose from 32 to 43 MB in 15 minutes and then stayed level. Their
+disks follow the 8 MiB checkpoint cycle.
+
+## Replacing members in the simulator
+
+With a replacement in every run, 9 of 3,000 seeds failed P4, against about one in a thousand before.
+
+- **A leader that was being replaced resigned forever.** It resigned once its successor had caught up and the others
+  looked reachable. A new leader assumes that of a dead follower, so with one member down it won, resigned, and won again.
+  It now resigns only to a majority that has caught up in its term. After that, 2 of 4,000 seeds failed P4, neither during a
+  replacement.
+- **A request kept its first list of members.** If all three had been replaced, the router learned their successors and
+  never asked them.
+
+Two older failures were examined too. A move whose snapshot outlasted the timeout was canceled and started again forever,
+so the timeout now doubles. The other was the checker's error: a region without a leader held an uncommitted move that
+no node could report, and the recovery probe read at the store that it removed.
 
 ## A full disk
 
