@@ -58,7 +58,8 @@ fn get_time(time_ms: u64) -> VirtualTime {
 /// Records that from `time_ms` on, `faults` are active and `joined_stores` also serve.
 fn record_faults(history: &mut History, time_ms: u64, joined_stores: NodeSet, faults: &[Fault]) {
     let serving = history.timeline.get_throughout(get_time(1000), get_time(1000)).running;
-    let connectivity = Connectivity::new(serving | joined_stores, faults.iter());
+    let connectivity =
+        Connectivity::new(serving | joined_stores, Default::default(), faults.iter());
     history.timeline.record_change(get_time(time_ms), connectivity);
 }
 
