@@ -176,6 +176,8 @@ none. The seeds in brackets are as of commit 330c77f or of the run that found th
 51. **A source was frozen again 60 ms after each rollback** (1522), and **a consumer never asked for new stores** (2265). The second had first been put down to the
     checker; the review showed that the store had joined 4.5 s before the cut.
 52. **A follower acknowledged an entry and then discarded itself** for an older offer (4060). Its hibernated leader saw nothing to send.
+53. **Every retry of a decision batch went to the dead member** (9376), because each timestamp from the nearest member reset the choice. After 750 ms the store
+    suspected itself, and all of its regions elected. It took one failed member and no other fault.
 
 ## Does it catch bugs?
 

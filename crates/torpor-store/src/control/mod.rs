@@ -124,7 +124,7 @@ impl Control {
             vacancy_request: VacancyRequest::default(),
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
-            placement: PlacementClient::new(&config, now),
+            placement: PlacementClient::new(&config),
             round: 0,
             phase: Phase::Idle,
             next_round_at: now,

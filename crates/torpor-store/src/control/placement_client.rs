@@ -57,13 +57,14 @@ struct Batch<Waiter> {
     waiters: Vec<Waiter>,
     created_at: MonotonicTime,
     retry_at: MonotonicTime,
+    /// The member of the latest try.
+    member_index: usize,
 }
 
 /// Chooses the member that batches go to.
 struct MemberChoice {
     members: Vec<NodeId>,
     current_index: usize,
-    changed_at: MonotonicTime,
     /// The latest batch that also went to the nearest member, and when.
     probe: Option<(BatchId, MonotonicTime)>,
 }
@@ -73,10 +74,13 @@ impl MemberChoice {
         if now < batch.retry_at {
             return;
         }
-        // Several batches can time out at one member; only the first moves on to the next.
-        if now > batch.created_at && now - self.changed_at >= MEMBER_TIMEOUT {
-            self.current_index = (self.current_index + 1) % self.members.len();
-            self.changed_at = now;
+        // A batch tries the members in its own cycle. The answers to other batches reset the current
+        // member, and could otherwise send every retry to the same failed one.
+        if now > batch.created_at {
+            batch.member_index = (batch.member_index + 1) % self.members.len();
+            self.current_index = batch.member_index;
+        } else {
+            batch.member_index = self.current_index;
         }
         batch.retry_at = now + MEMBER_TIMEOUT;
         let is_probe = self.current_index != 0
@@ -121,10 +125,10 @@ pub(super) struct PlacementClient {
 }
 
 impl PlacementClient {
-    pub fn new(config: &StoreConfig, now: MonotonicTime) -> Self {
+    pub fn new(config: &StoreConfig) -> Self {
         let members = config.placement_members.clone();
         Self {
-            choice: MemberChoice { members, current_index: 0, changed_at: now, probe: None },
+            choice: MemberChoice { members, current_index: 0, probe: None },
             last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
             timestamp_queue: VecDeque::new(),
             timestamp_batch: None,
@@ -263,7 +267,7 @@ impl PlacementClient {
         }
         let id = self.take_batch_id();
         let message = ToPlacement::Timestamps { id, count };
-        Batch { id, message, waiters, created_at: now, retry_at: now }
+        Batch { id, message, waiters, created_at: now, retry_at: now, member_index: 0 }
     }
 
     fn take_decision_batch(
@@ -278,7 +282,7 @@ impl PlacementClient {
         self.is_finalized_due = false;
         let id = self.take_batch_id();
         let message = ToPlacement::Decisions { id, requests, finalized };
-        Batch { id, message, waiters, created_at: now, retry_at: now }
+        Batch { id, message, waiters, created_at: now, retry_at: now, member_index: 0 }
     }
 
     pub fn get_current_member(&self) -> NodeId {
