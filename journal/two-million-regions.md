@@ -84,7 +84,7 @@ A restart of every node took 26 s, and leadership then returned for minutes. An 
 three replicas, in a flat profile, so two million need 8 s of 32 cores. The rest was waste:
 
 - **A rank's delay of 250 ms is meaningless behind a backlog of seconds.** Whichever voter reached a region first won it.
-  Six stores with 400,000 regions ran 728,624 campaigns for 465,551 elections. Lower ranks now wait while their own
+  On the loaded machine, six stores with 400,000 regions ran 728,624 campaigns for 465,551 elections. Lower ranks now wait while their own
   backlog is long and moving, which needs no message.
 - **The bound on campaigns was an open loop.** A campaign expired after 250 ms, and another replaced it, although its messages
   were still queued. After the machine had stalled for 90 s, an idle cluster of two million regions stayed in an election
@@ -94,7 +94,9 @@ three replicas, in a flat profile, so two million need 8 s of 32 cores. The rest
   writes now hibernates after 125 ms while thousands are awake, and the peak was 353 MB.
 
 With the first two changes the six stores ran 403,393 campaigns, and 30 stores on an overloaded machine 1,145,035 for
-1,116,914 elections. They were not measured apart, and the stall was not repeated.
+1,116,914 elections. They were not measured apart, and the stall was not repeated. On a quiet machine, two million
+regions then took 2,024,640 campaigns and 18 s, where they had taken 26 s, and no leadership was returning 11 s later. What
+fills the 10 s beyond the elections' CPU time was not profiled.
 
 **Failed: pacing the campaigns.** While a zone is stopped, the other regions' p99 is hundreds of milliseconds. I started
 one campaign every 150 µs, so that requests would not queue behind them. In two alternating pairs, get p99 went from 414
@@ -112,7 +114,9 @@ now runs consumers as processes. The profile was cache misses on spans, routes a
 | Before | 4.3, 4.1 | 444, 445 |
 | Eight consecutive region IDs per map entry, spans in chunks, and lookups in loops of their own so that misses overlap | 3.2, 2.6 | 379, 374 |
 
-The route pages still load one after another, since each starts at the previous one's end.
+On a quiet machine, with 30 stores after a restart, it still took 4.8 s, and 5.2 s for a per-region consumer, against 5 s.
+That is twice the consumer's CPU time above. The likely cause, not confirmed, is that the 245 route pages load one after
+another, since each starts at the previous one's end, and half of them go through a relaying store.
 
 A per-region consumer's 0.45 core was a symptom of the leadership that was returning: every election causes an extra round,
 and every round a frame.
