@@ -99,6 +99,8 @@ On a quiet machine the Rust client replayed 289,000 transactions/s, four `Feed` 
 The resume's latencies were useless. Only 76,000 of 110,000 operations/s were served, also before the catch-up, and the median was
 1.4 s. The cluster saturates at 260,000, so the probable limit is the generator's default of two threads, and the scenarios now use six.
 That is unconfirmed: a second run with six threads, at a load average of 58 to 93, was overloaded too, and caught up at only 34,000/s.
+A third, at 9,000 transactions/s and a load average of 43 to 55, caught up at 3.6 times the live rate. Its p99 rose by a factor of 1.7 for
+transactions and 2.0 for reads, and its medians by 6, all from an already overloaded level. Nothing limits a catch-up's share of the CPU.
 
 Two runs of `feed-outage --history 4GB` at a load average of 70 to 99 were stopped after 240 s, the second during the move. A move
 now takes 48 MiB/s, which explains the 54 s at 2 GB. Put latency there rose from 2.7 to 4.6 ms, but from 0.77 to 0.87 and from 1.0 to
