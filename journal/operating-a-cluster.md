@@ -77,6 +77,9 @@ time. That change was not measured by itself. With it, 3 GB on the quiet machine
 the normal p99 is missed. RocksDB still deletes whole table files, since its Rust binding lacks the `SstFileManager`. A
 machine with one disk per store was not measured.
 
+A run of `grow` with the rebalancing rate, at a load average of 78, was interrupted after 240 s and gave no figures. The
+inserts alone take at least 100 s. Whether the lower rate prolonged it is not known.
+
 ## Overwrites for 30 minutes
 
 The first full run, with a retention of 20 s, was void: the whole machine stood still for about 100 s, the checker's feed
