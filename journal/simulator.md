@@ -178,6 +178,9 @@ none. The seeds in brackets are as of commit 330c77f or of the run that found th
 52. **A follower acknowledged an entry and then discarded itself** for an older offer (4060). Its hibernated leader saw nothing to send.
 53. **Every retry of a decision batch went to the dead member** (9376), because each timestamp from the nearest member reset the choice. After 750 ms the store
     suspected itself, and all of its regions elected. It took one failed member and no other fault.
+54. **Younger attempts took the oldest one's keys in turn** (19218 and five more in 50,000). It waited for one holder at a time, and wounded only that one, so nothing
+    committed for seconds. This was the other half of the convoy. An attempt now wounds every younger holder, and does not pass an older waiter that it conflicts with.
+55. **A restarted store walked all of its regions to send no claim** (23640), at the chunk rate, before its neighbors could campaign.
 
 ## Does it catch bugs?
 

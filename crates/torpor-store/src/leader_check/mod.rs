@@ -23,7 +23,7 @@ impl Worker {
         let neighbor = input.neighbor;
         if input.is_reset {
             self.close_session(neighbor);
-            self.context.sessions.open(neighbor);
+            self.context.sessions.open(neighbor, self.context.leader_count > 0);
         }
         self.visit_prefetched(
             &input.deltas.claims,

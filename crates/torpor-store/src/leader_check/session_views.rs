@@ -95,10 +95,11 @@ impl SessionViews {
         (view.watermarks, view.silence) = (watermarks, Duration::ZERO);
     }
 
-    pub(super) fn open(&mut self, neighbor: NodeId) {
+    /// A worker without leaders, as after a restart, is synchronized at once.
+    pub(super) fn open(&mut self, neighbor: NodeId, has_claims: bool) {
         let view = self.0.entry(neighbor).or_default();
         view.is_open = true;
-        view.first_unsent_region = view.shared_regions.first().copied();
+        view.first_unsent_region = view.shared_regions.first().copied().filter(|_| has_claims);
     }
 
     pub(super) fn close(&mut self, neighbor: NodeId) {

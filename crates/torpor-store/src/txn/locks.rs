@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::request::Response;
-use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, RetryKey};
+use torpor_proto::txn::{
+    AttemptId, LockRequest, LockResponse, RetryKey, Txn, find_mutation, slice_mutations,
+};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, TxnId};
 
 use super::Proposal;
@@ -82,6 +84,20 @@ impl Proposal {
     }
 }
 
+/// Returns whether one of the two writes a key that the other writes, reads or has a condition on.
+fn has_common_key(left: &Txn, right: &Txn) -> bool {
+    [(left, right), (right, left)].into_iter().any(|(writer, other)| {
+        let is_written = |key| find_mutation(&writer.mutations, key).is_some();
+        other.mutations.iter().any(|mutation| is_written(mutation.key()))
+            || other.conditions.iter().any(|condition| is_written(&condition.key))
+            || other
+                .read_set
+                .spans
+                .iter()
+                .any(|it| !slice_mutations(&writer.mutations, it).is_empty())
+    })
+}
+
 impl Pipeline {
     pub(super) fn query_all_locks(&mut self, region: RegionId, context: &mut Context) {
         for lock in &mut self.locks {
@@ -139,27 +155,17 @@ impl Proposer<'_> {
         if attempt.is_some_and(|attempt| self.find_lock_index(attempt).is_some()) {
             return Some(proposal);
         }
-        let mut locks = self.pipeline.locks.iter();
-        let Some(holder_index) = locks.position(|held| proposal.conflicts_with(&held.lock)) else {
-            return Some(proposal);
-        };
+        let Some(blocker) = self.find_blocker(&proposal) else { return Some(proposal) };
         // Validation will refuse it whatever the holder does. Until then it would keep its other
         // locks, and could wound an attempt that can commit.
         if matches!(&proposal, Proposal::Lock(request) if self.has_conflict(&request.part.read_set))
         {
             return Some(proposal);
         }
-        let holder = &mut self.pipeline.locks[holder_index];
-        if attempt.is_some()
-            && !holder.is_wounded
-            && proposal.get_priority() < holder.get_priority()
-        {
-            self.context.counters.increment(Counter::Wounds);
-            holder.is_wounded = true;
-            holder.request_decision(self.descriptor.id, self.context);
+        if attempt.is_some() {
+            self.wound_younger_holders(&proposal);
         }
         self.context.counters.increment(Counter::LockWaits);
-        let blocker = holder.lock.attempt;
         if attempt.is_some() && token != Token::ANSWERED {
             let is_previous =
                 |it: &Blocked| it.token == Token::ANSWERED && it.proposal.get_attempt() == attempt;
@@ -167,6 +173,38 @@ impl Proposer<'_> {
         }
         self.pipeline.blocked.push(Blocked { token, proposal, blocker, since });
         None
+    }
+
+    /// Returns the attempt whose lock `proposal` must wait for. An attempt also waits behind an older
+    /// one that it conflicts with, for the same lock. Otherwise younger attempts could take the older
+    /// one's keys in turn, so that it never finds them all free.
+    fn find_blocker(&self, proposal: &Proposal) -> Option<AttemptId> {
+        let mut locks = self.pipeline.locks.iter();
+        if let Some(holder) = locks.find(|held| proposal.conflicts_with(&held.lock)) {
+            return Some(holder.lock.attempt);
+        }
+        let Proposal::Lock(request) = proposal else { return None };
+        let is_ahead = |blocked: &&Blocked| match &blocked.proposal {
+            Proposal::Lock(other) => {
+                blocked.proposal.get_priority() < proposal.get_priority()
+                    && has_common_key(&request.part, &other.part)
+            }
+            Proposal::Commit(_) | Proposal::RecordOutcome { .. } => false,
+        };
+        self.pipeline.blocked.iter().find(is_ahead).map(|blocked| blocked.blocker)
+    }
+
+    fn wound_younger_holders(&mut self, proposal: &Proposal) {
+        for holder in &mut self.pipeline.locks {
+            if !holder.is_wounded
+                && proposal.get_priority() < holder.get_priority()
+                && proposal.conflicts_with(&holder.lock)
+            {
+                self.context.counters.increment(Counter::Wounds);
+                holder.is_wounded = true;
+                holder.request_decision(self.descriptor.id, self.context);
+            }
+        }
     }
 
     pub fn append_lock(&mut self, token: Token, request: LockRequest) {
