@@ -44,3 +44,18 @@ and every `bench` gets `--partition-feed --ranges 2000000 --seed 500 --preload 2
 | 2 | Kill and remove one store, and time its repair. Run `torpor backup` for 20 s |
 
 Fetch the samples, the ends of the nodes' logs, the reports and the recorder's verdict after each step.
+
+## Plan of the run with 930 stores
+
+Starting 1,000 machines takes about 11 minutes and 190 core-hours, and 320 remain. So: three members of 8 cores, 930
+stores of one and 30 load machines of 3, which is 963 machines and 17.4 core-hours a minute, for at most 18 minutes.
+Every node gets `--memory 2GiB --peer-send-interval 6ms`. A run on 30 stores with the same 30 consumers comes first.
+
+| Minutes | Step |
+| --- | --- |
+| 12 | Start the machines and copy the binary |
+| 1 | `sample`, `start`, `init --regions 6200000` |
+| 3 | One `bench --workload simple --preload 1MB --idle 40s --rate 150000 --duration 45s`. Stop a store 22 s into the load |
+| 1 | Fetch the members, the load machines and 90 stores. The other stores summarize their own samples |
+
+The simple mix is chosen because there is one attempt, and the Remora mix overloaded its hottest stores on two cores.
