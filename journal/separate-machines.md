@@ -55,7 +55,7 @@ Every node gets `--memory 2GiB --peer-send-interval 6ms`. A run on 30 stores wit
 | --- | --- |
 | 12 | Start the machines and copy the binary |
 | 1 | `sample`, `start`, `init --regions 6200000` |
-| 3 | One `bench --workload simple --preload 1MB --idle 40s --rate 150000 --duration 45s`. Stop a store 22 s into the load |
+| 3 | One `bench --workload sparse.toml --preload 1MB --idle 40s --rate 150000 --duration 45s`. Stop a store 22 s into the load |
 | 1 | Fetch the members, the load machines and 90 stores. The other stores summarize their own samples |
 
-The simple mix is chosen because there is one attempt, and the Remora mix overloaded its hottest stores on two cores.
+One-key operations are chosen because there is one attempt, and the Remora mix overloaded its hottest stores on two cores.
