@@ -181,6 +181,10 @@ none. The seeds in brackets are as of commit 330c77f or of the run that found th
 54. **Younger attempts took the oldest one's keys in turn** (19218 and five more in 50,000). It waited for one holder at a time, and wounded only that one, so nothing
     committed for seconds. This was the other half of the convoy. An attempt now wounds every younger holder, and does not pass an older waiter that it conflicts with.
 55. **A restarted store walked all of its regions to send no claim** (23640), at the chunk rate, before its neighbors could campaign.
+56. **Two errors in the fix for bug 38.** A stalled store that yielded to a shorter log forgot that it had to campaign later (8503), and one that created a missing
+    voter campaigned at once (5736).
+57. **A placement snapshot had one chunk in flight** (2158), and took 2.2 s with 200-byte chunks while the majority needed it. It has four.
+58. **A consumer that reached one node of nine** tried one more every 150 ms, from a sample of five (54597). The number now doubles.
 
 ## Does it catch bugs?
 

@@ -18,13 +18,29 @@ METRICS_URL = "http://127.0.0.1:7402/metrics"
 CLOSED_PORT = 7403
 TIMEOUT_S = 0.3
 SIOCGIFADDR = 0x8915
-METRICS = """
-    process_cpu_seconds_total process_resident_memory_bytes peer_socket_writes_total
-    direct_batches_total direct_requests_total worker_batches_total log_syncs_total
-    log_sync_microseconds_total region_messages_total wakeups_total elections_total suspicions_total
-    timestamp_requests_total reads_total commits_total snapshot_bytes_total replicas leaders
-    awake_replicas placement_leader regions_under_replicated
-""".split()
+METRICS = [
+    "process_cpu_seconds_total",
+    "process_resident_memory_bytes",
+    "peer_socket_writes_total",
+    "direct_batches_total",
+    "direct_requests_total",
+    "worker_batches_total",
+    "log_syncs_total",
+    "log_sync_microseconds_total",
+    "region_messages_total",
+    "wakeups_total",
+    "elections_total",
+    "suspicions_total",
+    "timestamp_requests_total",
+    "reads_total",
+    "commits_total",
+    "snapshot_bytes_total",
+    "replicas",
+    "leaders",
+    "awake_replicas",
+    "placement_leader",
+    "regions_under_replicated",
+]
 TRAFFIC_COUNTERS = ["tx_bytes", "tx_packets", "rx_bytes", "rx_packets"]
 MACHINE_COLUMNS = ["time", "busy_ticks", "total_ticks", *TRAFFIC_COUNTERS, "round_trip_ms"]
 

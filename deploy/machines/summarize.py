@@ -3,8 +3,8 @@
 
 Usage: summarize.py START END FILE...
 
-START and END are Unix times in seconds. A file is named ROLE.csv or ROLE.csv.gz. Each line shows the
-distribution of one figure over the machines of a role. Counters become rates per second, and a
+START and END are Unix times in seconds. A file is named ROLE.csv or ROLE.csv.gz. Each line shows
+the distribution of one figure over the machines of a role. Counters become rates per second, and a
 machine whose node restarted in the period counts from zero again.
 """
 

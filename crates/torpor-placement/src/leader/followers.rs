@@ -58,8 +58,8 @@ impl Follower {
         if !is_reachable {
             raft.pause_replication(replica);
         } else if let Some(snapshot) = &mut self.snapshot {
-            let chunk = snapshot.take_due_chunk(now);
-            outbox.extend(chunk.map(|chunk| (self.id, Body::SnapshotChunk(chunk))));
+            let chunks = snapshot.take_due_chunks(now);
+            outbox.extend(chunks.map(|chunk| (self.id, Body::SnapshotChunk(chunk))));
         } else if matched_index < raft.get_last_index()
             && now >= *self.retransmit_at.get_or_insert(now + RETRANSMIT_INTERVAL)
         {

@@ -1,5 +1,6 @@
-//! The leader's side of a snapshot: one chunk in flight at a time, so that it delays nothing else.
+//! The leader's side of a snapshot: a few chunks in flight at a time, so that it delays nothing else.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_proto::LogIndex;
@@ -9,16 +10,20 @@ use crate::clock::RunningTime;
 use crate::message::{LeaderSequence, SnapshotChunk};
 use crate::state::Image;
 
+/// The service can have no majority without this follower, so a chunk does not wait for a round trip.
+const MAX_CHUNKS_IN_FLIGHT: usize = 4;
 const RESEND_INTERVAL: Duration = Duration::from_millis(300);
 /// Either side abandons a snapshot that has made no progress for this long.
 pub(crate) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct SnapshotSender {
     image: Image,
-    /// The chunk that the follower has not acknowledged.
-    chunk: SnapshotChunk,
+    /// The chunks that the follower has not acknowledged, in order. It is never empty.
+    chunks: VecDeque<SnapshotChunk>,
+    /// How many of them have been sent.
+    sent_count: usize,
     progressed_at: RunningTime,
-    send_at: RunningTime,
+    resend_at: RunningTime,
 }
 
 impl SnapshotSender {
@@ -29,11 +34,11 @@ impl SnapshotSender {
         mut image: Image,
     ) -> Self {
         let chunk = SnapshotChunk { transfer, applied, index: 0, data: image.encode_next_chunk() };
-        Self { image, chunk, progressed_at: now, send_at: now }
+        Self { image, chunks: [chunk].into(), sent_count: 0, progressed_at: now, resend_at: now }
     }
 
     pub fn get_applied_index(&self) -> LogIndex {
-        self.chunk.applied.index
+        self.chunks[0].applied.index
     }
 
     pub fn has_timed_out(&self, now: RunningTime) -> bool {
@@ -42,17 +47,34 @@ impl SnapshotSender {
 
     /// The final chunk gets no such acknowledgement: Raft reports the follower's new log position.
     pub fn handle_ack(&mut self, now: RunningTime, transfer: LeaderSequence, chunk_index: u64) {
-        if (transfer, chunk_index) == (self.chunk.transfer, self.chunk.index) {
-            self.chunk.index += 1;
-            self.chunk.data = self.image.encode_next_chunk();
-            (self.progressed_at, self.send_at) = (now, now);
+        let first = &self.chunks[0];
+        if transfer != first.transfer || chunk_index < first.index {
+            return;
+        }
+        self.fill_window();
+        while self.chunks.len() > 1 && self.chunks[0].index <= chunk_index {
+            self.chunks.pop_front();
+            self.sent_count = self.sent_count.saturating_sub(1);
+            self.fill_window();
+        }
+        (self.progressed_at, self.resend_at) = (now, now + RESEND_INTERVAL);
+    }
+
+    fn fill_window(&mut self) {
+        while self.chunks.len() < MAX_CHUNKS_IN_FLIGHT
+            && let Some(last) = self.chunks.back().filter(|last| last.data.is_some())
+        {
+            let (index, data) = (last.index + 1, self.image.encode_next_chunk());
+            self.chunks.push_back(SnapshotChunk { index, data, ..*last });
         }
     }
 
-    pub fn take_due_chunk(&mut self, now: RunningTime) -> Option<SnapshotChunk> {
-        (now >= self.send_at).then(|| {
-            self.send_at = now + RESEND_INTERVAL;
-            self.chunk.clone()
-        })
+    /// The follower drops a chunk that is out of order, so a timeout sends all of them again.
+    pub fn take_due_chunks(&mut self, now: RunningTime) -> impl Iterator<Item = SnapshotChunk> {
+        if now >= self.resend_at {
+            (self.sent_count, self.resend_at) = (0, now + RESEND_INTERVAL);
+        }
+        let first_index = std::mem::replace(&mut self.sent_count, self.chunks.len());
+        self.chunks.range(first_index..).cloned()
     }
 }

@@ -17,9 +17,9 @@ use super::nodes::Distance;
 use super::{Retry, Router};
 use crate::Network;
 
-/// An unanswered read is sent to one more node in each such interval.
+/// An unanswered read is sent to twice as many nodes in each such interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(150);
-const MAX_HEDGE_STORES: usize = 5;
+const MAX_HEDGE_STORES: usize = 12;
 
 /// Whether a slow request is also sent on other paths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +63,7 @@ impl<N: Network> Router<N> {
         network.sleep_until(network.now() + HEDGE_INTERVAL).await;
         let start_time = network.now();
         let hedges = self.list_hedge_nodes().into_iter().zip(0..).map(|(node, index)| async move {
-            network.sleep_until(start_time + HEDGE_INTERVAL * index).await;
+            network.sleep_until(start_time + HEDGE_INTERVAL * u32::ilog2(index + 1)).await;
             match network.call(node, Request::Placement(Box::new(request.clone())), deadline).await
             {
                 Ok(Ok(Response::Placement(response))) => Some(*response),

@@ -30,6 +30,7 @@ const CHANGE_DURATION: Duration = Duration::from_secs(6);
 const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
 /// The time in which a store notices that a neighbor's checks have stopped: three rounds.
 const DETECTION_DURATION: Duration = Duration::from_millis(300);
+const LEADER_TIMEOUT: Duration = Duration::from_millis(750);
 /// Without faults, a store sends each neighbor one check per round interval, and at most this many
 /// more in `SETTLE_DURATION`.
 const MAX_CALM_EXTRA_CHECKS: usize = 8;
@@ -171,8 +172,24 @@ impl RegionActivity {
             connectivity.running.contains(self.preferred_leader)
                 && !connectivity.absent.contains(self.preferred_leader)
         };
+        // The leader cannot notice an interruption that is shorter than `leader_timeout`.
+        let return_time = now - MIN_LEADER_RETURN_DELAY;
+        let is_away = |connectivity: &Connectivity| !is_connected(connectivity);
+        let mut times =
+            timeline.get_change_times().filter(|time| (return_time..now).contains(time));
+        let was_briefly_away = is_connected(&timeline.get_throughout(return_time, return_time))
+            && is_connected(&timeline.get_throughout(now, now))
+            && !times.any(|time| {
+                let end = time + LEADER_TIMEOUT;
+                let changes = timeline.get_change_times().filter(|it| (time..end).contains(it));
+                end <= now
+                    && changes.map(|it| timeline.get_throughout(it, it)).all(|it| is_away(&it))
+            });
         leader != self.preferred_leader
-            && timeline.find_interval(start, MIN_LEADER_RETURN_DELAY, now, is_connected).is_some()
+            && (was_briefly_away
+                || timeline
+                    .find_interval(start, MIN_LEADER_RETURN_DELAY, now, is_connected)
+                    .is_some())
     }
 
     fn may_have_read(&self, timeline: &Timeline, now: VirtualTime) -> bool {

@@ -101,7 +101,7 @@ impl Replica {
             && !self.get_rank_delay(context).is_zero()
         {
             context.campaigns.schedule(self.get_region_id(), now + delay);
-        } else if self.take_missing_voter_report()
+        } else if self.take_due_campaign(context)
             || self.lacks_leader(context, |store| context.liveness.is_answering(store))
         {
             self.campaign(context);
@@ -131,8 +131,11 @@ impl Replica {
 
     /// A voter has just been created, and its vote may be the one that the region lacks.
     pub(crate) fn expedite_campaign(&self, context: &mut Context) {
-        let has_missing_voter = self.get_awake().is_some_and(|awake| awake.has_missing_voter);
-        if self.needs_election(context) || (has_missing_voter && self.may_campaign()) {
+        let is_campaign_due = self.get_awake().is_some_and(|awake| awake.is_campaign_due);
+        let is_needed = self.needs_election(context) || (is_campaign_due && self.may_campaign());
+        if is_needed && self.should_yield_election(context) {
+            self.postpone_campaign(context.config.tuning.election_duration, context);
+        } else if is_needed {
             context.campaigns.schedule(self.get_region_id(), MonotonicTime::default());
         }
     }
@@ -186,6 +189,7 @@ impl Replica {
             }
         } else if self.should_yield_election(context) {
             // The candidate may still get the third vote.
+            self.wake(context).is_campaign_due = true;
             if !context.campaigns.is_scheduled(self.get_region_id()) {
                 self.postpone_campaign(context.config.tuning.election_duration, context);
             }

@@ -37,16 +37,18 @@ impl Replica {
         let region = self.get_region_id();
         context.campaigns.finish_campaign(region, context.now);
         if self.is_unclaimed_voter() {
-            self.wake(context).has_missing_voter = true;
+            self.wake(context).is_campaign_due = true;
             if !context.campaigns.is_scheduled(region) {
                 context.campaigns.schedule(region, context.now + self.get_rank_delay(context));
             }
         }
     }
 
-    pub(super) fn take_missing_voter_report(&mut self) -> bool {
+    pub(super) fn take_due_campaign(&mut self, context: &Context) -> bool {
         let Activity::Awake(awake) = &mut self.activity else { return false };
-        mem::take(&mut awake.has_missing_voter) && self.is_unclaimed_voter()
+        mem::take(&mut awake.is_campaign_due)
+            && self.may_campaign()
+            && self.get_claimant().is_none_or(|leader| context.liveness.is_suspected(leader))
     }
 }
 

@@ -60,7 +60,7 @@ impl Replica {
                 .iter()
                 .any(|link| link.is_accepting && context.liveness.is_answering(link.peer.store))
         } else {
-            self.get_claimant().is_some_and(|store| context.liveness.is_answering(store))
+            self.get_claimant().is_some_and(|store| context.liveness.can_replicate_to(store))
         };
         !has_leader || self.state.is_frozen()
     }

@@ -101,7 +101,7 @@ impl Replica {
             commit_progress: (applied_index, context.running_time),
             postponed_term: Term(0),
             withheld_term: Term(0),
-            has_missing_voter: false,
+            is_campaign_due: false,
             deferred_transfer: None,
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),

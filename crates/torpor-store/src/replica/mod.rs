@@ -107,8 +107,8 @@ pub(crate) struct Awake {
     pub postponed_term: Term,
     /// The term in which this replica has withheld its pre-vote from a simultaneous candidate.
     pub withheld_term: Term,
-    /// Since the latest campaign, another voter has said that it lacks a current replica.
-    pub has_missing_voter: bool,
+    /// Another voter lacks a current replica or log, so the timer starts a campaign whatever the checks say.
+    pub is_campaign_due: bool,
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     pub barriers: Barriers,
