@@ -18,19 +18,23 @@ impl Replica {
             self.is_leader() && (can_commit || !self.has_answering_majority(context));
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_commit().index;
-        let is_waiting = may_step_down && commit_index < awake.group.get_last_index();
+        let has_uncommitted_entry = commit_index < awake.group.get_last_index();
+        // A frozen source waits for a message, which a store known to stall may never get. Its target's
+        // leader may already have used up most of the time.
+        let is_frozen_on_stalled_store = self.state.is_frozen()
+            && context.liveness.stalled_stores.contains(&context.config.store);
+        let is_waiting = may_step_down && (has_uncommitted_entry || is_frozen_on_stalled_store);
         if !is_waiting || awake.commit_progress.0 != commit_index {
             awake.commit_progress = (commit_index, context.running_time);
         }
         let mut timeout = context.get_rounds(4);
-        // By then a follower with a stalled disk has said so. A frozen source does not wait for that
-        // on a store known to stall: its target's leader may already have used the time.
-        if !(self.state.is_frozen() && context.liveness.is_unfit_to_lead(context.config.store)) {
+        if !is_frozen_on_stalled_store {
+            // By then a follower with a stalled disk has said so.
             timeout += context.config.tuning.leader_timeout;
         }
         if context.running_time - awake.commit_progress.1 > timeout {
             context.counters.increment(Counter::StalledLeaders);
-            context.has_stalled_leader |= can_commit;
+            context.has_stalled_leader |= can_commit && has_uncommitted_entry;
             self.update_group(context, |group| group.step_down());
             self.postpone_campaign(context.config.tuning.leader_timeout, context);
         }
