@@ -109,6 +109,26 @@ even under overload.
 Each figure is one run on a machine that ran nothing else. Its host took 0.2 cores from the first run, which had the
 unchanged stores, and 2 to 4 from the others. So differences under 10%, and most latencies, are within the noise.
 
+### The total
+
+Against the commit before these changes, with the new load generator on both sides, alternately on a quiet machine. The
+later commit also has other work of the same hours.
+
+| | Before | After |
+| --- | --- | --- |
+| Remora mix at 100,000: read and transaction p99, ms (one run) | 14, 27 | 9.6, 22 |
+| At 200,000 | 97, 190 | 31, 62 |
+| At 550,000: served, µs each, read p99 and lag p99 in ms | 344,000, 72, 3,293, 1,311 | 350,000, 56, 365, 2,605 |
+| Simple mix, µs (three runs) | 32.2, 30.1, 32.8 | **38.0, 38.4, 39.7** |
+| Simple mix, transaction p99, ms | 61, 72, 53 | 23, 26, 26 |
+| One get, ms | 0.49 | 0.49 |
+| Scan of 200,000 rows by Rust and by gRPC, ms | 405, 391 | 292, **787** |
+| Puts of 1 MiB per second, Rust | 455 | **327** |
+
+The bold figures are regressions. Up to 200,000 operations/s the Remora mix costs the same CPU time as before, so the
+gain there is in the tail. Running reads on the delivering thread did not show in the latency of one get. Comparing the
+changes one by one on the shared machine failed: the cost followed the machine's load, from 100 to 162 µs.
+
 **A regression on the way.** With partial sorting, an export searched a partition's unsorted versions again for each
 version that it read. A profile of a starved cluster showed it, and an export now sorts whole partitions.
 
