@@ -129,6 +129,10 @@ The bold figures are regressions. Up to 200,000 operations/s the Remora mix cost
 gain there is in the tail. Running reads on the delivering thread did not show in the latency of one get. Comparing the
 changes one by one on the shared machine failed: the cost followed the machine's load, from 100 to 162 µs.
 
+On the shared machine the simple mix cost 48 and 46 µs with coalescing and prefetching, and 66 to 69 µs at a later commit,
+with either allocator setting (load average about 68). The unverified suspect is that large transactions now bypass the row
+cache: the preload then leaves it cold, and this measurement has no warm-up.
+
 **A regression on the way.** With partial sorting, an export searched a partition's unsorted versions again for each
 version that it read. A profile of a starved cluster showed it, and an export now sorts whole partitions.
 
