@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::placement::{BatchId, FromPlacement, RegionReport};
+use torpor_proto::placement::{BatchId, FromPlacement, RegionReport, is_statistics_batch};
 use torpor_proto::request::Response;
 use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
@@ -15,6 +15,8 @@ use crate::message::{BatchRequest, BatchResult};
 
 /// Further requests wait in a batch, so the leader's message rate does not follow the store count.
 const MAX_BATCHES_IN_FLIGHT: usize = 4;
+/// The queues of descriptor reports and of statistics reports.
+const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
 const MAX_MERGED_ATTEMPTS: usize = 4096;
@@ -101,6 +103,9 @@ struct Queue {
     byte_count: usize,
     resend_interval: Duration,
     timeout: Duration,
+    max_in_flight_count: usize,
+    /// The latest answer in a report queue. Other queues leave it at zero.
+    progressed_at: RunningTime,
 }
 
 impl Queue {
@@ -110,7 +115,20 @@ impl Queue {
             byte_count: 0,
             resend_interval: Duration::from_millis(resend_interval_ms),
             timeout: Duration::from_millis(timeout_ms),
+            max_in_flight_count: MAX_BATCHES_IN_FLIGHT,
+            progressed_at: RunningTime::ZERO,
         }
+    }
+
+    fn list_window(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().take(self.max_in_flight_count)
+    }
+
+    /// A backlog of reports can be longer than `timeout`. If its batches expired by age, each would
+    /// reach the leader just before it expires, and the leader would examine it again and again.
+    fn is_front_expired(&self, now: RunningTime) -> bool {
+        let front = self.batches.front();
+        front.is_some_and(|batch| now >= batch.created_at.max(self.progressed_at) + self.timeout)
     }
 
     fn remove_batch(&mut self, index: usize) -> Batch {
@@ -122,9 +140,9 @@ impl Queue {
 
 pub(crate) struct Batcher {
     next_id: BatchId,
-    /// Timestamps, decisions, directory requests, region reports and requests about named feeds.
-    /// None waits behind another kind.
-    queues: [Queue; 5],
+    /// Timestamps, decisions, directory requests, descriptor reports, requests about named feeds
+    /// and statistics reports. None waits behind another kind.
+    queues: [Queue; 6],
 }
 
 impl Batcher {
@@ -137,6 +155,7 @@ impl Batcher {
                 Queue::new(500, 3000),
                 Queue::new(250, 1000),
                 Queue::new(250, 1000),
+                Queue { max_in_flight_count: 1, ..Queue::new(1000, 5000) },
             ],
         }
     }
@@ -147,11 +166,13 @@ impl Batcher {
         requester: Requester,
         request: BatchRequest,
     ) -> Result<(), Error> {
-        let queue = &mut self.queues[match request {
+        let queue = &mut self.queues[match &request {
             BatchRequest::Timestamps { .. } => 0,
             BatchRequest::Decisions(_) => 1,
             BatchRequest::Directory(_) => 2,
-            BatchRequest::Regions(_) => 3,
+            BatchRequest::Regions(reports) => {
+                REPORT_QUEUE_INDEXES[usize::from(is_statistics_batch(reports))]
+            }
             BatchRequest::Feed(_) => 4,
         }];
         if queue.byte_count >= MAX_QUEUE_BYTES {
@@ -187,7 +208,7 @@ impl Batcher {
     ) -> Vec<(BatchId, BatchRequest)> {
         let mut due_batches = Vec::new();
         for queue in &mut self.queues {
-            for batch in queue.batches.iter_mut().take(MAX_BATCHES_IN_FLIGHT) {
+            for batch in queue.batches.iter_mut().take(queue.max_in_flight_count) {
                 let is_due = batch.last_sent.is_none_or(|(sent_term, sent_at)| {
                     sent_term != term || now >= sent_at + queue.resend_interval
                 });
@@ -202,19 +223,24 @@ impl Batcher {
 
     /// Returns whether a batch with the request `id` of `store` still waits for the leader's answer.
     pub fn has_region_reports(&self, store: NodeId, id: BatchId) -> bool {
-        let mut requesters = self.queues[3].batches.iter().flat_map(|batch| &batch.requesters);
+        let batches = REPORT_QUEUE_INDEXES.iter().flat_map(|index| &self.queues[*index].batches);
+        let mut requesters = batches.flat_map(|batch| &batch.requesters);
         requesters.any(|(requester, _)| *requester == Requester::Store { store, id })
     }
 
     pub fn has_sendable_batch(&self) -> bool {
-        let mut in_window =
-            self.queues.iter().flat_map(|queue| queue.batches.iter().take(MAX_BATCHES_IN_FLIGHT));
-        in_window.any(|batch| batch.last_sent.is_none())
+        self.queues.iter().flat_map(Queue::list_window).any(|batch| batch.last_sent.is_none())
     }
 
     /// Divides a result among the requesters of its batch. Only the first result of a batch counts.
-    pub fn handle_result(&mut self, id: BatchId, result: BatchResult, actions: &mut Vec<Action>) {
-        let Some(batch) = self.remove_batch(id) else { return };
+    pub fn handle_result(
+        &mut self,
+        now: RunningTime,
+        id: BatchId,
+        result: BatchResult,
+        actions: &mut Vec<Action>,
+    ) {
+        let Some(batch) = self.remove_batch(now, id) else { return };
         let mut offset = 0;
         for (requester, result_count) in batch.requesters {
             actions.push(make_answer(requester, &result, offset..offset + result_count));
@@ -230,8 +256,7 @@ impl Batcher {
         counters: &mut Counters,
     ) {
         for queue in &mut self.queues {
-            while queue.batches.front().is_some_and(|batch| now >= batch.created_at + queue.timeout)
-            {
+            while queue.is_front_expired(now) {
                 for (requester, _) in queue.remove_batch(0).requesters {
                     counters.add(Counter::RequestsExpired, 1);
                     let Requester::Local(token) = requester else { continue };
@@ -246,11 +271,14 @@ impl Batcher {
         }
     }
 
-    fn remove_batch(&mut self, id: BatchId) -> Option<Batch> {
+    fn remove_batch(&mut self, now: RunningTime, id: BatchId) -> Option<Batch> {
         self.queues.iter_mut().find_map(|queue| {
-            let mut in_window = queue.batches.iter().take(MAX_BATCHES_IN_FLIGHT);
-            let index = in_window.position(|batch| batch.id == id)?;
-            Some(queue.remove_batch(index))
+            let index = queue.list_window().position(|batch| batch.id == id)?;
+            let batch = queue.remove_batch(index);
+            if let BatchRequest::Regions(_) = batch.request {
+                queue.progressed_at = now;
+            }
+            Some(batch)
         })
     }
 }

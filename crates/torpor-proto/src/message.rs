@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::check::CheckMessage;
-use crate::placement::{CollectionPoint, FromPlacement, ToPlacement};
+use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
 use crate::raft::{LogPosition, RaftMessage};
 use crate::request::{Reply, Request};
 use crate::span_points::SpanPoints;
@@ -170,6 +170,15 @@ pub struct DataChunk {
 pub enum Lane {
     Interactive,
     Bulk,
+}
+
+impl ToPlacement {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Regions { reports, .. } if is_statistics_batch(reports) => Lane::Bulk,
+            _ => Lane::Interactive,
+        }
+    }
 }
 
 impl RegionBody {

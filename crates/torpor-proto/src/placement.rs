@@ -35,6 +35,19 @@ pub struct RegionReport {
     pub statistics: Option<RegionStatistics>,
 }
 
+impl RegionReport {
+    /// Returns whether no route, replica or split waits for this report. Its descriptor also has a
+    /// report without statistics.
+    pub fn is_statistics_only(&self) -> bool {
+        self.statistics.as_ref().is_some_and(|statistics| statistics.split_key.is_none())
+    }
+}
+
+/// Returns whether a batch of `reports` may wait behind all other traffic to the placement service.
+pub fn is_statistics_batch(reports: &[RegionReport]) -> bool {
+    reports.iter().all(RegionReport::is_statistics_only)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionStatistics {
     /// An estimate, which counts overwritten versions until the next measurement.

@@ -127,6 +127,7 @@ impl SimulatedNetwork {
         }
         let lane = match packet.get_message() {
             Some(NodeMessage::Region(message)) => message.get_lane(),
+            Some(NodeMessage::ToPlacement(message)) => message.get_lane(),
             _ => Lane::Interactive,
         };
         let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane as usize];

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 use torpor_proto::LogIndex;
-use torpor_proto::placement::RegionReport;
+use torpor_proto::placement::{RegionReport, is_statistics_batch};
 use torpor_raft::RaftGroup;
 
 use super::{Answer, JobQueue, Origin};
@@ -26,11 +26,15 @@ struct ReportBatch {
     is_removed: Vec<bool>,
 }
 
-/// A round takes reports from the front of the queue and has at most one entry in flight. So the
+/// A round takes reports from the front of one queue and has at most one entry in flight. So the
 /// second and third report of a descriptor find it in their round or in the table.
 #[derive(Default)]
 pub(super) struct ReportPipeline {
-    queue: JobQueue<ReportBatch>,
+    /// Descriptor reports, and statistics reports. Rounds alternate between them, so a backlog of
+    /// one kind delays the other by one round.
+    queues: [JobQueue<ReportBatch>; 2],
+    /// The queue of the latest round.
+    queue_index: usize,
     /// For each report of the running round, whether it shows a split that the table lacked.
     round: Vec<bool>,
     round_index: LogIndex,
@@ -38,11 +42,12 @@ pub(super) struct ReportPipeline {
 
 impl ReportPipeline {
     pub fn add_batch(&mut self, origin: Origin, reports: Vec<RegionReport>) {
-        self.queue.push_job(origin, ReportBatch { reports, is_removed: Vec::new() });
+        let queue = &mut self.queues[usize::from(is_statistics_batch(&reports))];
+        queue.push_job(origin, ReportBatch { reports, is_removed: Vec::new() });
     }
 
     pub fn can_run(&self, applied_index: LogIndex) -> bool {
-        !self.queue.0.is_empty() && applied_index >= self.round_index
+        self.queues.iter().any(|queue| !queue.0.is_empty()) && applied_index >= self.round_index
     }
 
     pub fn run_round(
@@ -56,10 +61,14 @@ impl ReportPipeline {
             return;
         }
         let Ok(table) = context.directory.get_created_regions() else {
-            return self.queue.0.clear();
+            return self.queues.iter_mut().for_each(|queue| queue.0.clear());
         };
         if self.round.is_empty() {
+            if !self.queues[1 - self.queue_index].0.is_empty() {
+                self.queue_index = 1 - self.queue_index;
+            }
             let updates = self.start_round(context.directory);
+            scheduler.add_size_updates(updates.iter().filter(|it| it.size_bytes.is_some()).count());
             context.counters.add(Counter::RegionReports, self.round.len() as u64);
             context.counters.add(Counter::RegionUpdates, updates.len() as u64);
             if !updates.is_empty() {
@@ -68,8 +77,9 @@ impl ReportPipeline {
                 return;
             }
         }
+        let queue = &mut self.queues[self.queue_index].0;
         let mut split_flags = self.round.drain(..);
-        while let Some((origin, batch)) = self.queue.0.front_mut() {
+        while let Some((origin, batch)) = queue.front_mut() {
             for (report, is_split) in
                 batch.reports[batch.is_removed.len()..].iter().zip(&mut split_flags)
             {
@@ -81,7 +91,7 @@ impl ReportPipeline {
             }
             let is_removed = std::mem::take(&mut batch.is_removed);
             answers.push((*origin, BatchResult::Regions { is_removed }));
-            self.queue.0.pop_front();
+            queue.pop_front();
         }
     }
 
@@ -89,7 +99,8 @@ impl ReportPipeline {
         let table = &directory.regions;
         let (mut updates, mut descriptors) = (Vec::new(), FxHashSet::default());
         let (mut cost, mut byte_count) = (0, 0);
-        for report in self.queue.0.iter().flat_map(|(_, it)| &it.reports[it.is_removed.len()..]) {
+        let queue = &self.queues[self.queue_index].0;
+        for report in queue.iter().flat_map(|(_, it)| &it.reports[it.is_removed.len()..]) {
             if cost >= ROUND_BUDGET || byte_count >= MAX_ROUND_BYTES {
                 break;
             }

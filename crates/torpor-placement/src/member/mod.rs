@@ -213,7 +213,7 @@ impl Member {
         leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
         for (origin, result) in leadership.take_confirmed_answers() {
             if origin.member == self.config.id {
-                self.batcher.handle_result(origin.id, result, &mut self.actions);
+                self.batcher.handle_result(now, origin.id, result, &mut self.actions);
             } else {
                 self.outbox.push((origin.member, Body::BatchResult { id: origin.id, result }));
             }

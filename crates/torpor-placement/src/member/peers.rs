@@ -57,7 +57,7 @@ impl Member {
             }
             (Body::Resignation { leader, term }, None) => self.handle_resignation(leader, term),
             (Body::BatchResult { id, result }, _) => {
-                self.batcher.handle_result(id, result, &mut self.actions);
+                self.batcher.handle_result(now, id, result, &mut self.actions);
             }
             (Body::SnapshotChunk(chunk), _) => {
                 if self.accept_leader(from, chunk.transfer.term) {

@@ -76,6 +76,11 @@ impl ZoneMean {
         1.0 / self.scales[0]
     }
 
+    /// Returns a mean from which no store deviates in bytes.
+    fn ignore_bytes(self) -> Self {
+        Self { scales: [self.scales[0], f64::INFINITY], ..self }
+    }
+
     /// Returns the dimension in which `store` deviates most, and that deviation.
     fn get_worst_deviation(self, store: &StoreView) -> (usize, f64) {
         let [count, bytes] = self.get_deviations(store);
@@ -135,8 +140,10 @@ impl Pass<'_, '_> {
     }
 
     pub fn plan_replica_balance(&mut self) {
-        let means: Vec<_> =
-            (0..self.view.zones.len()).map(|zone| self.get_zone_mean(zone)).collect();
+        let means: Vec<_> = (0..self.view.zones.len())
+            .map(|zone| self.get_zone_mean(zone))
+            .map(|mean| if self.scheduler.are_sizes_arriving { mean.ignore_bytes() } else { mean })
+            .collect();
         let get_deviation = |pass: &Self, store: NodeId| {
             let store = pass.view.get_store(store);
             let is_in_service = store.condition.is_in_service();

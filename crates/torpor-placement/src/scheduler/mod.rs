@@ -14,6 +14,7 @@ mod merges;
 mod node_requests;
 mod operations;
 mod pass;
+mod pass_timer;
 mod region_requests;
 mod view;
 
@@ -34,6 +35,7 @@ use self::hot_regions::HotRegions;
 use self::merges::Merges;
 use self::operations::Operations;
 use self::pass::Pass;
+use self::pass_timer::PassTimer;
 use self::view::View;
 use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
@@ -49,6 +51,8 @@ const PASS_INTERVAL: Duration = Duration::from_millis(50);
 const CONTINUATION_INTERVAL: Duration = Duration::from_millis(5);
 /// When to try again what could not be started, or has been dropped.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// With this many size updates in a `RETRY_INTERVAL`, the stores' byte totals are out of date.
+const MIN_SIZE_BURST_LENGTH: usize = 1000;
 const REGION_ID_BLOCK: u64 = 1024;
 
 /// What the scheduler reads during one flush.
@@ -90,14 +94,22 @@ pub(crate) struct Scheduler {
     is_pass_needed: bool,
     /// The last pass left something undone that no event may bring up again.
     is_retry_needed: bool,
+    /// The size updates since the last retry.
+    size_update_count: usize,
+    /// The previous `RETRY_INTERVAL` had a burst of size updates, so balancing ignores bytes.
+    are_sizes_arriving: bool,
     next_tick_at: RunningTime,
-    next_pass_at: RunningTime,
+    pass_timer: PassTimer,
     next_retry_at: RunningTime,
 }
 
 impl Scheduler {
     pub fn get_deadline(&self) -> RunningTime {
-        if self.is_pass_needed { self.next_pass_at } else { RunningTime::MAX }
+        self.pass_timer.get_deadline(self.is_pass_needed)
+    }
+
+    pub fn add_size_updates(&mut self, update_count: usize) {
+        self.size_update_count += update_count;
     }
 
     pub fn take_commands(&mut self) -> BTreeMap<NodeId, Vec<RegionCommand>> {
@@ -159,11 +171,12 @@ impl Scheduler {
             self.next_tick_at = now + TICK_INTERVAL;
             self.run_tick(context);
         }
-        if self.is_pass_needed && now >= self.next_pass_at {
+        self.pass_timer.measure_pass(now);
+        if self.is_pass_needed && self.pass_timer.is_due(now) {
             let is_complete = Pass::new(self, context).run_planners();
             self.is_pass_needed = !is_complete;
-            self.next_pass_at =
-                now + if is_complete { PASS_INTERVAL } else { CONTINUATION_INTERVAL };
+            let interval = if is_complete { PASS_INTERVAL } else { CONTINUATION_INTERVAL };
+            self.pass_timer.record_pass(now, interval);
         }
     }
 
@@ -211,6 +224,9 @@ impl Scheduler {
             self.cooldowns.retain(|_, end| now < *end);
             self.hot_regions.remove_expired(now);
             self.stalled_stores.clear();
+            self.is_pass_needed |= self.are_sizes_arriving;
+            self.are_sizes_arriving =
+                mem::take(&mut self.size_update_count) >= MIN_SIZE_BURST_LENGTH;
             self.is_pass_needed |= mem::take(&mut self.is_retry_needed);
             for region in context.directory.regions.list_moving_regions() {
                 self.operations.adopt_move(&region, &self.conditions, context);

@@ -11,5 +11,6 @@ mod mock_stores;
 mod operating;
 mod random_faults;
 mod replacement;
+mod report_flood;
 mod reshaping;
 mod timestamps;

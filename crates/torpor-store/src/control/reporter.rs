@@ -14,32 +14,100 @@ use super::placement_client::PlacementClient;
 use crate::StoreConfig;
 use crate::internal::{ReportAnswer, WorkerEvent};
 
+/// For each queue.
 const MAX_REPORTS_IN_FLIGHT: usize = 512;
-/// More than one, so that a split's child does not wait for the answer to its parent's report.
-const MAX_BATCHES_IN_FLIGHT: usize = 4;
-const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+
+/// Clients, feeds and splits wait for these reports, so their retries do not back off. Several batches
+/// are in flight, so that a split's child does not wait for the answer to its parent's report.
+const DESCRIPTOR_POLICY: SendPolicy = SendPolicy {
+    max_batch_count: 4,
+    min_retry_interval: Duration::from_millis(300),
+    max_retry_interval: Duration::from_millis(300),
+};
+/// After a bulk load every region of every store reports its size, and a batch waits for seconds.
+const STATISTICS_POLICY: SendPolicy = SendPolicy {
+    max_batch_count: 1,
+    min_retry_interval: Duration::from_secs(1),
+    max_retry_interval: Duration::from_secs(8),
+};
+
+struct SendPolicy {
+    max_batch_count: usize,
+    /// The retry interval of a batch doubles from the first of these to the second.
+    min_retry_interval: Duration,
+    max_retry_interval: Duration,
+}
 
 struct Batch {
     id: BatchId,
     reports: Vec<RegionReport>,
     retry_at: MonotonicTime,
+    retry_interval: Duration,
 }
 
 #[derive(Default)]
-pub(super) struct Reporter {
+struct ReportQueue {
     /// The newest report of each region, so there are no more than replicas.
-    queue: BTreeMap<RegionId, RegionReport>,
+    reports: BTreeMap<RegionId, RegionReport>,
     batches: Vec<Batch>,
 }
 
-impl Reporter {
-    pub fn add_report(&mut self, mut report: RegionReport) {
-        if let Some(older) = self.queue.remove(&report.descriptor.id)
+impl ReportQueue {
+    fn add_report(&mut self, mut report: RegionReport) {
+        if let Some(older) = self.reports.remove(&report.descriptor.id)
             && older.descriptor.epoch == report.descriptor.epoch
         {
             report.statistics = report.statistics.or(older.statistics);
         }
-        self.queue.insert(report.descriptor.id, report);
+        self.reports.insert(report.descriptor.id, report);
+    }
+
+    fn flush(
+        &mut self,
+        now: MonotonicTime,
+        policy: &SendPolicy,
+        placement: &mut PlacementClient,
+        output: &mut Output,
+    ) {
+        let capacity = MAX_REPORTS_IN_FLIGHT
+            - self.batches.iter().map(|batch| batch.reports.len()).sum::<usize>();
+        if self.batches.len() < policy.max_batch_count && capacity > 0 && !self.reports.is_empty() {
+            let reports = std::iter::from_fn(|| self.reports.pop_first()).take(capacity);
+            let reports = reports.map(|(_, report)| report).collect();
+            let (id, retry_interval) = (placement.take_batch_id(), policy.min_retry_interval);
+            self.batches.push(Batch { id, reports, retry_at: now, retry_interval });
+        }
+        for batch in self.batches.iter_mut().filter(|batch| now >= batch.retry_at) {
+            batch.retry_at = now + batch.retry_interval;
+            batch.retry_interval = (2 * batch.retry_interval).min(policy.max_retry_interval);
+            let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
+            output.send(placement.get_current_member(), NodeMessage::ToPlacement(message));
+        }
+    }
+
+    fn remove_batch(&mut self, id: BatchId) -> Option<Batch> {
+        self.batches.extract_if(.., |batch| batch.id == id).next()
+    }
+}
+
+/// No batch mixes the two kinds of reports, so the transport and the members can separate them too.
+#[derive(Default)]
+pub(super) struct Reporter {
+    /// Descriptors, and requests for a split.
+    descriptors: ReportQueue,
+    statistics: ReportQueue,
+}
+
+impl Reporter {
+    pub fn add_report(&mut self, report: RegionReport) {
+        if report.is_statistics_only() {
+            return self.statistics.add_report(report);
+        }
+        if report.statistics.is_some() {
+            // The queued size is older, and would arrive later.
+            self.statistics.reports.remove(&report.descriptor.id);
+        }
+        self.descriptors.add_report(report);
     }
 
     /// Rounds call this often enough that it needs no timer of its own.
@@ -49,18 +117,8 @@ impl Reporter {
         placement: &mut PlacementClient,
         output: &mut Output,
     ) {
-        let capacity = MAX_REPORTS_IN_FLIGHT
-            - self.batches.iter().map(|batch| batch.reports.len()).sum::<usize>();
-        if self.batches.len() < MAX_BATCHES_IN_FLIGHT && capacity > 0 && !self.queue.is_empty() {
-            let reports = std::iter::from_fn(|| self.queue.pop_first()).take(capacity);
-            let reports = reports.map(|(_, report)| report).collect();
-            self.batches.push(Batch { id: placement.take_batch_id(), reports, retry_at: now });
-        }
-        for batch in self.batches.iter_mut().filter(|batch| now >= batch.retry_at) {
-            batch.retry_at = now + RETRY_INTERVAL;
-            let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
-            output.send(placement.get_current_member(), NodeMessage::ToPlacement(message));
-        }
+        self.descriptors.flush(now, &DESCRIPTOR_POLICY, placement, output);
+        self.statistics.flush(now, &STATISTICS_POLICY, placement, output);
     }
 
     pub fn handle_answer(
@@ -70,8 +128,8 @@ impl Reporter {
         config: &StoreConfig,
         output: &mut Output,
     ) {
-        let Some(index) = self.batches.iter().position(|batch| batch.id == id) else { return };
-        let batch = self.batches.remove(index);
+        let batch = self.descriptors.remove_batch(id).or_else(|| self.statistics.remove_batch(id));
+        let Some(batch) = batch else { return };
         let mut answers = BTreeMap::<usize, Vec<_>>::new();
         for (report, is_removed) in batch.reports.into_iter().zip(is_removed) {
             let (region, epoch) = (report.descriptor.id, report.descriptor.epoch);
@@ -81,5 +139,68 @@ impl Reporter {
         for (worker_index, answers) in answers {
             output.send_to_worker(worker_index, WorkerEvent::ReportAnswers(answers));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::message::Lane;
+    use torpor_proto::placement::RegionStatistics;
+    use torpor_proto::region::RegionDescriptor;
+    use torpor_proto::{Epoch, Key, NodeId, ReplicaId};
+
+    use super::*;
+    use crate::io::ControlAction;
+
+    fn create_report(region: u64, statistics: Option<RegionStatistics>) -> RegionReport {
+        let descriptor = RegionDescriptor {
+            id: RegionId(region),
+            epoch: Epoch(1),
+            range: Default::default(),
+            voters: Default::default(),
+            replica_move: None,
+        };
+        RegionReport { descriptor, replica: ReplicaId(1), statistics }
+    }
+
+    fn create_statistics(split_key: Option<Key>) -> Option<RegionStatistics> {
+        Some(RegionStatistics { size_bytes: 1 << 20, write_rate: 0, split_key })
+    }
+
+    #[test]
+    fn unanswered_statistics_back_off_and_delay_no_descriptor_or_split() {
+        let config = StoreConfig {
+            store: NodeId(4),
+            incarnation: 1,
+            placement_members: vec![NodeId(1)],
+            worker_count: 1,
+            seed: 0,
+            tuning: Default::default(),
+        };
+        let (mut reporter, mut placement) = (Reporter::default(), PlacementClient::new(&config));
+        (0..5000).for_each(|id| reporter.add_report(create_report(id, create_statistics(None))));
+        let mut sent_batches = BTreeMap::<Lane, Vec<(u64, usize)>>::new();
+        for time_ms in (0..30_000).step_by(100) {
+            if time_ms == 29_000 {
+                reporter.add_report(create_report(4000, None));
+                reporter.add_report(create_report(4001, create_statistics(Some("key".into()))));
+            }
+            let mut output = Output::default();
+            reporter.flush(MonotonicTime(1000 * time_ms), &mut placement, &mut output);
+            for action in output.actions {
+                let ControlAction::Send { message: NodeMessage::ToPlacement(message), .. } = action
+                else {
+                    panic!("the reporter sends only to the placement service")
+                };
+                let ToPlacement::Regions { reports, .. } = &message else {
+                    panic!("unexpected message {message:?}")
+                };
+                sent_batches.entry(message.get_lane()).or_default().push((time_ms, reports.len()));
+            }
+        }
+        let expected_times_ms = [0, 1000, 3000, 7000, 15_000, 23_000];
+        assert_eq!(sent_batches[&Lane::Bulk], expected_times_ms.map(|time_ms| (time_ms, 512)));
+        let expected_times_ms = [29_000, 29_300, 29_600, 29_900];
+        assert_eq!(sent_batches[&Lane::Interactive], expected_times_ms.map(|time_ms| (time_ms, 2)));
     }
 }
