@@ -46,3 +46,39 @@ Failover takes at most 356 ms over 20 heartbeat phases, and 566 ms if the leader
   | It repeats the resignation on a timer, not in reply to late acknowledgements | 1.27 s | 1.22 s |
 
   The price is that no leader is stable if every round trip between members exceeds about 500 ms.
+
+## A flood of size reports
+
+**Problem.** On 300 two-core stores with 2,000,000 regions, a bulk load took every region past 64 KiB, and each reported
+its size. One leader examined 12.4 million reports for 316,000 updates. For 6 minutes stores had no timestamps 5,380 times,
+and one member resigned 11 times. It ended when balancing was switched off. The code shows three causes:
+
+- The stores' resends were the first suspect, but a member already ignored a copy of a batch that it held. The copies
+  reached the leader because the member's queue was first in, first out with a timeout of 1 s by age, and 100 stores
+  with 512 reports each are 3 s of work. A batch was forwarded just before it expired, the leader examined it, the member
+  discarded the answer, and the store sent it again. Each expiry also freed a slot, so the limit of 4 in flight did not hold.
+- The sizes that had arrived made some stores look larger, which started 41,000 moves.
+- The 5 ms between two passes counted from the start of the first, so passes of 5 ms or more ran back to back.
+
+**Changes.** Statistics have their own queue at stores, members and the leader, the bulk lane, and a backoff at stores. A report
+queue expires only without progress. Balancing ignores bytes during a burst of size updates. Passes are spaced by their duration.
+The work of a report round was already bounded at 512 reports, and is unchanged.
+
+Measured with the flood test at 300 stores and 153,600 sizes, in simulated time with 10 ms syncs, one deterministic run each:
+
+| At members and the leader | All answered after | Reports examined | Most examined during one timestamp request | Longest wait of a descriptor |
+| --- | --- | --- | --- | --- |
+| Neither change | 42.8 s | 205,323 | 4,096 | 5 s, where the test stops waiting |
+| Only expiry without progress | 14.3 s | 153,603 | 128 | the same |
+| Only separate queues | 15.6 s | 157,236 | 512 | 31.5 ms |
+| Both | 15.3 s | 153,651 | 128 | 31.5 ms |
+
+The test's stores resend nothing while it waits for a descriptor, so the first row understates the duplicates.
+When one of 12 stores' sizes arrive first, balancing ordered 113 needless moves, and now orders none.
+
+**Rejected without a run.** A backoff between members: one batch is in flight, and the leader drops a copy of it. A backoff for
+descriptors: feeds wait for them. A smaller pass budget: building the view is not counted in it, and the right value depends on the machine.
+
+**Not measured.** The flood was not repeated on real processes, so the effect on timestamp latency, the gain of the bulk lane and of
+the stores' backoff, and the scheduler's real share of time are unknown. Unit tests check the two schedules. One pass still
+holds the member's mutex for its whole duration. Write rates share the statistics queue, so they are late during a flood.
