@@ -76,6 +76,10 @@ Measured with the flood test at 300 stores and 153,600 sizes, in simulated time 
 The test's stores resend nothing while it waits for a descriptor, so the first row understates the duplicates.
 When one of 12 stores' sizes arrive first, balancing ordered 113 needless moves, and now orders none.
 
+Six real stores with 5,000 regions and a preload of 600 MB are too few for a backlog: the leader examined 1,994 reports for 1,994
+updates, and none expired. The read p99 was 1,065, 33, 7 and 23 ms with the changes (the first during a compilation), and 10, 66 and 37 ms with a slightly
+older build, on a shared machine with load averages of 60 to 98. That shows only that sizes arrive over the bulk lane.
+
 **Rejected without a run.** A backoff between members: one batch is in flight, and the leader drops a copy of it. A backoff for
 descriptors: feeds wait for them. A smaller pass budget: building the view is not counted in it, and the right value depends on the machine.
 
