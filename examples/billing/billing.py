@@ -50,6 +50,10 @@ CREATE TABLE IF NOT EXISTS checkpoints (
     checkpoint TEXT,
     PRIMARY KEY (feed, shard)
 );
+CREATE TABLE IF NOT EXISTS rebuilds (
+    feed TEXT PRIMARY KEY,
+    snapshot_ts INTEGER NOT NULL
+);
 """
 
 
@@ -57,11 +61,29 @@ class BillingError(Exception):
     """Continuing would give wrong totals."""
 
 
+class StalePositionError(Exception):
+    """The totals have been rebuilt, so the open feed no longer continues them."""
+
+
 @dataclass(frozen=True)
 class FeedShard:
     name: str
     index: int
     count: int
+
+
+@dataclass(frozen=True)
+class Options:
+    until_ts: int
+    accepted_gaps: Sequence[int]
+
+
+@dataclass(frozen=True)
+class Position:
+    """A shard resumes at `checkpoint`, or else at the snapshot of the latest rebuild."""
+
+    checkpoint: str | None
+    snapshot_ts: int | None
 
 
 @dataclass
@@ -95,6 +117,7 @@ class Ledger:
 
     def __init__(self, database_path: str, shard: FeedShard) -> None:
         """Takes over the shard, so that an earlier process can no longer write its changes."""
+        self._shard_count = shard.count
         self._row = {"feed": shard.name, "shard": shard.index, "owner": uuid.uuid4().hex}
         self._connection = sqlite3.connect(database_path, timeout=60, isolation_level="IMMEDIATE")
         # An acknowledgement lets Torpor collect history, so the commit before it must be durable.
@@ -107,41 +130,89 @@ class Ledger:
                 self._row,
             )
 
-    def read_checkpoint(self) -> str | None:
+    def read_position(self) -> Position:
         rows = self._connection.execute(
-            "SELECT checkpoint FROM checkpoints "
+            "SELECT checkpoint, snapshot_ts FROM checkpoints LEFT JOIN rebuilds USING (feed) "
             "WHERE feed = :feed AND shard = :shard AND owner = :owner",
             self._row,
         ).fetchall()
         if not rows:
             raise BillingError("fenced: a later process owns this shard in the database")
-        checkpoint: str | None = rows[0][0]
-        return checkpoint
+        return Position(*rows[0])
 
-    def commit_batch(self, batch: Batch, checkpoint: str) -> None:
+    def commit_batch(self, start: Position, batch: Batch, checkpoint: str) -> None:
         with self._connection:
             self._connection.execute(
                 "UPDATE checkpoints SET checkpoint = :checkpoint "
                 "WHERE feed = :feed AND shard = :shard AND owner = :owner",
                 {**self._row, "checkpoint": checkpoint},
             )
-            self.read_checkpoint()
-            self._connection.executemany(
-                "INSERT INTO totals VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET "
-                "cents = cents + excluded.cents, event_count = event_count + excluded.event_count",
-                [(name, batch.cents[name], count) for name, count in batch.event_counts.items()],
+            self._add_totals(start, batch)
+
+    def replace_totals(self, start: Position, snapshot: Batch, snapshot_ts: int) -> None:
+        """Moves every shard to `snapshot_ts`, since each total has changes from all of them."""
+        with self._connection:
+            shard_count = self._connection.execute(
+                "UPDATE checkpoints SET checkpoint = NULL WHERE feed = :feed", self._row
+            ).rowcount
+            if shard_count != self._shard_count:
+                raise BillingError(
+                    f"--accept-gap needs all {self._shard_count} shards in one database, but "
+                    f"{shard_count} have used this one"
+                )
+            self._connection.execute("DELETE FROM totals")
+            self._add_totals(start, snapshot)
+            self._connection.execute(
+                "REPLACE INTO rebuilds VALUES (?, ?)", (self._row["feed"], snapshot_ts)
             )
+
+    def _add_totals(self, start: Position, batch: Batch) -> None:
+        """Runs in a write transaction, so the owner and the snapshot cannot change meanwhile."""
+        if self.read_position().snapshot_ts != start.snapshot_ts:
+            raise StalePositionError
+        self._connection.executemany(
+            "INSERT INTO totals VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET "
+            "cents = cents + excluded.cents, event_count = event_count + excluded.event_count",
+            [(name, batch.cents[name], count) for name, count in batch.event_counts.items()],
+        )
+
+
+def scan_charges(stub: torpor_pb2_grpc.TorporStub, snapshot_ts: int) -> Batch:
+    options = torpor_pb2.ReadOptions(at_ts=snapshot_ts)
+    request = torpor_pb2.ScanRequest(prefix=CHARGE_PREFIX, options=options)
+    snapshot = Batch()
+    while True:
+        page = stub.Scan(request, timeout=CALL_TIMEOUT_S)
+        for row in page.rows:
+            snapshot.add_change(row.key, None, row.value)
+        if not page.next_page_token:
+            return snapshot
+        request.page_token = page.next_page_token
+
+
+def describe_gap(gap: torpor_pb2.Gap) -> str:
+    spans = "".join(
+        f"\n  [{span.range.start!r}, {span.range.end!r}) after {span.from_ts}" for span in gap.spans
+    )
+    return (
+        f"a disaster recovery may have lost commits between {gap.from_ts} and {gap.to_ts} in these "
+        f"spans:{spans}\nThe totals may include lost charges. Run again with --accept-gap "
+        f"{gap.to_ts} to rebuild them from the charges that survive."
+    )
 
 
 def open_feed(
-    stub: torpor_pb2_grpc.TorporStub, shard: FeedShard, checkpoint: str | None, until_ts: int
+    stub: torpor_pb2_grpc.TorporStub, shard: FeedShard, start: Position, until_ts: int
 ) -> Iterable[torpor_pb2.FeedResponse]:
     request = torpor_pb2.FeedRequest(
         name=shard.name, shard=shard.index, old_values=True, until_ts=until_ts
     )
-    if checkpoint is not None:
+    if start.checkpoint is not None:
         # The database's checkpoint is ahead of the cluster's after a crash between the two writes.
-        request.from_checkpoint = checkpoint
+        request.from_checkpoint = start.checkpoint
+        return stub.Feed(request)
+    if start.snapshot_ts is not None:
+        request.from_ts = start.snapshot_ts
         return stub.Feed(request)
     definition = torpor_pb2.CreateFeedRequest(
         name=shard.name,
@@ -159,11 +230,12 @@ def open_feed(
 
 
 def consume_feed(
-    stub: torpor_pb2_grpc.TorporStub, ledger: Ledger, shard: FeedShard, until_ts: int
+    stub: torpor_pb2_grpc.TorporStub, ledger: Ledger, shard: FeedShard, options: Options
 ) -> None:
     """An error discards the events after the last checkpoint, and the next call gets them again."""
     batch = Batch()
-    for response in open_feed(stub, shard, ledger.read_checkpoint(), until_ts):
+    start = ledger.read_position()
+    for response in open_feed(stub, shard, start, options.until_ts):
         for event in response.events:
             match event.WhichOneof("event"):
                 case "row":
@@ -172,24 +244,36 @@ def consume_feed(
                     batch.add_txn(event.txn)
                 case "scan_progress":
                     # An acknowledgement during the scan would release no history.
-                    ledger.commit_batch(batch, event.scan_progress.checkpoint)
+                    ledger.commit_batch(start, batch, event.scan_progress.checkpoint)
                     batch = Batch()
                 case "resolved":
-                    ledger.commit_batch(batch, event.resolved.checkpoint)
+                    ledger.commit_batch(start, batch, event.resolved.checkpoint)
                     batch = Batch()
                     acknowledgement = torpor_pb2.AcknowledgeFeedRequest(
                         name=shard.name, checkpoint=event.resolved.checkpoint
                     )
                     stub.AcknowledgeFeed(acknowledgement, timeout=CALL_TIMEOUT_S)
+                case "gap":
+                    gap_ts = event.gap.to_ts
+                    if gap_ts not in options.accepted_gaps:
+                        raise BillingError(describe_gap(event.gap))
+                    # The feed's own rescan covers only the spans, whose share of a total is not
+                    # stored. A feed that starts at `to_ts` is past the gap.
+                    ledger.replace_totals(start, scan_charges(stub, gap_ts), gap_ts)
+                    raise StalePositionError
                 case kind:
                     raise BillingError(f"the feed has an event of the unexpected kind {kind}")
 
 
-def run_consumer(endpoints: Sequence[str], ledger: Ledger, shard: FeedShard, until_ts: int) -> None:
+def run_consumer(
+    endpoints: Sequence[str], ledger: Ledger, shard: FeedShard, options: Options
+) -> None:
     for endpoint in itertools.cycle(endpoints):
         try:
             with grpc.insecure_channel(endpoint, options=CHANNEL_OPTIONS) as channel:
-                return consume_feed(torpor_pb2_grpc.TorporStub(channel), ledger, shard, until_ts)
+                return consume_feed(torpor_pb2_grpc.TorporStub(channel), ledger, shard, options)
+        except StalePositionError:
+            logging.warning("the totals have been rebuilt, resuming after the gap")
         except grpc.RpcError as error:
             if error.code() in FINAL_STATUS_CODES:
                 raise BillingError(error.details()) from None
@@ -209,6 +293,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--shards", type=int, default=1, help="the feed's shard count")
     parser.add_argument("--shard", type=int, default=0, help="the shard of this process")
     parser.add_argument("--until", type=int, default=0, help="exit at this timestamp")
+    parser.add_argument(
+        "--accept-gap",
+        type=int,
+        action="append",
+        default=[],
+        metavar="TO_TS",
+        help="rebuild the totals at this gap of a disaster recovery; can be repeated",
+    )
     arguments = parser.parse_args()
     if not 0 <= arguments.shard < arguments.shards:
         parser.error(f"--shard is {arguments.shard}; expected 0 to {arguments.shards - 1}")
@@ -219,8 +311,9 @@ def main() -> None:
     arguments = parse_arguments()
     shard = FeedShard(arguments.feed, arguments.shard, arguments.shards)
     endpoints = [endpoint.strip() for endpoint in arguments.endpoints.split(",")]
+    options = Options(arguments.until, arguments.accept_gap)
     try:
-        run_consumer(endpoints, Ledger(arguments.database, shard), shard, arguments.until)
+        run_consumer(endpoints, Ledger(arguments.database, shard), shard, options)
     except (BillingError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

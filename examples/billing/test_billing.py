@@ -41,14 +41,26 @@ class Cluster:
         command = [BINARY, "cluster", *arguments, "--data-dir", self.directory / "cluster"]
         subprocess.run(command, check=True, timeout=TIMEOUT_S, stdout=subprocess.DEVNULL)
 
+    def recover_regions(self, lost_names):
+        """Returns the gap, once the stores count as lost and their successors take replicas."""
+        lost_ids = ",".join(str(self.node_ids[name]) for name in lost_names)
+        command = [BINARY, "recover", "--lost", lost_ids, "--yes", "--json"]
+        command += ["--endpoints", self.endpoints[-1], f"--timeout={TIMEOUT_S}s"]
+        deadline = time.monotonic() + TIMEOUT_S
+        while (result := subprocess.run(command, capture_output=True, check=False)).returncode:
+            assert time.monotonic() < deadline, result.stderr
+            time.sleep(0.5)
+        return json.loads(result.stdout.splitlines()[-1])
+
     def start_nodes(self):
         split_keys_path = self.directory / "split-keys"
         split_keys_path.write_text("charge/03\ncharge/06\ncharge/09\n")
         options = ["--base-port=0", "--memory=64MB", "--workers=2"]
         self.run_command("up", "--detach", "--split-keys", split_keys_path, *options)
         nodes = json.loads((self.directory / "cluster/cluster.json").read_text())["nodes"]
+        self.node_ids = {node["name"]: node["id"] for node in nodes}
         self.endpoints = [node["address"] for node in nodes if node["role"] == "store"]
-        # No test kills the last store.
+        # The last store runs whenever a test uses the stub.
         self.stub = torpor_pb2_grpc.TorporStub(grpc.insecure_channel(self.endpoints[-1]))
 
     def start_billing(self, shard, *options):
@@ -131,6 +143,12 @@ class Writer:
         return sorted((name, totals[name], count) for name, count in self.event_counts.items())
 
 
+def create_feed_request():
+    return torpor_pb2.CreateFeedRequest(
+        name="billing", prefixes=[b"charge/"], shard_count=SHARD_COUNT, initial_scan=True
+    )
+
+
 def get_customer(key):
     return key.split(b"/")[1]
 
@@ -153,10 +171,7 @@ def test_totals_are_exact_after_kills_at_random_moments(cluster):
     for _ in range(200):
         writer.commit_txn()
     writer.count_existing_rows()
-    definition = torpor_pb2.CreateFeedRequest(
-        name="billing", prefixes=[b"charge/"], shard_count=SHARD_COUNT, initial_scan=True
-    )
-    cluster.stub.CreateFeed(definition, timeout=TIMEOUT_S)
+    cluster.stub.CreateFeed(create_feed_request(), timeout=TIMEOUT_S)
 
     stop_event = threading.Event()
     with ThreadPoolExecutor() as pool:
@@ -201,3 +216,51 @@ def test_second_process_fences_the_first_and_a_lost_database_is_refused(cluster)
     third = cluster.start_billing(0)
     assert third.wait(TIMEOUT_S) == 1
     assert "the database has no checkpoint" in third.stderr.read()
+
+
+def consume_until(cluster, end_ts, *options):
+    """Runs all shards concurrently."""
+    options = (f"--until={end_ts}", *options)
+    for process in [cluster.start_billing(shard, *options) for shard in range(SHARD_COUNT)]:
+        assert process.wait(TIMEOUT_S) == 0, process.stderr.read()
+
+
+def test_gap_stops_the_program_and_accepting_it_makes_the_totals_exact(cluster):
+    writer = Writer(cluster.stub, random.Random(0))
+    for _ in range(50):
+        writer.commit_txn()
+    # A read at the surviving store waits until it has applied the commits.
+    survivor_id = cluster.node_ids["store-3"]
+    scan = torpor_pb2.ScanRequest(options=torpor_pb2.ReadOptions(store_id=survivor_id))
+    cluster.stub.Scan(scan, timeout=TIMEOUT_S)
+    cluster.run_command("stop", "store-3")
+    with grpc.insecure_channel(cluster.endpoints[0]) as channel:
+        stub = torpor_pb2_grpc.TorporStub(channel)
+        stub.Put(torpor_pb2.PutRequest(key=b"charge/lost/1", value=b"7"), timeout=TIMEOUT_S)
+        stub.CreateFeed(create_feed_request(), timeout=TIMEOUT_S)
+        end_ts = stub.MultiGet(torpor_pb2.MultiGetRequest(keys=[b"a"]), timeout=TIMEOUT_S).read_ts
+    consume_until(cluster, end_ts)
+    assert (b"lost", 7) in cluster.run_query("SELECT customer, cents FROM totals")
+
+    lost_names = ["store-1", "store-2"]
+    for name in lost_names:
+        cluster.run_command("kill", name)
+    cluster.run_command("start", "store-3")
+    for zone in ["zone-a", "zone-b"]:
+        cluster.run_command("add-store", "--zone", zone)
+    gap_ts = cluster.recover_regions(lost_names)["to_ts"]
+    writer.count_existing_rows()
+    for _ in range(50):
+        writer.commit_txn()
+
+    process = cluster.start_billing(0)
+    assert process.wait(TIMEOUT_S) == 1
+    message = process.stderr.read()
+    assert f"--accept-gap {gap_ts}" in message
+    assert "[b'charge/03', b'charge/06')" in message
+    consume_until(cluster, writer.last_commit_ts, f"--accept-gap={gap_ts}")
+    for _ in range(10):
+        writer.commit_txn()
+    consume_until(cluster, writer.last_commit_ts)
+    totals = cluster.run_query("SELECT customer, cents, event_count FROM totals ORDER BY customer")
+    assert totals == writer.get_expected_totals()

@@ -27,8 +27,8 @@ mod snapshot;
 mod writer;
 
 pub use backup::{
-    BackupKind, BackupOptions, BackupSummary, RestoreOptions, RestoreSummary, create_backup,
-    restore_backup, verify_backup,
+    BackupGap, BackupKind, BackupOptions, BackupSummary, RestoreOptions, RestoreSummary,
+    create_backup, restore_backup, verify_backup,
 };
 pub use export::{ExportOptions, ExportSummary, export_rows};
 pub use format::{CsvOptions, Format, InputOptions};

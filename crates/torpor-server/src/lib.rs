@@ -41,7 +41,7 @@ mod store;
 mod topology;
 mod transport;
 
-pub use bootstrap::disaster::{PlacementRecovery, PlacementRecoveryOptions};
+pub use bootstrap::disaster::{MajorityLoss, PlacementRecovery, PlacementRecoveryOptions};
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use placement::run_placement;

@@ -103,6 +103,9 @@ pub fn append_row(output: &mut Vec<u8>, row: &v1::Row, read_ts: Option<Timestamp
 
 pub fn describe_range(range: Option<v1::KeyRange>) -> String {
     let range = range.unwrap_or_default();
+    if range.end.strip_suffix(b"\0") == Some(&range.start[..]) {
+        return format!("key \"{}\"", escape_bytes(&range.start));
+    }
     let [start, end] = [range.start, range.end].map(|bound| match &bound[..] {
         [] => "unbounded".into(),
         key => format!("\"{}\"", escape_bytes(key)),
@@ -161,7 +164,17 @@ pub fn format_table<const N: usize>(
 
 #[cfg(test)]
 mod tests {
+    use torpor_client::KeyRange;
+
     use super::*;
+
+    #[test]
+    fn range_of_one_key_is_described_as_that_key() {
+        let describe_keys = |range: KeyRange| describe_range(Some(range.into()));
+        assert_eq!(describe_keys(KeyRange::from_key(b"k")), r#"key "k""#);
+        assert_eq!(describe_keys(KeyRange::from_prefix(b"k")), r#"["k", "l")"#);
+        assert_eq!(describe_keys(KeyRange::default()), "[unbounded, unbounded)");
+    }
 
     #[test]
     fn text_output_escapes_separators_and_terminal_controls() {

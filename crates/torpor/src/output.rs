@@ -47,6 +47,9 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let report = match error.downcast_ref::<torpor_proto::Error>().map(|cause| cause.get_code()) {
+        Some(code) if error.is::<torpor_bulk::BackupGap>() => {
+            format!("error [{code}]: {error:#}\nhint: run a full backup into a new directory")
+        }
         Some(code) => format!("error [{code}]: {error:#}\nhint: {}", get_remedy(code)),
         None => format!("error: {error:#}"),
     };
@@ -70,7 +73,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::PermissionDenied => {
             "pass --tls-dir with credentials from this cluster's authority that allow the request; `torpor cert client` creates them"
         }
-        ErrorCode::Gap => "resume the feed with --accept-gap, or start a new backup directory",
+        ErrorCode::Gap => "resume the feed with --accept-gap",
         ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
         ErrorCode::Fenced => {
             "stop this consumer, and acknowledge only the checkpoints of the latest one"

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
+use std::fmt;
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
@@ -52,6 +53,16 @@ pub struct BackupSummary {
     pub file_bytes: u64,
 }
 
+/// The context of an [`Error::Gap`] from [`create_backup`]. No repetition can pass that gap.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupGap;
+
+impl fmt::Display for BackupGap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("this directory can take no further incremental backup")
+    }
+}
+
 /// Backs the cluster up to `directory`.
 ///
 /// A new or empty directory gets a full backup. An interrupted backup is completed, at its original
@@ -90,6 +101,11 @@ pub async fn create_backup(
             "the history that this backup needs has been collected; back up to a new directory, \
              with --keep-history for the interval between backups",
         ),
+        // The feed's own message advises accepting the gap, which a backup cannot do.
+        Some(Error::Gap(_)) => anyhow::Error::new(Error::Gap(
+            "a disaster recovery may have lost commits since its last complete layer".into(),
+        ))
+        .context(BackupGap),
         _ => error.context("the backup was interrupted; run it again to resume"),
     })?;
     if options.keep_history.is_some() {

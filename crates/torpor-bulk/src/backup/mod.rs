@@ -8,7 +8,7 @@ mod create;
 mod manifest;
 mod restore;
 
-pub use self::create::{BackupKind, BackupOptions, BackupSummary, create_backup};
+pub use self::create::{BackupGap, BackupKind, BackupOptions, BackupSummary, create_backup};
 pub use self::restore::{RestoreOptions, RestoreSummary, restore_backup, verify_backup};
 
 /// Holds the progress of a restore, and exists only until that is complete. It is never restored.

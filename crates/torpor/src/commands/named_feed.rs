@@ -5,14 +5,15 @@ use std::time::Duration;
 use anyhow::Result;
 use torpor_api::v1;
 use torpor_client::{
-    Checkpoint, CreateFeedOptions, FeedDefinition, FeedStart, Key, KeyRange, NamedFeed, Timestamp,
+    Checkpoint, Client, CreateFeedOptions, Error, FeedDefinition, FeedStart, Key, KeyRange,
+    NamedFeed, Timestamp,
 };
 
 use super::feed::parse_start;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, describe_timestamp, escape_bytes, format_table};
 use crate::output::{print_json, print_line};
-use crate::parse::{create_bytes_parser, parse_retention, parse_timestamp};
+use crate::parse::{create_bytes_parser, parse_retention};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -45,9 +46,9 @@ pub struct CreateArgs {
     /// The number of parallel consumers; a transaction's partition key chooses its shard
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     shards: u32,
-    /// Start after this timestamp or RFC 3339 time [default: now]
-    #[arg(long, value_parser = parse_timestamp, value_name = "TS")]
-    from: Option<Timestamp>,
+    /// Start after this timestamp, RFC 3339 time or checkpoint [default: now]
+    #[arg(long, value_parser = parse_start, value_name = "TS")]
+    from: Option<FeedStart>,
     /// Begin with the rows that exist at the start
     #[arg(long)]
     initial_scan: bool,
@@ -124,9 +125,55 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
         retain: args.retain.unwrap_or_default(),
         max_hold: args.max_hold,
     };
-    let options =
-        CreateFeedOptions { definition, start_ts: args.from, allows_existing: args.if_not_exists };
-    print_feeds(vec![client.connect().await?.create_feed(&name, options).await?], &client)
+    let connection = client.connect().await?;
+    let start_ts = match args.from {
+        Some(FeedStart::After(start_ts)) => Some(start_ts),
+        Some(FeedStart::Checkpoint(checkpoint)) => Some(get_start_ts(&connection, &checkpoint)?),
+        _ => None,
+    };
+    let options = CreateFeedOptions { definition, start_ts, allows_existing: args.if_not_exists };
+    print_feeds(vec![connection.create_feed(&name, options).await?], &client)
+}
+
+/// Refuses a `checkpoint` that does not cover every change up to its timestamp, since a feed that
+/// starts there would skip the rest.
+fn get_start_ts(client: &Client, checkpoint: &Checkpoint) -> Result<Timestamp, Error> {
+    let shard = checkpoint.validate_for_cluster(client.get_topology().cluster)?.shard;
+    let start_ts = checkpoint.timestamp;
+    if let Some(shard) = shard.filter(|shard| shard.count > 1) {
+        return Err(Error::InvalidArgument(format!(
+            "the checkpoint, at {start_ts}, covers only shard {} of {}; create the feed with --from \
+             the lowest timestamp of all shards, and then run `torpor feed seek NAME --shard INDEX \
+             --to CHECKPOINT` for each",
+            shard.index, shard.count
+        )));
+    }
+    if checkpoint.scan_key.is_some() {
+        return Err(Error::InvalidArgument(format!(
+            "the checkpoint is from an unfinished initial scan; create the feed with --initial-scan \
+             --from {start_ts}, and then run `torpor feed seek NAME --to CHECKPOINT`"
+        )));
+    }
+    Ok(start_ts)
+}
+
+/// The cluster reports a checkpoint of another feed as `fenced`. A different shard count tells the
+/// two cases apart.
+async fn check_shard_count(
+    client: &Client,
+    name: &str,
+    checkpoint: &Checkpoint,
+) -> Result<(), Error> {
+    let feed = client.list_feeds().await?.into_iter().find(|feed| feed.name == name);
+    let (Some(feed), Some(consumer)) = (feed, checkpoint.consumer) else { return Ok(()) };
+    let (count, expected_count) = (consumer.shard.count, feed.definition.shard_count);
+    if count != expected_count {
+        return Err(Error::InvalidArgument(format!(
+            "the checkpoint is from another feed: its shard count is {count}, but that of feed \
+             {name:?} is {expected_count}"
+        )));
+    }
+    Ok(())
 }
 
 async fn acknowledge_feed(AckArgs { name, checkpoint, shard, client }: AckArgs) -> Result<()> {
@@ -135,9 +182,14 @@ async fn acknowledge_feed(AckArgs { name, checkpoint, shard, client }: AckArgs) 
     if let Some((index, expected)) = index.zip(shard).filter(|(index, expected)| index != expected)
     {
         let message = format!("the checkpoint is from shard {index}, but --shard is {expected}");
-        return Err(torpor_client::Error::InvalidArgument(message).into());
+        return Err(Error::InvalidArgument(message).into());
     }
-    client.connect().await?.acknowledge_feed(&name, &checkpoint).await?;
+    let connection = client.connect().await?;
+    let result = connection.acknowledge_feed(&name, &checkpoint).await;
+    if let Err(Error::Fenced(_)) = result {
+        check_shard_count(&connection, &name, &checkpoint).await?;
+    }
+    result?;
     let (index, ts) = (index.unwrap_or_default(), checkpoint.timestamp.0);
     if client.json {
         let object = JsonObject::default().add("name", name).add("shard", index);
@@ -213,6 +265,11 @@ fn format_shard(shard: &v1::FeedShard) -> JsonObject {
         .add_timestamp("failed_ts", shard.failed_ts)
 }
 
+/// The stores measure the history of all keys, which is then more than `feed` holds.
+fn has_key_filter(feed: &v1::NamedFeed) -> bool {
+    feed.ranges.iter().any(|range| *range != v1::KeyRange::default())
+}
+
 fn format_status(response: v1::GetFeedStatusResponse) -> JsonObject {
     let feed = response.feed.unwrap_or_default();
     let shards = feed.shards.iter().zip(response.shards).map(|(shard, status)| {
@@ -220,7 +277,8 @@ fn format_status(response: v1::GetFeedStatusResponse) -> JsonObject {
             .add_timestamp("resolved_ts", status.resolved_ts)
             .add_timestamp("sent_ts", status.sent_ts)
             .add_timestamp("reported_ts", status.reported_ts)
-            .add("retained_bytes", status.retained_bytes);
+            .add("retained_bytes", status.retained_bytes)
+            .add("retained_bytes_is_upper_bound", has_key_filter(&feed));
         let Some(span) = status.blocking_span else {
             return object.add("blocking_span", serde_json::Value::Null);
         };
@@ -242,6 +300,7 @@ fn print_status(response: v1::GetFeedStatusResponse) -> Result<()> {
         0 => "unknown".into(),
         _ => format!("{ts} ({})", describe_age(ts)),
     };
+    let size_qualifier = if has_key_filter(&feed) { "at most " } else { "" };
     let rows = feed.shards.iter().zip(response.shards).map(|(shard, status)| {
         let blocking_span = status.blocking_span.map_or("none".into(), |span| {
             let range = describe_range(&span.range.unwrap_or_default());
@@ -254,7 +313,7 @@ fn print_status(response: v1::GetFeedStatusResponse) -> Result<()> {
             describe(status.sent_ts),
             describe(shard.acknowledged_ts),
             if status.reported_ts == 0 { "none".into() } else { describe_age(status.reported_ts) },
-            indicatif::HumanBytes(status.retained_bytes).to_string(),
+            format!("{size_qualifier}{}", indicatif::HumanBytes(status.retained_bytes)),
             blocking_span,
         ]
     });
@@ -269,5 +328,11 @@ fn print_status(response: v1::GetFeedStatusResponse) -> Result<()> {
         "BLOCKING SPAN",
     ];
     print_line(format_args!("feed {} at {}", feed.name, describe_timestamp(current_ts)))?;
-    print_line(format_table(header, rows))
+    print_line(format_table(header, rows))?;
+    if has_key_filter(&feed) {
+        print_line(
+            "RETAINED is an upper bound: it counts the whole cluster's writes, not only those of the feed's keys.",
+        )?;
+    }
+    Ok(())
 }

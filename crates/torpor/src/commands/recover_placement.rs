@@ -4,7 +4,9 @@ use anyhow::Result;
 use torpor_proto::NodeId;
 use torpor_proto::named_feed::{NamedFeed, RECOVERY_FEED_NAME};
 use torpor_proto::placement::NodeInfo;
-use torpor_server::{InDoubtTxn, PlacementRecovery, PlacementRecoveryOptions, RebuildReport};
+use torpor_server::{
+    InDoubtTxn, MajorityLoss, PlacementRecovery, PlacementRecoveryOptions, RebuildReport,
+};
 
 use super::feed::format_gap;
 use crate::client_args::ClientArgs;
@@ -26,10 +28,12 @@ pub async fn run(
         timeout: config.timeout,
     })
     .await?;
-    let (printer, lost_stores) =
-        (Printer { is_json: client.json }, recovery.get_lost_stores().to_vec());
+    let lost_stores = recovery.get_lost_stores().to_vec();
     // The plan also refuses, before any change, a cluster that cannot be recovered.
     let plan = recovery.plan().await?;
+    let losses = recovery.list_majority_losses().await?;
+    let printer = Printer { is_json: client.json, has_majority_loss: !losses.is_empty() };
+    losses.into_iter().try_for_each(|loss| printer.print_majority_loss(loss))?;
     if !is_confirmed {
         printer.print_report(&plan, &lost_stores)?;
         return printer
@@ -49,6 +53,7 @@ pub async fn run(
 
 struct Printer {
     is_json: bool,
+    has_majority_loss: bool,
 }
 
 impl Printer {
@@ -58,6 +63,20 @@ impl Printer {
 
     fn print_record(&self, object: JsonObject, text: String) -> Result<()> {
         if self.is_json { print_json(&object) } else { print_line(text) }
+    }
+
+    fn print_majority_loss(&self, MajorityLoss { range, region }: MajorityLoss) -> Result<()> {
+        let object = (JsonObject::default().add("type", "lost_majority"))
+            .add("region", region.map(|id| id.0))
+            .add_range(Some(range.clone().into()));
+        let keys = describe_range(Some(range.into()));
+        let text = match region {
+            Some(id) => format!(
+                "Region {id}, {keys}: has lost its majority, so acknowledged commits may be lost."
+            ),
+            None => format!("Keys {keys}: no replica survives, so they need `torpor restore`."),
+        };
+        self.print_record(object, text)
     }
 
     fn print_outcome(&self, report: RebuildReport, lost_stores: &[NodeInfo]) -> Result<()> {
@@ -82,9 +101,11 @@ impl Printer {
             None => "No member survives. All settings, drains and named feeds are lost.".into(),
         };
         let history_start = describe_timestamp(history_ts.0);
-        let kept = format!(
-            "The {region_count} regions keep the history that they have after {history_start}."
-        );
+        let regions = match self.has_majority_loss {
+            true => format!("Of the {region_count} regions, those that are not listed above"),
+            false => format!("The {region_count} regions"),
+        };
+        let kept = format!("{regions} keep the history that they have after {history_start}.");
         self.print_record(object, format!("{loss}\n{kept}"))?;
         for NodeInfo { id, .. } in lost_stores {
             self.print_record(

@@ -73,6 +73,9 @@ async fn assert_store_has_keys(cluster: &TestCluster, store: u64) {
 async fn lost_write_is_reported_and_feeds_pass_the_gap_only_by_a_rescan() {
     let mut cluster = TestCluster::start().await;
     cluster.run("feed create billing --prefix a --prefix b").await.assert_success();
+    let backup_directory = cluster.directory.path().join("backup");
+    let backup = format!("backup {} --keep-history 1h", backup_directory.display());
+    cluster.run(&backup).await.assert_success();
     let start_ts = cluster.put("d", "start").await;
     let mut live_feed = RunningCommand::spawn(&mut cluster.build_command("feed"));
     live_feed.read_until(|line| line["type"] == "resolved").await;
@@ -110,6 +113,10 @@ async fn lost_write_is_reported_and_feeds_pass_the_gap_only_by_a_rescan() {
     assert_eq!(list_txn_keys(&lines), ["a"], "the feed ends where region `a` is complete");
     assert_eq!(lines.last().unwrap()["spans"].as_array().unwrap().len(), 2);
     run_feed_to_gap(&cluster, "feed --name billing").await;
+    let output = cluster.run(&backup).await;
+    output.assert_error(&["[gap]", "full backup into a new directory"]);
+    assert!(!output.stderr.contains("resume") && !output.stderr.contains("accept"), "{output:?}");
+    cluster.run(&format!("backup {}-new", backup_directory.display())).await.assert_success();
 
     let accept = format!("feed --name billing --auto-ack --accept-gap {gap_ts} --until {end_ts}");
     let lines = cluster.run(&accept).await.parse_json_lines();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use torpor_client::{Client, ErrorCode, Freshness, ReadOptions, Setting, Timestamp};
+use torpor_client::{Checkpoint, Client, ErrorCode, Freshness, ReadOptions, Setting, Timestamp};
 
 use crate::feed_command::list_changes;
 use crate::harness::{Output, RunningCommand, TestCluster, parse_timestamp, wait_until};
@@ -176,11 +176,40 @@ async fn status_tells_a_late_cluster_from_a_late_consumer() {
 }
 
 #[tokio::test]
+async fn feed_is_created_at_a_checkpoint_and_its_size_is_marked_as_an_upper_bound() {
+    let cluster = TestCluster::start().await;
+    cluster.run_json("feed create first").await;
+    let first_ts = cluster.put("a1", "1").await;
+    let lines = cluster.run_json(&format!("feed --name first --until {first_ts}")).await;
+    let last_ts = cluster.put("a2", "2").await;
+    cluster
+        .run_json(&format!("feed create second --prefix a --from {}", get_checkpoint(&lines)))
+        .await;
+    let lines = cluster.run_json(&format!("feed --name second --until {last_ts}")).await;
+    assert_eq!(list_values(&lines), json!(["2"]));
+
+    let lines =
+        cluster.run_json(&format!("feed --initial-scan --from {last_ts} --until {last_ts}")).await;
+    let mut checkpoint: Checkpoint = get_checkpoint(&lines).parse().unwrap();
+    checkpoint.scan_key = Some("a2".into());
+    let output = cluster.run(&format!("feed create third --from {checkpoint}")).await;
+    output.assert_error(&["unfinished initial scan"]);
+
+    for (name, is_upper_bound) in [("first", false), ("second", true)] {
+        let status = get_shard_status(&cluster, name).await;
+        assert_eq!(status["retained_bytes_is_upper_bound"], is_upper_bound);
+        let output = cluster.run(&format!("feed status {name}")).await;
+        assert_eq!(output.assert_success().contains("upper bound"), is_upper_bound);
+    }
+}
+
+#[tokio::test]
 async fn bad_requests_and_foreign_checkpoints_are_refused() {
     let cluster = TestCluster::start().await;
     let other_cluster = TestCluster::start_additional().await;
     cluster.run_json("feed create billing --shards 2").await;
     cluster.run_json("feed create billing --shards 2 --if-not-exists").await;
+    cluster.run_json("feed create unsharded").await;
     other_cluster.run_json("feed create billing --shards 2").await;
     let until_ts = cluster.put("a1", "1").await;
     let lines =
@@ -200,12 +229,17 @@ async fn bad_requests_and_foreign_checkpoints_are_refused() {
         (format!("feed ack billing {checkpoint} --shard 0"), "from shard 1"),
         (format!("feed --name billing --shard 0 --from {checkpoint}"), "from shard 1"),
         (format!("feed seek billing --to {checkpoint}"), "from shard 1"),
+        (format!("feed ack unsharded {checkpoint}"), "from another feed"),
+        (format!("feed create copy --from {checkpoint}"), "only shard 1 of 2"),
     ] {
         cluster.run(&line).await.assert_error(&[fragment]);
     }
-    for line in
-        ["feed ack billing", "feed seek billing --to", "feed --name billing --shard 1 --from"]
-    {
+    for line in [
+        "feed ack billing",
+        "feed create copy --from",
+        "feed seek billing --to",
+        "feed --name billing --shard 1 --from",
+    ] {
         let output = other_cluster.run(&format!("{line} {checkpoint}")).await;
         output.assert_error(&["the checkpoint is from cluster"]);
     }

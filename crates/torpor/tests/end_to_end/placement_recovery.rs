@@ -172,6 +172,7 @@ async fn store_must_answer_or_be_named_as_lost_and_then_cannot_return() {
 
     let report = cluster.run_json(&format!("{line} --lost {lost_id} --yes")).await;
     assert_eq!(find_line(&report, "lost_store")["id"], lost_id);
+    assert!(report.iter().all(|line| line["type"] != "lost_majority"), "{report:?}");
     cluster.local.resume_node(STORES[0]).unwrap();
     let is_removed = async || cluster.local.get_node(STORES[0]).unwrap().is_removed();
     wait_until("the lost store has stopped", is_removed).await;
@@ -179,6 +180,28 @@ async fn store_must_answer_or_be_named_as_lost_and_then_cannot_return() {
     let read = format!("get a --store {new_store} --timeout 1s");
     wait_until("the new store has the key", async || {
         cluster.run(&read).await.stdout.contains("kept")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn regions_that_lose_their_majority_are_reported_first_and_a_repetition_is_refused() {
+    let mut cluster = TestCluster::start().await;
+    cluster.put("a", "kept").await;
+    let [first_id, second_id] = [0, 1].map(|index| cluster.get_node_id(STORES[index]));
+    let line = format!("{} --lost {first_id},{second_id}", build_recovery_line(&cluster));
+    destroy_nodes(&cluster, &[&MEMBERS[..], &STORES[..2]].concat()).await;
+    start_nodes(&mut cluster, &MEMBERS);
+
+    let output = cluster.run(&line).await;
+    let plan = output.assert_success();
+    assert_eq!(plan.matches("commits may be lost").count(), REGION_COUNT, "{plan}");
+    assert!(plan.contains("those that are not listed above keep the history"), "{plan}");
+    let report = cluster.run_json(&format!("{line} --yes")).await;
+    let losses = report.iter().take_while(|line| line["type"] == "lost_majority");
+    assert_eq!(Vec::from_iter(losses.map(|line| &line["start"])), ["", "b", "c", "d"]);
+    wait_until("a repetition reports the completed recovery", async || {
+        cluster.run(&format!("{line} --yes")).await.stderr.contains("recovery is complete")
     })
     .await;
 }

@@ -14,6 +14,7 @@ use torpor_proto::placement::{NodeInfo, PlacementRequest};
 use torpor_proto::{Error, NodeId, codec};
 use torpor_tls::Credentials;
 
+use super::majority::{MajorityLoss, find_majority_losses};
 use super::survey::{Survey, survey_cluster};
 use super::{PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
 use crate::bootstrap::client::{Endpoint, Endpoints, create_unexpected_error, retry_attempt};
@@ -61,6 +62,17 @@ impl PlacementRecovery {
         Ok(self.rebuild_state().await?.1)
     }
 
+    /// Returns the regions that lose their majority with the lost stores. It changes nothing.
+    pub async fn list_majority_losses(&self) -> Result<Vec<MajorityLoss>, Error> {
+        if self.options.lost_stores.is_empty() {
+            return Ok(Vec::new());
+        }
+        let replicas = self.fetch_inventory().await?.replicas;
+        let descriptors = Vec::from_iter(replicas.into_iter().map(|replica| replica.descriptor));
+        let running_stores = self.survey.nodes.stores.iter().map(|(_, info)| info.id).collect();
+        Ok(find_majority_losses(&descriptors, &running_stores))
+    }
+
     /// Restarts every store, and returns the new members once they have a leader. `publish_report`
     /// runs before the decisions that it reports take effect, so an interruption cannot hide one.
     pub async fn run<E: From<Error>>(
@@ -96,10 +108,7 @@ impl PlacementRecovery {
         for address in &self.survey.survivor_addresses {
             images.push(self.fetch_export(&self.connect(address)?).await?);
         }
-        let mut inventory = Inventory::default();
-        for part in self.query_stores(async |store| self.fetch_export(store).await).await? {
-            inventory.merge(part);
-        }
+        let inventory = self.fetch_inventory().await?;
         let unix_ms = clock::get_unix_ms().saturating_add_signed(self.survey.clock_offset_ms);
         let rebuild = Rebuild::new(&images, &inventory, &self.survey.nodes, unix_ms)?;
 
@@ -151,6 +160,14 @@ impl PlacementRecovery {
         let cluster = self.survey.topology.cluster;
         let attempt = async || members.call_placement(cluster, request.clone()).await;
         retry_attempt(Some(self.options.timeout), attempt).await.map(drop)
+    }
+
+    async fn fetch_inventory(&self) -> Result<Inventory, Error> {
+        let mut inventory = Inventory::default();
+        for part in self.query_stores(async |store| self.fetch_export(store).await).await? {
+            inventory.merge(part);
+        }
+        Ok(inventory)
     }
 
     async fn fetch_export<T: DeserializeOwned>(&self, node: &Endpoint) -> Result<T, Error> {

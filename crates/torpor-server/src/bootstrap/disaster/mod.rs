@@ -4,6 +4,7 @@
 //! from the stores and any surviving member. Like `init`, it runs over the client addresses.
 
 mod driver;
+mod majority;
 mod service;
 mod survey;
 
@@ -15,6 +16,7 @@ use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::{Timestamp, TxnId};
 
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
+pub use self::majority::MajorityLoss;
 pub use self::service::{CoreExport, RecoveryState, handle_request};
 use crate::data_directory::Membership;
 

@@ -38,9 +38,16 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
     let members = Vec::from_iter(known.list_nodes(NodeRole::Placement));
     let running_count = members.iter().filter(|it| find_report(&reports, it.id).is_some()).count();
     if 2 * running_count > members.len() {
+        let conclusion = match (running_count == members.len(), known.get_generation()) {
+            (true, 0) => "no recovery is needed",
+            (true, _) => "its latest recovery is complete, and needs no repetition",
+            (false, _) => {
+                "start the other member, or if its data is lost a new one with --replaces"
+            }
+        };
         return Err(Error::InvalidArgument(format!(
             "{running_count} of {} placement members are running, so the service has its majority; \
-             to replace a member, start a new one with --replaces",
+             {conclusion}",
             members.len()
         )));
     }
