@@ -295,3 +295,25 @@ The review of the rules themselves found no wrong answer and no lost write, and 
   restart: the leader alone applies a split, its child displaces the parent on the store that missed the split, and the
   leader fails. The third store can offer only the parent from before the split, which overlaps that child. The tombstone
   now tells it that the split is committed.
+
+### Later changes of the checks
+
+A third reviewer, who wrote none of them, read these and replayed seeds 282 and 2864 on the builds in which they failed.
+The mutations that name the four scripts were not run again.
+
+| Change | Verdict |
+| --- | --- |
+| P5, a short absence before a return of leadership | Corrects the test. In seed 282 the preferred store had been back for 1.06 s, with a pause of 156 ms, which no leader can notice within `leader_timeout`. The rule is unchanged, but simpler, and has cases on both sides of its limits |
+| P5, a return of leadership ends a calm period | Corrects the test. In seed 2864 the returns came 5 s after the last repair, and added nine rounds at one of their voters. But a return excused every pair of stores. It now excuses only a pair that includes a voter of that region |
+| Recovery settles again after the writes | Corrects the test: a write can commit a change that removes the replica about to be read. But the second wait had 30 s of its own, and the resulting regions got no write. Both waits now share 30 s, and the writes are repeated. No case in `checker/tests.rs` covers this |
+| P4 and P5 follow the placement members | As strict: with the three initial members every predicate is the old one. During a replacement, P4 needs both the member and its successor, or the other two zones. Recovery bounds that state, unless the successor has lost its disk |
+| `list_polled_stores` ignores `GetTopologyAbove` | Corrects the test, which is about polls. Every other request still counts. No test bounds the rate of the ignored one, five per second and router |
+| `read_does_not_take_an_expired_attempt_for_an_aborted_one` | Stricter. Exactly one refusal must follow the decision within 20 ms, where a timeout passed before |
+| `leader_that_commits_nothing_resolves_nothing` | Stricter. It keeps its assertions, and adds a refused read at a replica that has applied only some of the entries |
+| `demoted_voter_confirms_no_read_of_a_deposed_leader` | Stricter. It asserts that the replica is awake, so hibernation cannot be the cause of the refusal |
+| `follower_that_voted_stops_confirming_rounds_although_its_session_continues` | Stricter by one assertion. The followers' roles are swapped, but each script runs with both orders |
+| The fault suite, the other tests and the scenario | No assertion is removed and no limit relaxed. Runs now also replace members, which includes 80% of those that lose their disk. The benchmark's `--partition-feed` skips the sum of each transfer and new versions of other partitions' rows; it is off by default |
+
+A reading of the lock queue in `txn/locks.rs` found no wrong answer and no lasting cycle. Every lock is checked against the holders in
+the step that appends it, and a waiter's blocker is older, or wounded by it or by the older waiter ahead. An answered attempt
+no longer counts as a pending request, so only its five rounds bound the queue, and a release takes time quadratic in its length.

@@ -42,16 +42,17 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
         }
         cluster.advance(Duration::from_millis(10));
     }
-    wait_until_settled(cluster)?;
+    let settle_start = cluster.get_time();
+    wait_until_settled(cluster, SETTLE_TIMEOUT)?;
+    let remaining_timeout = SETTLE_TIMEOUT.saturating_sub(cluster.get_time() - settle_start);
     wait_for_clocks(cluster);
     let regions = cluster.get_regions();
-    probe_regions(cluster, async |session, region, next_region| {
-        probe_writes(session, [region, next_region].map(get_first_key)).await
-    })?;
+    probe_regions(cluster, probe_writes)?;
     // A region without a leader can hold a change that no one has applied or reported. The writes
-    // have committed it.
+    // have committed it, and the resulting regions must commit too.
     if cluster.get_regions() != regions {
-        wait_until_settled(cluster)?;
+        wait_until_settled(cluster, remaining_timeout)?;
+        probe_regions(cluster, probe_writes)?;
     }
     let servers = get_servers(cluster);
     probe_regions(cluster, async move |session, region, _| {
@@ -81,7 +82,7 @@ fn probe_regions(
 
 /// Stops the optional scheduling, and waits until every change has ended and every removed store
 /// has been rebuilt.
-fn wait_until_settled(cluster: &mut Cluster) -> CheckResult {
+fn wait_until_settled(cluster: &mut Cluster, timeout: Duration) -> CheckResult {
     let retention = ClusterSettings::default().history_retention;
     let settings = vec![
         Setting::Balancing(false),
@@ -89,7 +90,7 @@ fn wait_until_settled(cluster: &mut Cluster) -> CheckResult {
         Setting::HistoryRetention(retention),
         Setting::RetryWindow(ClusterSettings::default().retry_window),
     ];
-    let deadline = cluster.get_time() + SETTLE_TIMEOUT;
+    let deadline = cluster.get_time() + timeout;
     let mut state = format!("{:?}", cluster.operate(OperatorRequest::UpdateSettings(settings)));
     let mut previous_regions = Vec::new();
     while cluster.get_time() < deadline {
@@ -154,8 +155,10 @@ fn get_first_key(region: &RegionDescriptor) -> Key {
 
 async fn probe_writes(
     session: &Session<Runtime>,
-    [key, other_key]: [Key; 2],
+    region: &RegionDescriptor,
+    next_region: &RegionDescriptor,
 ) -> Result<(), String> {
+    let [key, other_key] = [region, next_region].map(get_first_key);
     let value = Value::from(format!("probe of {key:?}"));
     for mut keys in [vec![key.clone()], vec![key.clone(), get_successor(&other_key)]] {
         keys.sort();

@@ -30,6 +30,7 @@ const CHANGE_DURATION: Duration = Duration::from_secs(6);
 const MIN_LEADER_RETURN_DELAY: Duration = Duration::from_secs(1);
 /// The time in which a store notices that a neighbor's checks have stopped: three rounds.
 const DETECTION_DURATION: Duration = Duration::from_millis(300);
+/// A leader need not notice a shorter absence of the preferred leader.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(750);
 /// Without faults, a store sends each neighbor one check per round interval, and at most this many
 /// more in `SETTLE_DURATION`.
@@ -52,8 +53,8 @@ pub(super) fn check_silence(history: &History, config: &ClusterConfig) -> CheckR
             activity.check_record(&history.timeline, record)?;
         }
     }
-    let return_times = regions.values().flat_map(|activity| &activity.return_times).copied();
-    check_shared_traffic(history, config, &Vec::from_iter(return_times))
+    let returns = regions.values().flat_map(|activity| &activity.returns).copied();
+    check_shared_traffic(history, config, &Vec::from_iter(returns))
 }
 
 /// What has happened in one region so far. Every earlier message had a cause.
@@ -66,8 +67,8 @@ struct RegionActivity {
     leader: NodeId,
     /// Each earlier leader, with the time at which the next one appeared.
     replaced_leaders: Vec<(NodeId, VirtualTime)>,
-    /// When leadership returned to the preferred leader.
-    return_times: Vec<VirtualTime>,
+    /// Each return of leadership to the preferred leader, with the voters at that time.
+    returns: Vec<(VirtualTime, NodeSet)>,
     last_read: Option<VirtualTime>,
     /// The last write request, or the start of the run.
     last_write: VirtualTime,
@@ -88,7 +89,7 @@ impl RegionActivity {
             term: Term(0),
             leader: region.voters[0].store,
             replaced_leaders: Vec::new(),
-            return_times: Vec::new(),
+            returns: Vec::new(),
             last_read: None,
             last_write: VirtualTime(0),
             last_lock: None,
@@ -135,7 +136,7 @@ impl RegionActivity {
             && term > self.term
         {
             if record.store == self.preferred_leader && record.store != self.leader {
-                self.return_times.push(record.time);
+                self.returns.push((record.time, self.voters));
             }
             self.replaced_leaders.push((self.leader, record.time));
             (self.term, self.leader) = (term, record.store);
@@ -172,24 +173,9 @@ impl RegionActivity {
             connectivity.running.contains(self.preferred_leader)
                 && !connectivity.absent.contains(self.preferred_leader)
         };
-        // The leader cannot notice an interruption that is shorter than `leader_timeout`.
-        let return_time = now - MIN_LEADER_RETURN_DELAY;
-        let is_away = |connectivity: &Connectivity| !is_connected(connectivity);
-        let mut times =
-            timeline.get_change_times().filter(|time| (return_time..now).contains(time));
-        let was_briefly_away = is_connected(&timeline.get_throughout(return_time, return_time))
-            && is_connected(&timeline.get_throughout(now, now))
-            && !times.any(|time| {
-                let end = time + LEADER_TIMEOUT;
-                let changes = timeline.get_change_times().filter(|it| (time..end).contains(it));
-                end <= now
-                    && changes.map(|it| timeline.get_throughout(it, it)).all(|it| is_away(&it))
-            });
         leader != self.preferred_leader
-            && (was_briefly_away
-                || timeline
-                    .find_interval(start, MIN_LEADER_RETURN_DELAY, now, is_connected)
-                    .is_some())
+            && (timeline.find_interval(start, MIN_LEADER_RETURN_DELAY, now, is_connected).is_some()
+                || has_only_short_interruptions(timeline, now, is_connected))
     }
 
     fn may_have_read(&self, timeline: &Timeline, now: VirtualTime) -> bool {
@@ -268,14 +254,31 @@ impl RegionActivity {
     }
 }
 
+/// Returns whether `is_connected` holds at both ends of the `MIN_LEADER_RETURN_DELAY` before `now`,
+/// and every interruption between them is shorter than `LEADER_TIMEOUT`.
+fn has_only_short_interruptions(
+    timeline: &Timeline,
+    now: VirtualTime,
+    is_connected: impl Fn(&Connectivity) -> bool,
+) -> bool {
+    let start = now - MIN_LEADER_RETURN_DELAY;
+    let is_connected_at = |time| is_connected(&timeline.get_throughout(time, time));
+    let list_changes =
+        |from, until| timeline.get_change_times().filter(move |time| (from..until).contains(time));
+    is_connected_at(start)
+        && is_connected_at(now)
+        && list_changes(start, now)
+            .all(|time| list_changes(time, time + LEADER_TIMEOUT).any(is_connected_at))
+}
+
 /// Checks that the traffic between two stores does not grow with the number of their regions.
 fn check_shared_traffic(
     history: &History,
     config: &ClusterConfig,
-    return_times: &[VirtualTime],
+    returns: &[(VirtualTime, NodeSet)],
 ) -> CheckResult {
     let round_count = SETTLE_DURATION.div_duration_f64(config.store_tuning.round_interval) as usize;
-    let is_calm = |start: VirtualTime, end| {
+    let is_calm = |stores: NodeSet, start: VirtualTime, end| {
         let connectivity = history.timeline.get_throughout(start - SETTLE_DURATION, end);
         let mut change_times = history
             .traffic
@@ -283,8 +286,10 @@ fn check_shared_traffic(
             .filter(|record| record.kind == TrafficKind::Change)
             .map(|record| record.time);
         let mut break_times = history.session_breaks.iter();
-        // Leadership returns up to `leader_return_delay` after a fault, and each election adds rounds.
-        !return_times.iter().any(|time| (start..=end).contains(time))
+        // Leadership returns `leader_return_delay` after a fault, which adds rounds at the voters.
+        let mut shared_returns =
+            returns.iter().filter(|(_, voters)| !(*voters & stores).is_empty());
+        !shared_returns.any(|(time, _)| (start..=end).contains(time))
             && connectivity.is_faultless
             && !break_times.any(|time| (start - SETTLE_DURATION..=end).contains(time))
             && connectivity
@@ -300,7 +305,8 @@ fn check_shared_traffic(
         for limit in [calm_limit, round_count * MAX_CHECKS_PER_ROUND] {
             let mut windows = times.windows(limit + 1).map(|window| (window[0], window[limit]));
             let is_excessive = |&(start, end): &(_, VirtualTime)| {
-                end - start < SETTLE_DURATION && (limit > calm_limit || is_calm(start, end))
+                end - start < SETTLE_DURATION
+                    && (limit > calm_limit || is_calm([from, to].into(), start, end))
             };
             if let Some((start, end)) = windows.find(is_excessive) {
                 let message =

@@ -63,6 +63,21 @@ fn record_faults(history: &mut History, time_ms: u64, joined_stores: NodeSet, fa
     history.timeline.record_change(get_time(time_ms), connectivity);
 }
 
+/// Records a message that the voter at `voter_index` sends as the leader of region 2 in `term`.
+/// Returns its store.
+fn record_leader_message(
+    history: &mut History,
+    time_ms: u64,
+    voter_index: usize,
+    term: Term,
+) -> NodeId {
+    let (time, region, kind) = (get_time(time_ms), RegionId(2), TrafficKind::LeaderMessage(term));
+    let store = history.regions.get_newest(region).voters[voter_index].store;
+    let index = history.traffic.partition_point(|record| record.time <= time);
+    history.traffic.insert(index, TrafficRecord { time, region, store, kind });
+    store
+}
+
 /// Removes the consumer's resolved timestamps of region 3 for `stall_ms`, from 2 s on.
 fn stall_last_region(history: &mut History, stall_ms: u64) {
     history.subscriptions[0].events.retain(|(moment, event)| {
@@ -251,6 +266,53 @@ fn isolated_store_may_send_only_what_was_due_and_only_for_300_ms() {
             record_faults(history, 11_000, NodeSet::EMPTY, &[isolation]);
         });
         assert_eq!(violated.is_empty(), is_allowed, "{messages:?} gave {violated:?}");
+    }
+}
+
+#[test]
+fn leadership_may_return_only_after_a_second_without_a_noticeable_absence() {
+    // The preferred leader restarts, and is then paused. The leader sends a message at 11 s.
+    for (restart_ms, pause_ms, resume_ms, is_allowed) in [
+        (9900, 10_100, 10_840, true),
+        (9900, 10_100, 10_860, false),
+        (10_010, 10_100, 10_250, false),
+        (9900, 10_900, 11_050, false),
+    ] {
+        let violated = find_violated_properties(|history, _| {
+            let node = history.regions.get_newest(RegionId(2)).voters[0].store;
+            record_leader_message(history, 1000, 1, Term(2));
+            record_leader_message(history, 11_000, 1, Term(2));
+            let crash = Fault::Crash { node, is_power_loss: false };
+            record_faults(history, 5100, NodeSet::EMPTY, &[crash]);
+            record_faults(history, restart_ms, NodeSet::EMPTY, &[]);
+            record_faults(history, pause_ms, NodeSet::EMPTY, &[Fault::PauseProcess(node)]);
+            record_faults(history, resume_ms, NodeSet::EMPTY, &[]);
+        });
+        let case = (restart_ms, pause_ms, resume_ms);
+        assert_eq!(violated.is_empty(), is_allowed, "{case:?} gave {violated:?}");
+    }
+}
+
+#[test]
+fn return_of_leadership_excuses_extra_checks_only_at_its_voters_and_only_across_it() {
+    // Leadership returns at 11 s. Each time has six extra checks.
+    for (is_voter, extra_times_ms, is_allowed) in [
+        (true, [10_990, 11_010], true),
+        (true, [11_010, 11_020], false),
+        (false, [10_990, 11_010], false),
+    ] {
+        let violated = find_violated_properties(|history, _| {
+            record_leader_message(history, 1000, 1, Term(2));
+            let voter = record_leader_message(history, 11_000, 0, Term(3));
+            let sender = if is_voter { voter } else { NodeId(JOINED_STORE.0 + 1) };
+            let mut times_ms = extra_times_ms.repeat(6);
+            times_ms.extend((6050..16_000).step_by(100));
+            times_ms.sort();
+            let checks = times_ms.into_iter().map(|it| (get_time(it), sender, JOINED_STORE));
+            history.checks.extend(checks);
+        });
+        let case = (is_voter, extra_times_ms);
+        assert_eq!(violated.is_empty(), is_allowed, "{case:?} gave {violated:?}");
     }
 }
 
