@@ -67,7 +67,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
             "check --endpoints and `torpor status`, or start a local cluster with `torpor cluster up`"
         }
         ErrorCode::DiskFull => {
-            "this request wrote nothing; `torpor node list` shows the full stores"
+            "the refused request wrote nothing; `torpor node list` shows the full stores"
         }
         ErrorCode::Overloaded => "this request wrote nothing; lower the request rate and try again",
         ErrorCode::PermissionDenied => {

@@ -1,5 +1,7 @@
 //! Nodes that join, and the nodes that they replace.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use torpor_proto::limits::check_limit;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, PlacementResponse};
@@ -80,10 +82,12 @@ impl JoinRequest {
 }
 
 impl Directory {
+    /// `describe_loss` says which regions would lose their majority with the removal of a store.
     pub fn plan_store_join(
         &self,
         request: &JoinRequest,
         cluster: ClusterId,
+        describe_loss: impl Fn(NodeId) -> Option<String>,
     ) -> Result<Step, Error> {
         if let Some(store) = self.list_stores().find(|store| store.token == request.token) {
             if store.state.is_removed() {
@@ -97,6 +101,14 @@ impl Directory {
             (self.list_stores()).filter(|store| store.state != StoreState::Removed).partition(
                 |it| request.replaces == Some(it.info.id) || request.has_address_of(&it.info),
             );
+        // A store at another address may still run, or return. The joining one tries again.
+        for store in replaced.iter().filter(|it| !it.state.is_removed() && !request.has_address_of(&it.info)) {
+            if let Some(reason) = describe_loss(store.info.id) {
+                let message = format!("cannot replace store {} yet: {reason}", store.info.id);
+                return Err(Error::Unavailable(message));
+            }
+        }
+        self.check_zone(&request.zone)?;
         check_limit("store count", kept.len() + 1, MAX_STORES)?;
         let removed = replaced.into_iter().map(|store| store.with_state(StoreState::Removed));
         let joined = request.make_record(self.get_next_node_id(), NodeRole::Store);
@@ -153,6 +165,17 @@ impl Directory {
         };
         let membership = Membership { replacement, ..self.membership };
         Ok(Step::Propose(DirectoryCommand::SetMembership { membership, joined }))
+    }
+
+    /// A replica moves only within its zone, so a store in a new zone would stay empty.
+    fn check_zone(&self, zone: &str) -> Result<(), Error> {
+        let zones = BTreeSet::from_iter(self.list_stores().map(|store| store.info.zone.as_str()));
+        if self.count_regions() == 0 || zones.contains(zone) {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "zone {zone:?} is not one of the cluster's zones {zones:?}, so it would get no replica"
+        )))
     }
 
     fn get_next_node_id(&self) -> NodeId {

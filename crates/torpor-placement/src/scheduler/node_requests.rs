@@ -16,9 +16,11 @@ use super::view::View;
 use super::{Context, Scheduler, make_response};
 use crate::directory::{Copyset, DirectoryCommand, NodeRecord, Step, StoreState};
 
-/// A store that has returned counts toward a majority for `CheckStop` after this long, which gives
-/// its replicas time to catch up.
+/// A store that has returned counts toward a majority for `CheckStop` after this long, by when its
+/// leaders have found the replicas that are behind.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
+/// It does not count while the resolved timestamp of one of its replicas is older than this.
+const MAX_CAUGHT_UP_LAG_MS: u64 = 2000;
 const MIN_SETTING_DURATION: Duration = Duration::from_secs(1);
 const MAX_SETTING_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -96,10 +98,20 @@ pub(super) fn check_stop(nodes: &[NodeId], context: &Context) -> Result<Step, Er
     {
         reasons.push("fewer than 2 of the 3 placement members would be running".into());
     }
-    let is_usable =
-        |store| liveness.get_healthy_duration(store).is_some_and(|it| it >= MIN_HEALTHY_DURATION);
+    let is_usable = |store| {
+        liveness.get_healthy_duration(store).is_some_and(|it| it >= MIN_HEALTHY_DURATION)
+            && (liveness.get_latest_report(store))
+                .is_some_and(|report| report.resolved_lag_ms <= MAX_CAUGHT_UP_LAG_MS)
+    };
     reasons.extend(describe_majority_loss(&stores, is_usable, context));
     Ok(make_response(OperatorResponse::StopCheck(reasons)))
+}
+
+/// A removed store can never join again, so its regions must have a majority without it.
+pub(crate) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<String> {
+    let is_usable =
+        |other| context.liveness.is_up(other) && find_present_store(other, context).is_ok();
+    describe_majority_loss(&[id].into(), is_usable, context)
 }
 
 /// Says which regions on `stopped` would be left with fewer than two usable voters, if any.
@@ -156,7 +168,6 @@ impl Scheduler {
         }
     }
 
-    /// The store can never join again, so its regions must have a majority without it.
     pub(super) fn plan_removal(&mut self, id: NodeId, context: &Context) -> Result<Step, Error> {
         let store = find_store(id, context)?;
         let progress = self.get_evacuation_progress(store, context);
@@ -166,11 +177,7 @@ impl Scheduler {
                 false => Ok(make_response(OperatorResponse::Progress(progress))),
             };
         }
-        let is_usable =
-            |other| context.liveness.is_up(other) && find_present_store(other, context).is_ok();
-        if let Some(reason) =
-            describe_majority_loss(&[id].into(), is_usable, context).or(progress.blocker)
-        {
+        if let Some(reason) = describe_removal_loss(id, context).or(progress.blocker) {
             return Err(Error::InvalidArgument(format!("cannot remove store {id}: {reason}")));
         }
         // A drained store keeps its condition, so no other event would complete its removal.

@@ -22,8 +22,9 @@ const RATE_WINDOW: Duration = Duration::from_secs(5);
 const MIN_REPORTED_RATE: u32 = 50;
 /// How long a leader that has asked for a split waits before it measures again.
 const SPLIT_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// What a deleted key is assumed to have freed, to decide whether to measure.
-const ASSUMED_ROW_BYTES: u64 = 256;
+/// What a deleted key is assumed to have freed, to decide whether to measure. It is high, so that a
+/// region of large rows is measured when it is emptied. Only a region that goes idle pays for that.
+const ASSUMED_ROW_BYTES: u64 = 16 << 10;
 const MAX_SAMPLES: usize = 512;
 
 pub(super) struct Sizing {
@@ -191,6 +192,7 @@ impl Replica {
         let MeasureResult { epoch, measurement, split_key, .. } = result;
         let is_current =
             self.state.has_range_of(epoch) && !self.state.is_frozen() && self.can_append();
+        let is_going_idle = self.is_past_hibernation_delay(context);
         let Some(sizing) = self.get_sizing() else { return };
         sizing.is_measuring = false;
         if !is_current {
@@ -205,6 +207,12 @@ impl Replica {
                 context,
             );
         } else {
+            // The next leader takes the size as reported, so the report cannot wait for hibernation.
+            let size_class = get_size_class(size_bytes);
+            if is_going_idle && std::mem::replace(&mut sizing.reported_size_class, size_class) != size_class {
+                let statistics = RegionStatistics { size_bytes, write_rate: 0, split_key: None };
+                self.send_report(Some(statistics), context);
+            }
             self.append_command(&Command::Measure(measurement), context);
         }
     }
