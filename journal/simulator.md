@@ -186,6 +186,8 @@ none. The seeds in brackets are as of commit 330c77f or of the run that found th
 57. **A placement snapshot had one chunk in flight** (2158), and took 2.2 s with 200-byte chunks while the majority needed it. It has four.
 58. **A consumer that reached one node of nine** tried one more every 150 ms, from a sample of five (54597). The number now doubles.
 59. **A frozen source's leader heard no `Unfreeze`** (23492), and had nothing to commit, so it never stepped down. On a store known to stall, it now does.
+60. **One stuck worker, and a busy region on another** (33719). The store sent no checks, but that leader kept appending, and each append ended the followers' campaign.
+    A worker that has had no round for `leader_timeout` now takes no writes.
 
 ## Does it catch bugs?
 

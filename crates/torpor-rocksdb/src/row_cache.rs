@@ -153,7 +153,7 @@ impl RowCache {
     }
 
     /// Must be called after the version has become visible to reads that miss this cache.
-    /// With `is_bulk`, it only updates a row that is already cached.
+    /// With `is_bulk`, a new row takes only free space.
     pub fn record_write(&self, mutation: &Mutation, commit_ts: Timestamp, is_bulk: bool) {
         let (key, value) = (mutation.key(), mutation.value());
         let (set, tag) = self.find_set(key);
@@ -167,7 +167,8 @@ impl RowCache {
                 set.rows.remove(index);
                 index
             }
-            None if is_newest && !is_bulk => set.get_entry_index(),
+            None if is_newest && is_bulk => 0,
+            None if is_newest => set.get_entry_index(),
             _ => return,
         };
         if let Some(row) = Row::new(tag, key, commit_ts, value) {
@@ -193,15 +194,19 @@ mod tests {
     }
 
     #[test]
-    fn bulk_write_updates_a_cached_row_and_adds_none() {
+    fn bulk_write_updates_a_cached_row_and_evicts_none() {
         let cache = RowCache::new(SET_BYTES, Timestamp(1));
         cache.fill_row(cache.get_newest(b"a").unwrap_err(), b"a", None);
         for (key, commit_ts) in [("a", 2), ("b", 3)] {
             cache.record_write(&Mutation::Delete { key: key.into() }, Timestamp(commit_ts), true);
         }
+        assert!(cache.get_newest(b"b").is_ok());
+        for index in 4..SET_BYTES as u64 {
+            let key = index.to_string().into();
+            cache.record_write(&Mutation::Delete { key }, Timestamp(index), true);
+        }
         let version = Version { commit_ts: Timestamp(2), value: None };
         assert_eq!(cache.get_newest(b"a").ok(), Some(Some(version)));
-        assert!(cache.get_newest(b"b").is_err());
     }
 
     #[test]

@@ -22,7 +22,7 @@ use crate::row_cache::RowCache;
 use crate::span_points::SharedSpanPoints;
 use crate::view::View;
 
-/// A write of this many keys, such as a batch of an import, adds no row to the row cache.
+/// A write of this many keys, such as a batch of an import, evicts no row from the row cache.
 const MIN_BULK_KEYS: usize = 128;
 
 pub struct Storage {

@@ -102,7 +102,9 @@ impl Directory {
                 |it| request.replaces == Some(it.info.id) || request.has_address_of(&it.info),
             );
         // A store at another address may still run, or return. The joining one tries again.
-        for store in replaced.iter().filter(|it| !it.state.is_removed() && !request.has_address_of(&it.info)) {
+        for store in
+            replaced.iter().filter(|it| !it.state.is_removed() && !request.has_address_of(&it.info))
+        {
             if let Some(reason) = describe_loss(store.info.id) {
                 let message = format!("cannot replace store {} yet: {reason}", store.info.id);
                 return Err(Error::Unavailable(message));

@@ -8,8 +8,8 @@ use super::Leadership;
 use crate::clock::RunningTime;
 use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
-use crate::scheduler::describe_removal_loss;
 use crate::scheduler::Context;
+use crate::scheduler::describe_removal_loss;
 use crate::state::Command;
 
 impl Leadership {
@@ -60,7 +60,9 @@ impl Leadership {
         {
             let step = match request {
                 DirectoryRequest::JoinStore(join) => {
-                    directory.plan_store_join(join, config.cluster, |id| describe_removal_loss(id, context))
+                    directory.plan_store_join(join, config.cluster, |id| {
+                        describe_removal_loss(id, context)
+                    })
                 }
                 DirectoryRequest::JoinMember(join) => {
                     directory.plan_member_join(join, config, |member| liveness.is_up(member))

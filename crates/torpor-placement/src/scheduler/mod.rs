@@ -29,11 +29,11 @@ use torpor_proto::placement::{PlacementResponse, RegionReport};
 use torpor_proto::region::{RegionAction, RegionCommand};
 use torpor_proto::{Error, Key, NodeId, RegionId};
 
-pub(crate) use self::node_requests::describe_removal_loss;
 use self::balance::Imbalances;
 use self::conditions::StoreConditions;
 use self::hot_regions::HotRegions;
 use self::merges::Merges;
+pub(crate) use self::node_requests::describe_removal_loss;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;

@@ -209,7 +209,9 @@ impl Replica {
         } else {
             // The next leader takes the size as reported, so the report cannot wait for hibernation.
             let size_class = get_size_class(size_bytes);
-            if is_going_idle && std::mem::replace(&mut sizing.reported_size_class, size_class) != size_class {
+            if is_going_idle
+                && std::mem::replace(&mut sizing.reported_size_class, size_class) != size_class
+            {
                 let statistics = RegionStatistics { size_bytes, write_rate: 0, split_key: None };
                 self.send_report(Some(statistics), context);
             }

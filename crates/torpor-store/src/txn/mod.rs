@@ -112,7 +112,7 @@ impl Replica {
             return Err(Error::DiskFull(store));
         }
         // A leader that suspects itself stops appending, so that a follower can catch up and win.
-        if self.is_leader() && context.liveness.health != Health::Healthy {
+        if self.is_leader() && context.is_self_suspected() {
             return Err(Error::NotLeader { region: self.get_region_id(), leader: None });
         }
         self.check_leadership(context)
@@ -153,7 +153,7 @@ impl Replica {
         // locks are still released.
         let liveness = &context.liveness;
         if self.get_links().iter().any(|link| !liveness.is_suspected(link.peer.store))
-            && liveness.health != Health::Healthy
+            && context.is_self_suspected()
         {
             let error = Error::NotLeader { region: self.get_region_id(), leader: None };
             return context.reply(token, Err(error));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use torpor_proto::check::Health;
 use torpor_proto::message::{QueryId, RegionMessage};
 use torpor_proto::placement::{DecisionIntent, DecisionRequest, MAX_BATCH_LENGTH, RegionReport};
 use torpor_proto::request::Reply;
@@ -66,6 +67,7 @@ pub(crate) struct Context {
     pub now: MonotonicTime,
     /// The time that the store has run without its pauses, as of the latest round.
     pub running_time: Duration,
+    pub last_round_at: MonotonicTime,
     pub liveness: Arc<Liveness>,
     /// The timestamp of the latest round. No write at or below it is appended any more.
     pub round_ts: Timestamp,
@@ -126,6 +128,7 @@ impl Context {
             counters: Counters::default(),
             now,
             running_time: Duration::ZERO,
+            last_round_at: now,
             liveness,
             round_ts: Timestamp::ZERO,
             newest_ts: Timestamp::ZERO,
@@ -156,6 +159,13 @@ impl Context {
             decision_requests: Vec::new(),
             last_query_sequence: 0,
         }
+    }
+
+    /// While another worker is stuck, no round runs, so the neighbors suspect this store although its
+    /// health says nothing.
+    pub fn is_self_suspected(&self) -> bool {
+        self.liveness.health != Health::Healthy
+            || self.now - self.last_round_at > self.config.tuning.leader_timeout
     }
 
     /// Returns a duration of `count` round intervals.
