@@ -36,3 +36,11 @@ the last write. The process peaked at 65 MiB. This was one run.
   was written last, so a crash could have reused a flush number. It is now first.
 - RocksDB opens an older state without an error when the end of its MANIFEST is damaged. The marker
   file's flush number turns that into a refusal.
+
+## A manual compaction skipped garbage
+
+Two collection tests timed out in about one run of twenty on a loaded machine. The manifest of a failed run showed why. An
+ordinary compaction had started before the point rose, and its last output file was newer than the start of the manual
+one, which skips such files. The collector then took the garbage as gone. It now waits up to 10 s for running compactions.
+Forcing the bottom level instead would rewrite it twice. The collector also no longer counts as idle while its estimate
+says that a compaction is due.

@@ -3,6 +3,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use torpor_proto::Timestamp;
 use torpor_proto::placement::CollectionPoint;
@@ -20,6 +21,7 @@ use crate::storage::Storage;
 const DELETIONS_PER_BATCH: usize = 1000;
 /// All versions are compacted when one in this many can be garbage.
 const GARBAGE_DIVISOR: u64 = 3;
+const RUNNING_COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
 
 pub struct Collector {
@@ -72,6 +74,7 @@ impl Collector {
         self.future_garbage.append(&mut state.future_garbage);
         let is_idle = self.future_garbage.is_empty()
             && self.held_garbage.is_empty()
+            && !self.has_much_garbage()
             && self.emptied_flush_numbers == [summary.flush_number; 2];
         if state.is_closing || is_idle {
             return;
@@ -97,6 +100,10 @@ impl Collector {
         self.compact_garbage(point.history_ts);
     }
 
+    fn has_much_garbage(&self) -> bool {
+        self.garbage_count > self.storage.database.estimate_version_count() / GARBAGE_DIVISOR
+    }
+
     fn compact_garbage(&mut self, history_ts: Timestamp) {
         let database = &self.storage.database;
         let span_ts = history_ts.max(database.filter_state.durable_span_points.get_max_ts());
@@ -108,7 +115,9 @@ impl Collector {
         self.garbage_count += expired.map(|(_, version_count)| version_count).sum::<u64>();
         let dropped_count = &database.filter_state.dropped_count;
         self.garbage_count = self.garbage_count.saturating_sub(dropped_count.swap(0, Relaxed));
-        if self.garbage_count > database.estimate_version_count() / GARBAGE_DIVISOR {
+        if self.has_much_garbage() {
+            // A running compaction filters by an older point, and a manual one skips its output.
+            database.wait_for_running_compactions(RUNNING_COMPACTION_TIMEOUT);
             database.compact_family(Family::Versions);
             database.compact_family(Family::Deletions);
             if span_ts > history_ts {

@@ -5,6 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, mem};
 
 use rocksdb::{
@@ -219,6 +220,18 @@ impl Database {
     /// Rewrites the whole family through its filter. RocksDB reports an error at the next write.
     pub fn compact_family(&self, family: Family) {
         self.db.compact_range_cf(self.get_handle(family), None::<&[u8]>, None::<&[u8]>);
+    }
+
+    /// Gives up after `timeout`, since a busy database is always compacting.
+    pub fn wait_for_running_compactions(&self, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        let count_running = || {
+            let count = self.db.property_int_value(properties::NUM_RUNNING_COMPACTIONS);
+            count.or_abort(self.get_directory()).unwrap_or(0)
+        };
+        while count_running() > 0 && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     /// Ends the compactions in progress, and starts no more. No update may follow.

@@ -73,15 +73,13 @@ fn unsafe_requests_are_refused_with_the_reason() {
     mock.get_store(5).is_down = true;
     mock.run_for_seconds(3);
     mock.add_stores(1);
-    mock.join_store(100, 3, "fourth-zone", None).unwrap();
+    let refusal = mock.join_store(100, 3, "fourth-zone", None).unwrap_err().to_string();
+    assert!(refusal.contains("not one of the cluster's zones"), "{refusal}");
+    let refusal = mock.join_store(101, 0, "elsewhere", Some(NodeId(4))).unwrap_err().to_string();
+    assert!(refusal.contains("10 regions have no majority"), "{refusal}");
     mock.run_for_seconds(2);
     assert!(can_stop(&mut mock, &[5]) && !can_stop(&mut mock, &[4]));
     assert_refused(&mut mock, OperatorRequest::Remove(NodeId(4)), "10 regions have no majority");
-    assert_refused(
-        &mut mock,
-        OperatorRequest::Move { key: key.clone(), to: NodeId(10) },
-        "stays in its zone",
-    );
     assert_refused(
         &mut mock,
         OperatorRequest::TransferLeader { key: key.clone(), to: NodeId(5) },
