@@ -1,0 +1,71 @@
+# An independent check of the promises
+
+The fault suite and the simulator share their authors, and so their assumptions, with the code. This check uses a separate
+recorder and checker, in Python on generated gRPC stubs. A model that wrote none of the code wrote them, from the
+documentation and the `.proto` files. They are not in the repository.
+
+**It found no wrong answer, no lost write and no lag above 3 s.**
+
+## Promises
+
+| Promise | What the history must satisfy |
+| --- | --- |
+| Durability | After a SIGKILL of every process, each replica returns each key's last commit. A replay of the feed has every acknowledged commit. |
+| Fresh reads | A get at a named replica is at least as new as every write acknowledged, and every version read, before it began |
+| Strict serializability | Every snapshot get, multi-key get and paged scan equals the commits replayed to its timestamp. Read sets, ranges and conditions hold at the commit timestamp. Timestamps follow real time. Eight accounts keep their total. |
+| One outcome | Concurrent duplicates, retries, late resends and all feeds agree on each transaction's outcome and timestamp |
+| An exact feed | Ordered, per-region and compact consumers, dropped and resumed at random, get each change once, in order, with its old value |
+| Resolved timestamp safety | No resolved timestamp of a stream, region or group decreases or overtakes a change |
+| Named feeds | Each of two shards has exactly its transactions. The stored checkpoint lies between the confirmed and the sent acknowledgements. A replaced consumer cannot acknowledge. |
+| Resolved timestamp freshness | An ordered consumer in each zone lags by at most 3 s. After a lost majority or a fault of its own store, that counts from when the nodes are ready again. |
+| Silence | For 4 s of reads and feeds without writes, with all stores up and with one down, the stores' metrics show no region message and no wake-up |
+
+Not checked: network partitions, loss of unsynced writes, old or damaged disks, bulk commands, disaster recovery, initial
+scans, `Batch` and the Rust client.
+
+## Method
+
+Between 56 and 80 clients use 42 keys in at least about eight regions of a local cluster. They run transfers, blind writes
+to four keys across regions, conditional commits, write-skew and phantom transactions, and single-key snapshot reads beside
+writes to other keys of the region. Regions split and merge during the faults, and with six stores they also move.
+
+| Scenario | Stores | Faults |
+| --- | --- | --- |
+| Mixed | 6 | SIGKILL, SIGSTOP or SIGTERM of a store. SIGKILL or SIGSTOP of a zone, a placement member or four random nodes. SIGKILL of every node. |
+| Locks | 6 | One member, usually the leader, is down for 8 s and a store for 3 s, while 32 clients write the four keys |
+| Missed splits | 3 or 6 | A store misses splits, and returns just before or after a store of another zone fails. One variant adds missed merges, a 64 KB checkpoint interval and a restart of the third store. |
+
+The cluster and the recorder shared four cores of a busy 32-core machine, so the load was light: about 400 to 1,600
+requests a second. Each run injects faults for 45 to 150 s.
+
+To show that each check can fail, a history was corrupted in 26 ways, one at a time: a snapshot read that is one version
+old, a missing row, a duplicate feed event and so on. The intended check rejected each of them.
+
+## Counts
+
+| | Before the last fixes | After them |
+| --- | --- | --- |
+| Runs | 10 | 3 |
+| Commits | 240,076 | 47,576 |
+| Transactions whose outcome was returned more than once | 57,007 | 11,479 |
+| Commits known only from the feed | 590 | 114 |
+| Reads | 912,097 | 192,102 |
+| Single-key snapshot reads among them | 512,571 | 108,110 |
+| Feed changes compared | 1,829,690 | 364,935 |
+| Faults | 209 | 41 |
+| Completed splits, merges, moves and leader transfers | 672, 541, 322, 182 | 126, 94, 63, 43 |
+| Largest lag | 1.57 s | 1.37 s |
+| Load average | 27 to 109 | 9 to 29 |
+| Violations | 0 | 0 |
+
+## Findings
+
+- **Discarding a replica is barely covered.** Sampled metrics show 1.4 million lock waits and 1,081 installed snapshots, but
+  one discarded replica. Kills and pauses rarely reach that path, so the evidence for it is the simulator's.
+- **A store that resumes from a pause can close a client's connection** with GOAWAY `too_many_resets`. The HTTP/2 library
+  allows 20 streams that were cancelled before it accepted them, and calls that timed out during the pause exceed that. The
+  other calls on the connection fail and must be resent. No answer was wrong.
+- **A read at a named store fails with `invalid_argument` once that replica has moved.** That is documented as "or fails", but
+  the code otherwise means a malformed request, and this one succeeds after the client looks up the region again.
+- One final read was not made, because the recorder had not yet reconnected to a restarted store. The key's other two
+  replicas were read.
