@@ -57,6 +57,9 @@ runs at 240 MB/s, a second touch at 8,300 MB/s, and small pages at 1,300 MB/s. A
 store, with rows that nobody had read. A write of 128 keys or more now only updates rows that are cached. Clearing pages fell from
 over half of the samples to a fifth or less, and `record_write` left the profile, in runs at different machine loads.
 
+That rule also kept the benchmark's preload out of the cache, and the simple mix then cost 38 µs per operation instead of 31. On that
+suspicion a bulk write now takes free space in the cache, and evicts nothing. The figures below were measured before this change.
+
 ## At 10 GB
 
 On a quiet machine, in one run: import 91 MB/s, export 341, backup 346, restore 105. Import and restore use the same writer, and 85

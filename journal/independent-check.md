@@ -64,7 +64,8 @@ old, a missing row, a duplicate feed event and so on. The intended check rejecte
   one discarded replica. Kills and pauses rarely reach that path, so the evidence for it is the simulator's.
 - **A store that resumes from a pause can close a client's connection** with GOAWAY `too_many_resets`. The HTTP/2 library
   allows 20 streams that were cancelled before it accepted them, and calls that timed out during the pause exceed that. The
-  other calls on the connection fail and must be resent. No answer was wrong.
+  other calls on the connection fail and must be resent. No answer was wrong. The limit was then raised to the connection's
+  1,024 streams; the check was not repeated for that.
 - **A read at a named store fails with `invalid_argument` once that replica has moved.** That is documented as "or fails", but
   the code otherwise means a malformed request, and this one succeeds after the client looks up the region again.
 - One final read was not made, because the recorder had not yet reconnected to a restarted store. The key's other two

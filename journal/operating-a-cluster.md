@@ -136,3 +136,11 @@ time in proportion to the region count.
 A frame waits for its catch-up read, which shared four threads with snapshot exports. In three alternating pairs of `expand`
 runs, the worst lag was 528, 668 and 623 ms with shared threads, and 545, 590 and 545 ms without. That is within the noise.
 The separation stays because deletions can occupy every shared thread for a whole engine flush.
+
+## Refusals that a user's review corrected
+
+- A store that joined with `--replaces` could remove the second live replica of a region. It now gets the check of `node remove`.
+- A store in a fourth zone joined, and could never hold a replica. It is now refused.
+- `node ok-to-stop` approved a store while its restarted neighbor was still catching up. It now waits until that lag is 2 s or less.
+- A new placement leader counts a store as down until its first report, so a `split` right after a recovery was refused for good with
+  "no majority". One end-to-end test hit this. For 2.5 s, while a store has not reported, such a refusal is `unavailable`, which clients retry.

@@ -203,46 +203,46 @@ refusing a read at an expired lock; and the applied-index check of a snapshot's 
 
 ## Open failures
 
-With fixed regions, 27 of 50,000 seeds failed: 12 for P4, 3 for P5 and 12 for recovery.
-With changing regions, 44 of 10,000 seeds fail: 40 for P4, 3 for P5 and 1 for recovery. That run took
-0.27 CPU-seconds per seed. The causes below come from traces of earlier runs; most of these 44 seeds
-have not been traced.
+The long run is the seeds 0 to 49,999. None of these three runs violated a safety property.
 
-At commit eceada6, 44 of the seeds 0 to 49,999 fail, none for safety, and none of them has been traced:
+| Commit | P4 | Recovery | P5 | Total |
+| --- | --- | --- | --- | --- |
+| Fixed regions | 12 | 12 | 3 | 27 |
+| eceada6 | 33 | 9 | 2 | 44 |
+| bd2c0ed | 6 | 1 | 5 | 12 |
 
-| Checker | Seeds |
-| --- | --- |
-| P4 (33) | 105, 692, 1933, 2265, 4820, 10667, 11511, 14409, 15270, 15332, 16000, 18693, 19321, 23029, 23438, 23614, 23640, 24742, 27107, 27869, 29635, 31227, 36214, 36873, 37044, 37447, 40436, 46094, 47793, 48125, 48557, 49424, 49950 |
-| Recovery (9) | A write times out: 14919, 23139, 27136, 28203, 28260, 28299, 33913. A read at a store without the replica: 23325. A removed store stays a voter: 47564 |
-| P5 (2) | 35759, 39445 |
+The 44 is a lower bound. That run's P5 checker excused a return of leadership in the first second of its sender's isolation
+(commit 9694ca7), without a review, and the exception was removed. The first run with changing regions failed 44 of 10,000 seeds.
+The fall to 12 comes from the fixes above and from the reviewed exceptions below; their shares were not measured apart.
 
-That run's P5 checker excused a return of leadership in the first second of its sender's isolation (commit 9694ca7). The
-exception loosened a failing check without a review, and is removed. Of the seeds 0 to 4,999, seed 4772 now fails P5,
-beside the same five for P4. The other seeds were not run again, so 44 is a lower bound. The store is not fixed.
+These fail at bd2c0ed. Each cause is read from one trace, and none is fixed:
 
-One seed between 7300 and 7399 passes, but spends about 100 s in the P4 checker, which scans every region for each span.
+| Checker | Seeds | Cause |
+| --- | --- | --- |
+| P4 | 28118, 32364, 48112 | A consumer behind partitions is slow to reach the directory or a replica that advances. 28118 stalls for 3.06 s. |
+| P4 | 32269 | A replica with a stale descriptor must be discarded before the majority forms: 3.2 s |
+| P4 | 49259 | A joint configuration whose leader and departing replica have left it, while the other voters are cut from both |
+| P4 | 16899 | Placement members were replaced, and one then crashed or paused: 6.7 s. Not diagnosed. |
+| P5 | 1891, 12456 | A store's list of placement members is stale after quick replacements. It gets no timestamps, so its regions elect. |
+| P5 | 9546 | A long snapshot is still being pulled after the region should be silent |
+| P5 | 42405 | More check rounds than the limit |
+| P5 | 48889 | A store has no timestamps while a member restarts |
+| Recovery | 36438 | A removed store stays a voter, probably because the only repair target is draining |
 
-- **Lock convoy** (recovery; one of the 12 traced). Dozens of cross-region transactions queue on one
-  key and time out after 3 s, so few commit until the load has drained. A wounded attempt also keeps
-  its position in other regions' queues, since nobody tells its coordinator.
-- **A missing replica that the majority needs** (P4). A store that missed a split must first delete the
-  range, which takes a checkpoint. And a discarded replica refuses every snapshot below the offer that made
-  it discard. If that leader fails, a follower that has applied less cannot create it again. One trace fits
-  this; lowering the floor needs an argument about merges.
-- **Flapping sessions without a leader** (P4; one trace). A campaign's timer is dropped if it fires while a
-  session is being synchronized, so a link that reorders can delay the first election after a restart by 3 to 9 s.
-  Retrying such a timer every round shortened one stall from 9 s to 3.03 s, but the same 3 of 3,000 seeds
-  failed. It was not kept, since it polls every leaderless replica while a large store synchronizes.
-- **No campaign with a one-way cut** (P4; one trace, not diagnosed). A region sent no message during its stall.
-- **Routes after a split** (P4). The consumer needs the directory, and a slow placement leader delays
-  the reports.
-- **Chains of elections** (P4). A third replica with a slow link or disk can still use up the 3 s.
-- **A slow placement service** (P4). With timestamps 400 ms late no store counts as stable, so a leader
-  without any timestamps is not replaced.
-- **Answers to held messages** (P5). A replica answers an old leader's released messages. The checker
-  has no cause for that.
-- **Not diagnosed** (P4). After a power loss of the whole cluster, no replica of one region campaigned
-  for 9 s. A transfer to a store that was cut one way from the third stalled a region for 4.6 s.
+Any change to the protocol changes what a seed does, so a seed that stops failing is not thereby fixed. Two causes from earlier
+builds remain in the code: a feed replica with a slow disk that advances, but 3 s behind, and a majority that waits for a long snapshot.
+
+One seed between 7300 and 7399 once spent about 100 s in the P4 checker, which scans every region for each span.
+
+Causes seen in the runs up to eceada6:
+
+- **Lock convoy** (recovery). Dozens of cross-region transactions queued on one key and timed out after 3 s.
+- **A missing replica that the majority needs** (P4). A store that missed a split first had to delete the range, which took a checkpoint.
+- **Flapping sessions without a leader** (P4). A campaign's timer was dropped if it fired while a session was being synchronized.
+  Retrying such a timer every round shortened one stall from 9 s to 3.03 s, but the same 3 of 3,000 seeds failed. It was not
+  kept, since it polls every leaderless replica while a large store synchronizes.
+- **Routes after a split, chains of elections, a slow placement service** and **one-way cuts** (P4).
+- **Answers to held messages** (P5). A replica answered an old leader's released messages.
 
 ## Independent review of the changed checks
 

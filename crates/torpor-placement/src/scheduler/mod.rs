@@ -42,7 +42,7 @@ use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
 use crate::counters::Counters;
 use crate::directory::{Copyset, Directory, DirectoryCommand, PageId, Region, Step, StoreState};
-use crate::status::Liveness;
+use crate::status::{Liveness, NODE_TIMEOUT};
 
 /// How often the stores' conditions and the timers of the operations in progress are checked.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,6 +74,7 @@ impl<'a> Context<'a> {
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
+    started_at: RunningTime,
     conditions: StoreConditions,
     operations: Operations,
     merges: Merges,
@@ -105,6 +106,10 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
+    pub fn new(now: RunningTime) -> Self {
+        Self { started_at: now, ..Self::default() }
+    }
+
     pub fn get_deadline(&self) -> RunningTime {
         self.pass_timer.get_deadline(self.is_pass_needed)
     }
@@ -188,6 +193,26 @@ impl Scheduler {
         context: &mut Context,
     ) -> Result<Step, Error> {
         self.is_pass_needed |= self.conditions.refresh(context);
+        match self.dispatch_request(request, context) {
+            Err(Error::InvalidArgument(reason)) if self.is_awaiting_reports(context) => {
+                Err(Error::Unavailable(format!("{reason}, but not every store has reported yet")))
+            }
+            result => result,
+        }
+    }
+
+    /// A new leader counts a store as down until its first report, so a refusal may be premature.
+    fn is_awaiting_reports(&self, context: &Context) -> bool {
+        let Context { now, directory, liveness, .. } = *context;
+        now - self.started_at < NODE_TIMEOUT
+            && directory.list_stores().any(|store| liveness.get_silence(store.info.id).is_none())
+    }
+
+    fn dispatch_request(
+        &mut self,
+        request: &OperatorRequest,
+        context: &mut Context,
+    ) -> Result<Step, Error> {
         match request {
             OperatorRequest::ListNodes => Ok(self.list_nodes(context)),
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),

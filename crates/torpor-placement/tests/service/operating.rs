@@ -97,6 +97,22 @@ fn unsafe_requests_are_refused_with_the_reason() {
 }
 
 #[test]
+fn refusal_is_retryable_until_the_stores_could_have_reported() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    [5, 6].into_iter().for_each(|store| mock.get_store(store).is_down = true);
+    mock.cluster.get_roles().into_iter().for_each(|member| mock.cluster.restart_member(member));
+    mock.run_for_seconds(2);
+    let request = OperatorRequest::Split(make_key(1500));
+    let result = mock.send_operator_request(request.clone());
+    assert!(
+        matches!(&result, Err(Error::Unavailable(it)) if it.contains("reported")),
+        "{result:?}"
+    );
+    mock.run_for_seconds(3);
+    assert_refused(&mut mock, request, "no majority");
+}
+
+#[test]
 fn manual_split_move_transfer_and_merge_complete() {
     let mut mock = MockCluster::start(1, Tuning::default(), 3, 90);
     let key = make_key(1500);

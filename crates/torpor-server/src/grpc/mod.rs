@@ -58,6 +58,8 @@ pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow:
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        // After a pause of this process, every call of a connection may have timed out.
+        .http2_max_pending_accept_reset_streams(Some(MAX_STREAMS_PER_CONNECTION as usize))
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .add_routes(router.into())
         .serve_with_incoming(connections)
