@@ -134,3 +134,16 @@ assertion 25 (19 in a script, 6 in a seed). 11 are redundant. The longest search
 
 The full run took 3 min 21 s with 8 jobs, and 13 CPU minutes, including an incremental build (shared machine,
 load average about 90). The first build takes about 9 CPU minutes more.
+
+### After the liveness fixes
+
+With 11 liveness rules added there are 223 mutations. At e1aa470, 207 were detected, 11 were redundant, and 5 had an unexpected result:
+
+- **`session_reset_cancels_campaign` survived.** Its script's periods of 480 to 600 ms no longer made the timer fire during a
+  synchronization. In a sweep from 300 to 1,100 ms, the unchanged code passed every period and the mutation failed at 300 and 320.
+  The script now starts at 300 ms.
+- **`named_feed_starts_below_collection_point` was not detected,** because the check for each span covers the same case. The
+  mutation now removes both checks.
+- **Three were detected, but no longer by their scripts:** `replica_hibernates_with_lock` by another script,
+  `snapshot_read_ignores_writes_in_flight` by seed 1 and `snapshot_source_is_behind_its_offer` by seed 267. Their entries now say so.
+  Why the three scripts miss their rule was not examined.

@@ -5,11 +5,11 @@ use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
 
 use crate::fixture::*;
 
-/// A session takes four rounds to synchronize here. With some of these periods between its resets,
-/// the candidate's timer fires only during those rounds.
+/// A session takes several rounds to synchronize here. With some of these periods between its
+/// resets, the candidate's timer fires only during those rounds.
 #[test]
 fn follower_is_elected_although_its_session_keeps_resetting() {
-    for period_ms in (480..=600).step_by(20) {
+    for period_ms in (300..=600).step_by(20) {
         let mut config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, 12) };
         config.store_tuning.max_claims_per_round = 1;
         run_script_with_config(config, |script| {
