@@ -58,7 +58,9 @@ store, with rows that nobody had read. A write of 128 keys or more now only upda
 over half of the samples to a fifth or less, and `record_write` left the profile, in runs at different machine loads.
 
 That rule also kept the benchmark's preload out of the cache, and the simple mix then cost 38 µs per operation instead of 31. On that
-suspicion a bulk write now takes free space in the cache, and evicts nothing. The figures below were measured before this change.
+suspicion a bulk write now takes free space in the cache, and evicts nothing. Three alternating runs on a quiet machine
+gave 48.7, 45.7 and 46.4 µs at 2dfee09, and 36.1, 36.3 and 34.8 µs at bd2c0ed. Other commits lie between the two, and the machine is
+not the one that measured 31 and 38. The figures below were measured before this change.
 
 ## At 10 GB
 
