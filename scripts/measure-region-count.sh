@@ -66,7 +66,8 @@ measure_sweep() {
   all restarted: s=\(.restart_every_node_s | format) campaigns=\(.restart_every_node_events.campaigns)"
         + " \(.idle_after_restart | format_idle)
   ordered consumer: \(.ordered_consumer | format_consumer)
-  per-region consumer: \(.per_region_consumer | format_consumer)"' sweep "${shape[@]}" --duration 5s
+  per-region consumer: \(.per_region_consumer | format_consumer)
+  one store paused, resumed: lag_ms=\(.pause_lag_max_ms | format_list)"' sweep "${shape[@]}" --duration 5s
 }
 
 measure_idle() {

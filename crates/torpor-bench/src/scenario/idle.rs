@@ -118,7 +118,9 @@ pub(super) async fn measure_idle(
 }
 
 /// Returns once the consumer has its first resolved timestamp.
-async fn attach_feed(cluster: &TemporaryCluster) -> Result<(Consumer<TorporStore>, Arc<Checker>)> {
+pub(super) async fn attach_feed(
+    cluster: &TemporaryCluster,
+) -> Result<(Consumer<TorporStore>, Arc<Checker>)> {
     let (config, zone) = (cluster.get_client_config(), cluster.nodes.get_nodes()[0].zone.clone());
     let start_ts = cluster.connect().await?.get_timestamp().await?;
     // Nothing is written, so any key space serves.

@@ -14,9 +14,10 @@ use torpor_proto::{Error, Key, NodeId, Timestamp};
 use torpor_routing::{Delivery, FeedEvent, FeedOptions, ReadOptions};
 
 use super::feed_process::{ConsumerCost, measure_consumer};
-use super::idle::{IdleReport, measure_idle};
+use super::idle::{IdleReport, attach_feed, measure_idle};
 use super::temporary_cluster::{ClusterExtras, TemporaryCluster};
 use super::{ClusterShape, EventCounts};
+use crate::consumer::measure_max_lag;
 use crate::session::{Progress, ProgressCallback};
 
 const CONCURRENCY: usize = 1024;
@@ -24,6 +25,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A store writes a checkpoint a few seconds after a burst, which is no idle cost.
 const SETTLING_TIME: Duration = Duration::from_secs(8);
 const RESTARTED_STORE: &str = "store-1";
+const PAUSED_STORE: &str = "store-2";
+const PAUSE_DURATION: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Serialize)]
 pub struct SweepReport {
@@ -42,6 +45,8 @@ pub struct SweepReport {
     pub per_region_consumer: ConsumerCost,
     /// The run time of `torpor status`.
     pub status_s: f64,
+    /// The worst resolved-timestamp lag while a store is paused, and after it has resumed.
+    pub pause_lag_max_ms: [u64; 2],
 }
 
 #[derive(Debug, Serialize)]
@@ -97,6 +102,8 @@ pub async fn run_sweep(
     let per_region_consumer =
         measure_consumer(&cluster, shape, Delivery::PerRegion, duration).await?;
     let status_time = cluster.run_command(shape, &["status"], &[])?;
+    on_progress(Progress::Stage("Pausing one store"));
+    let pause_lag_max_ms = pause_store(&cluster).await?.map(|lag| lag.as_millis() as u64);
     Ok(SweepReport {
         idle_when_new,
         read_every_region,
@@ -109,6 +116,7 @@ pub async fn run_sweep(
         ordered_consumer,
         per_region_consumer,
         status_s: status_time.as_secs_f64(),
+        pause_lag_max_ms,
     })
 }
 
@@ -162,6 +170,18 @@ async fn restart_store(
     let duration_s = start_time.elapsed().as_secs_f64();
     cluster.wait_for_hibernation().await?;
     Ok(Step { duration_s, events: EventCounts::new(&before, &cluster.scrape_metrics().await) })
+}
+
+async fn pause_store(cluster: &TemporaryCluster) -> Result<[Duration; 2]> {
+    let (_consumer, checker) = attach_feed(cluster).await?;
+    // A new consumer lags by the time that it took to load the routes.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.nodes.pause_node(PAUSED_STORE)?;
+    let paused_lag = measure_max_lag(&checker, PAUSE_DURATION).await;
+    cluster.nodes.resume_node(PAUSED_STORE)?;
+    let resumed_lag = measure_max_lag(&checker, SETTLING_TIME).await;
+    ensure!(checker.get_findings().count_violations() == 0, "the feed broke a promise");
+    Ok([paused_lag, resumed_lag])
 }
 
 async fn restart_cluster(cluster: &mut TemporaryCluster, client: &Client) -> Result<Duration> {
