@@ -120,3 +120,13 @@ another, since each starts at the previous one's end, and half of them go throug
 
 A per-region consumer's 0.45 core was a symptom of the leadership that was returning: every election causes an extra round,
 and every round a frame.
+
+## A failover on written regions with random keys
+
+The fault rows had only been measured on new clusters with generated split keys, so the sweep now ends with a pause of one store. At
+2,000,000 regions the lag was 1,422 ms, against 1,491 on a new cluster under a light load. A zone, an isolation and a flapping store are still
+measured on new clusters only.
+
+That second quiet sweep also shows the spread between runs. The first had 0.66, 0.64 and 0.64 idle cores, and the second 0.88, 0.71 and 0.65.
+The consumers started in 4.8 and 5.2 s, and then in 4.0 and 4.7 s. A restarted store served after 3.3 s, and then after 1.2 s. No change
+in between aimed at these, so the goals of 5 s and 3 s are within the spread.
