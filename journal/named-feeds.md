@@ -112,3 +112,10 @@ seek for each row.
 Its first version wrote the hot key and one other key in each transaction, and did not write 400 MB in 170 s. The history was not the
 cause. The region was split between the two keys, so each transaction then locked the hot key across two regions, at about 490 a second.
 With one key per transaction it writes 15,000 a second. A split by load does not consider the transactions that it cuts.
+
+## The resume's load saturates the cluster
+
+The guess was that two load threads had limited the resume benchmark to 19,000 transactions/s. That was wrong. With six, on a quiet
+machine and 1 GB, the first second served 29,459 transactions, and the mean then fell to 14,400, at 268 µs of server CPU per operation. There were 127,000
+conflicts and 2.7 million `overloaded` refusals in 62 s. The lag reached 3,277 ms before the catch-up began. No answer was wrong.
+Contention on the hot keys is a suspect; the run was not profiled.
