@@ -25,6 +25,14 @@ impl Configuration {
         Self { voters: voters.into_iter().collect(), ..Self::default() }
     }
 
+    pub(crate) fn has_same_voters(&self, other: &Self) -> bool {
+        let is_same_set = |left: &[ReplicaId], right: &[ReplicaId]| {
+            left.len() == right.len() && list_missing(left, right).next().is_none()
+        };
+        is_same_set(&self.voters, &other.voters)
+            && is_same_set(&self.outgoing_voters, &other.outgoing_voters)
+    }
+
     pub(crate) fn to_library_state(&self) -> ConfState {
         ConfState {
             voters: list_missing(&self.voters, &[]).collect(),

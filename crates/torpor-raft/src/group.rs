@@ -183,7 +183,15 @@ impl RaftGroup {
     /// current one: a learner added or removed, or a joint configuration entered or left. The leader
     /// proposes a step only after it has applied the previous one and an entry of its own term. A
     /// leader that is no longer a voter must [step down](Self::step_down).
+    ///
+    /// A change of the voters ends a campaign, since the votes in flight could otherwise elect a
+    /// learner. `raft-rs` has that rule only for its own configuration entries, which are not used.
     pub fn set_configuration(&mut self, configuration: Configuration) {
+        let is_candidate =
+            matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate);
+        if is_candidate && !self.raft.store().configuration.has_same_voters(&configuration) {
+            self.step_down();
+        }
         if let Some(change) = self.raft.store().configuration.get_change_to(&configuration) {
             self.raft.apply_conf_change(&change).expect("the configuration changes by one step");
         }

@@ -180,15 +180,21 @@ impl Script {
         self.wait_until(MAX_LAG, |script| script.get_serving_nodes().contains(node));
     }
 
-    /// Commits "new" under another leader, while `leader` is paused and so suspects no follower.
-    /// The caller has cut the links that would tell it of the new term.
-    pub fn depose_leader(&mut self) -> Timestamp {
-        let pause = self.cluster.inject(Fault::PauseProcess(self.leader));
-        // A copy of the write in its log would make the old leader's reads wait in any case.
-        let cut = self.cut_links(self.leader, self.get_clients()[0]);
+    /// Commits "new" while `store` is paused, and so suspects no neighbor.
+    pub fn put_while_paused(&mut self, store: NodeId) -> Timestamp {
+        let pause = self.cluster.inject(Fault::PauseProcess(store));
+        // A copy of the write in its log would make an old leader's reads wait in any case.
+        let cut = self.cut_links(store, self.get_clients()[0]);
         let commit_ts = self.put_value("new");
         self.repair(cut);
         self.repair(pause);
+        commit_ts
+    }
+
+    /// Commits "new" under another leader. The caller has cut the links that would tell `leader` of
+    /// the new term.
+    pub fn depose_leader(&mut self) -> Timestamp {
+        let commit_ts = self.put_while_paused(self.leader);
         assert_eq!(self.get_status(REGION, self.leader).leader, Some(self.leader));
         assert_ne!(self.find_leader(REGION), Some(self.leader));
         commit_ts

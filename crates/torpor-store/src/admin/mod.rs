@@ -76,13 +76,19 @@ impl Replica {
     }
 
     /// Returns whether this leader and one voter can confirm a read or a timestamp. They are no
-    /// majority in a joint configuration, which lasts about one round trip. A source confirms nothing
-    /// from the moment that it appends its freeze, since the target may then take its keys.
+    /// majority if the leader has no vote itself, or in a joint configuration, which lasts about one
+    /// round trip. A source confirms nothing from the moment that it appends its freeze, since the
+    /// target may then take its keys.
     pub(crate) fn can_confirm(&self) -> bool {
         let pipeline = self.get_awake().and_then(|awake| awake.pipeline.as_ref());
         let is_freezing =
             pipeline.is_some_and(|it| matches!(it.administration.pending, Some((_, true))));
-        !self.state.descriptor.is_joint() && !self.state.is_frozen() && !is_freezing
+        self.is_majority_with_one_voter() && !self.state.is_frozen() && !is_freezing
+    }
+
+    /// It does not rely on the rules by which a demoted leader or candidate steps down.
+    pub(crate) fn is_majority_with_one_voter(&self) -> bool {
+        self.state.descriptor.has_voter(self.id) && !self.state.descriptor.is_joint()
     }
 
     fn append_command(&mut self, command: &Command, context: &mut Context) -> LogIndex {

@@ -13,16 +13,17 @@ impl Replica {
     /// Until the leader has committed an entry in its term, its log can hold entries of earlier terms
     /// whose fate is open, and its commit index can be behind an earlier leader's.
     pub(super) fn get_claim_indexes(&self) -> Option<ClaimIndexes> {
-        match &self.activity {
+        let indexes = match &self.activity {
             Activity::Hibernated { applied, .. } => {
                 Some(ClaimIndexes { last: applied.index, commit: applied.index })
             }
             Activity::Awake(awake) => {
                 let (last, commit) = (awake.group.get_last_index(), awake.group.get_commit());
-                (commit.term == awake.group.get_term() && self.can_confirm())
+                (commit.term == awake.group.get_term())
                     .then_some(ClaimIndexes { last, commit: commit.index })
             }
-        }
+        };
+        indexes.filter(|_| self.can_confirm())
     }
 
     /// Sends the current claim to the follower on `neighbor`, if this replica leads.

@@ -36,9 +36,10 @@ impl Attachment {
 
 impl Replica {
     fn get_leader_attachment(&self) -> Option<Attachment> {
-        let descriptor = &self.state.descriptor;
         let accepting = self.get_links().iter().filter(|link| {
-            link.is_accepting && descriptor.has_voter(link.peer.replica) && !descriptor.is_joint()
+            link.is_accepting
+                && self.state.descriptor.has_voter(link.peer.replica)
+                && self.is_majority_with_one_voter()
         });
         let mut followers = accepting.map(|link| link.peer.store);
         let first_follower = followers.next()?;
