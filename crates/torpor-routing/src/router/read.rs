@@ -14,7 +14,7 @@ use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp};
 use super::{Retry, Router, Target};
 use crate::Network;
 use crate::network::expect_response;
-use crate::route_page::{Position, Route};
+use crate::route_page::{Position, Route, RoutePage};
 
 /// The most regions that one operation reads at a time.
 pub(super) const MAX_PARALLEL_READS: usize = 64;
@@ -118,7 +118,10 @@ impl<N: Network> Router<N> {
             while reads.len() < if is_snapshot_fixed { MAX_PARALLEL_READS } else { 1 }
                 && let Some(keys) = unread_keys.pop_front()
             {
-                let (_, range) = self.locate_region(Position::At(&keys[0]), deadline).await?;
+                // Only the reads load routes. A load here could wait for the lock of a read that is not polled.
+                let range = self
+                    .find_cached(Position::At(&keys[0]), RoutePage::get_range)
+                    .unwrap_or_default();
                 let (part, rest) = keys.split_at(keys.partition_point(|key| range.contains(key)));
                 unread_keys.extend(Some(rest).filter(|rest| !rest.is_empty()));
                 reads.push(self.read_key_prefix(part, consistency, options.store, deadline));

@@ -223,3 +223,20 @@ fn last_mutation_of_a_key_wins_and_invalid_input_sends_nothing() {
         assert_eq!(cluster.take_call_count(|_, _| true), 0);
     });
 }
+
+#[test]
+fn multi_get_with_outdated_routes_ends_before_its_timeout() {
+    for seed in 0..20 {
+        run_test(seed, 300, async |cluster| {
+            let router = cluster.create_router("a");
+            router.load_routes(TIMEOUT).await.unwrap();
+            (0..600).for_each(|_| cluster.lock().model.change_random_region(3000));
+            cluster.lock().model.publish_routes();
+            let keys = Vec::from_iter((0..3000).step_by(3).map(make_key));
+            let read = router.get_many(&keys, ReadOptions::default(), TIMEOUT);
+            let (result, duration) = cluster.measure(read).await;
+            assert_eq!(result.unwrap().results.len(), keys.len());
+            assert!(duration < TIMEOUT / 2, "{duration:?}");
+        });
+    }
+}
