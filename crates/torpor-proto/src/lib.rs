@@ -19,6 +19,7 @@ pub mod raft;
 pub mod read;
 pub mod region;
 pub mod request;
+mod retry_record;
 pub mod span_points;
 pub mod time;
 mod topology;

@@ -10,7 +10,7 @@ use crate::inspection::{Inspection, SlowestReplica, StoreActivity};
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse};
 use crate::region::{RegionDescriptor, ReplicaStatus};
-use crate::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, Txn};
+use crate::txn::{AttemptId, LockRequest, LockResponse, Outcome, OutcomeRequest, Txn};
 use crate::{Epoch, Error, NodeId, RegionId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ pub enum RegionOperation {
     /// From a coordinator to the leader of the anchor key: makes a failed outcome final, unless
     /// another attempt has recorded one. It waits while another attempt holds the anchor key. Gives
     /// `Response::Outcome` with the final outcome.
-    RecordOutcome { key: Box<RetryKey>, outcome: Box<Outcome> },
+    RecordOutcome(Box<OutcomeRequest>),
     /// Concerns the whole store, whatever the region: estimates the bytes of the versions above each
     /// of these ascending timestamps. Gives `Response::HistoryBytes`.
     MeasureHistory(Vec<Timestamp>),

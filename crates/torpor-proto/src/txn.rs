@@ -8,6 +8,7 @@ use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
 };
+pub use crate::retry_record::{Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord};
 use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +75,20 @@ pub struct ReadSet {
     pub spans: Vec<KeyRange>,
 }
 
+impl ReadSet {
+    /// Refuses a `read_ts` that no read can have returned. It would hide every conflict.
+    pub fn check_issued(&self, current_ts: Timestamp) -> Result<(), Error> {
+        if self.read_ts > current_ts {
+            return Err(Error::InvalidArgument(format!(
+                "read_set.read_ts {} is in the future; the current timestamp is {current_ts}; pass \
+                 the read_ts that a read returned",
+                self.read_ts
+            )));
+        }
+        Ok(())
+    }
+}
+
 /// What every version records about its transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxnHeader {
@@ -126,6 +141,34 @@ impl Txn {
             .sum()
     }
 
+    /// Hashes the mutations, the conditions and the read set. Retry records store the result, so the
+    /// hashed bytes are part of the stored format.
+    pub fn hash_content(&self) -> ContentHash {
+        let mut hasher = xxhash_rust::xxh64::Xxh64::new(0);
+        let mut add_field = |tag: u8, bytes: &[u8]| {
+            hasher.update(&((bytes.len() as u64) << 8 | u64::from(tag)).to_le_bytes());
+            hasher.update(bytes);
+        };
+        for mutation in &self.mutations {
+            add_field(0, mutation.key());
+            mutation.value().inspect(|value| add_field(1, value));
+        }
+        for Condition { key, expected } in &self.conditions {
+            add_field(2, key);
+            match expected {
+                Expected::Absent => {}
+                Expected::Value(value) => add_field(3, value),
+                Expected::CommitTs(commit_ts) => add_field(4, &commit_ts.0.to_le_bytes()),
+            }
+        }
+        for span in &self.read_set.spans {
+            add_field(5, &span.start);
+            add_field(6, &span.end);
+        }
+        add_field(7, &self.read_set.read_ts.0.to_le_bytes());
+        ContentHash(hasher.digest().to_le_bytes())
+    }
+
     /// Checks a whole transaction against the limits.
     pub fn validate(&self) -> Result<(), Error> {
         if self.get_anchor_key().is_none() {
@@ -161,23 +204,6 @@ pub enum Outcome {
         actual: Option<(Value, Timestamp)>,
     },
     Conflict,
-}
-
-/// Identifies a retry record.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RetryKey {
-    pub anchor_key: Key,
-    pub id: TxnId,
-    pub first_try_ms: u64,
-}
-
-/// The hidden record that makes a retry return the first outcome.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RetryRecord {
-    pub key: RetryKey,
-    /// The commit timestamp, or for a failed transaction a timestamp taken in the same way.
-    pub recorded_ts: Timestamp,
-    pub outcome: Outcome,
 }
 
 /// The versions that one transaction wrote in one key range.
@@ -232,6 +258,8 @@ pub struct LockRequest {
     pub part: Txn,
     /// The whole transaction's anchor key, if it is in this region.
     pub anchor_key: Option<Key>,
+    /// Of the whole transaction.
+    pub content_hash: ContentHash,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -244,4 +272,12 @@ pub enum LockResponse {
     Refused(Outcome),
     /// The retry record exists and holds this final outcome. No lock was taken.
     Finished(Outcome),
+}
+
+/// Asks the leader of a transaction's anchor key to make a failed outcome final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeRequest {
+    pub key: RetryKey,
+    pub content_hash: ContentHash,
+    pub outcome: Outcome,
 }

@@ -12,7 +12,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Exp, Zipf};
 use rustix::time::{ClockId, clock_gettime};
-use torpor_proto::txn::{CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader};
+use torpor_proto::txn::{
+    CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
+};
 use torpor_proto::{Key, KeyRange, Timestamp, TxnId, Value};
 use torpor_rocksdb::RocksEngine;
 use torpor_store::engine::{Engine, Version, WriteBatch};
@@ -126,7 +128,11 @@ impl Worker<'_> {
         let first_try_ms = commit_ts.physical_ms() - 2;
         let key = RetryKey { anchor_key: keys[0].clone(), id, first_try_ms };
         let outcome = Outcome::Committed(commit_ts);
-        batch.retry_records.push(RetryRecord { key, recorded_ts: commit_ts, outcome });
+        batch.retry_records.push(RetryRecord {
+            key,
+            recorded_ts: commit_ts,
+            outcome: RecordedOutcome::new(outcome, Some(Default::default())),
+        });
         let header = TxnHeader { id, partition_hash: self.rng.random(), ..TxnHeader::default() };
         let mutations: Vec<_> = keys
             .into_iter()

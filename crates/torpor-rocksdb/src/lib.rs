@@ -34,7 +34,7 @@ use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::txn::{Outcome, RetryKey};
+use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
 
@@ -166,7 +166,7 @@ impl Engine for RocksEngine {
         self.storage.open_view().read_changes(range, shard, from, to, byte_limit)
     }
 
-    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {
+    fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
         Some(self.storage.open_view().find_retry_record(&encode_retry_key(key))?.outcome)
     }
 

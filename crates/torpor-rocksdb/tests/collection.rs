@@ -14,7 +14,9 @@ use rand::{Rng, SeedableRng};
 use torpor_proto::feed::Shard;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::txn::{CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader};
+use torpor_proto::txn::{
+    CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
+};
 use torpor_proto::{Key, KeyRange, Timestamp, TxnId};
 use torpor_rocksdb::RocksEngine;
 use torpor_store::engine::{Engine, WriteBatch};
@@ -37,8 +39,11 @@ fn write_rows(engine: &RocksEngine, rows: Range<u64>, second: u64, is_deletion: 
     let mut rng = SmallRng::seed_from_u64(second);
     let (commit_ts, id) = (to_timestamp(second), TxnId(rng.random()));
     let key = RetryKey { anchor_key: format_key(rows.start), id, first_try_ms: second * 1000 };
-    let record =
-        RetryRecord { key, recorded_ts: commit_ts, outcome: Outcome::Committed(commit_ts) };
+    let record = RetryRecord {
+        key,
+        recorded_ts: commit_ts,
+        outcome: RecordedOutcome::new(Outcome::Committed(commit_ts), None),
+    };
     let mutations = rows.map(format_key).map(|key| match is_deletion {
         true => Mutation::Delete { key },
         false => {

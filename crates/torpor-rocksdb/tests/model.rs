@@ -12,7 +12,8 @@ use rand::{Rng, SeedableRng};
 use torpor_proto::feed::Shard;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::txn::{
-    CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, TxnHeader, slice_mutations,
+    CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
+    slice_mutations,
 };
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId};
 use torpor_rocksdb::RocksEngine;
@@ -143,7 +144,11 @@ impl Generator {
         };
         let first_try_ms = commit_ts.physical_ms() + 5000 - self.rng.random_range(0..20_000);
         let key = RetryKey { anchor_key, id, first_try_ms };
-        self.retry_records.push(RetryRecord { key, recorded_ts: commit_ts, outcome });
+        self.retry_records.push(RetryRecord {
+            key,
+            recorded_ts: commit_ts,
+            outcome: RecordedOutcome::new(outcome, Some(Default::default())),
+        });
     }
 
     /// Mixes new transactions with repeated ones, each whole or cut to a key range.

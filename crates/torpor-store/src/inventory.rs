@@ -39,7 +39,9 @@ pub(crate) fn add_replica(
             panic!("an entry of region {} is corrupt: {error}", state.descriptor.id)
         });
         match command {
-            Command::Write { write, .. } => newest_ts = newest_ts.max(write.commit_ts),
+            Command::Write { write, .. } | Command::UnhashedWrite { write, .. } => {
+                newest_ts = newest_ts.max(write.commit_ts)
+            }
             Command::Record(record) => newest_ts = newest_ts.max(record.recorded_ts),
             Command::Push { min_commit_ts, .. } => newest_ts = newest_ts.max(min_commit_ts),
             Command::Lock(lock) => locks.push(lock),
@@ -110,7 +112,7 @@ mod tests {
         let content = LockContent {
             header: Default::default(),
             first_try_ms: 0,
-            anchor_key: None,
+            anchor: torpor_proto::txn::Anchor::Remote,
             read_spans: Vec::new(),
             mutations: vec![Mutation::Put { key: "k".into(), value: "v".into() }],
         };

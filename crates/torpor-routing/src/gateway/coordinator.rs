@@ -11,7 +11,9 @@ use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
-use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, Txn};
+use torpor_proto::txn::{
+    AttemptId, ContentHash, LockRequest, LockResponse, Outcome, OutcomeRequest, RetryKey, Txn,
+};
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
 use super::parts::{Part, split_txn};
@@ -39,16 +41,24 @@ impl<H: Host> Gateway<H> {
         txn.validate()?;
         let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
         let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
-        let txn_bytes = txn.count_bytes();
-        let (result, is_new) = self.shared.registry.lock().register_caller(&key, txn_bytes)?;
+        let (txn_bytes, content_hash) = (txn.count_bytes(), txn.hash_content());
+        let (result, is_new) =
+            self.shared.registry.lock().register_caller((key.clone(), content_hash), txn_bytes)?;
         if is_new {
             let gateway = self.clone();
             let deadline = self.get_host().now() + COORDINATION_TIMEOUT;
             let coordination = async move {
                 let may_have_committed = false;
-                Coordinator { gateway: &gateway, txn, key, deadline, may_have_committed }
-                    .run_attempts()
-                    .await;
+                Coordinator {
+                    gateway: &gateway,
+                    txn,
+                    key,
+                    content_hash,
+                    deadline,
+                    may_have_committed,
+                }
+                .run_attempts()
+                .await;
                 gateway.shared.registry.lock().release_capacity(txn_bytes);
             };
             self.get_host().spawn(coordination.boxed());
@@ -89,6 +99,7 @@ struct Coordinator<'a, H> {
     gateway: &'a Gateway<H>,
     txn: Txn,
     key: RetryKey,
+    content_hash: ContentHash,
     deadline: MonotonicTime,
     /// Whether an attempt expired after a request to commit it that had no answer.
     may_have_committed: bool,
@@ -116,10 +127,12 @@ impl<H: Host> Coordinator<'_, H> {
         let mut parts = split_txn(self.gateway.get_router(), &self.txn, self.deadline).await?;
         let begin_ts = self.gateway.get_recent_timestamp().await?;
         let attempt = AttemptId { begin_ts, nonce: host.get_random() };
-        let verdict = match self.lock_parts(attempt, &mut parts).await {
-            Some(verdict) => verdict,
-            None => self.decide_commit(attempt).await,
-        };
+        let verdict =
+            match join(self.lock_parts(attempt, &mut parts), self.check_read_ts(begin_ts)).await {
+                (Some(verdict), _) => verdict,
+                (None, Err(error)) => Verdict::Abandoned(error),
+                (None, Ok(())) => self.decide_commit(attempt).await,
+            };
         let release = self.resolve_parts(attempt, None, &parts, RELEASE_TIMEOUT);
         match verdict {
             Verdict::Committed(commit_ts) => {
@@ -147,6 +160,14 @@ impl<H: Host> Coordinator<'_, H> {
             }
         }
         Ok(())
+    }
+
+    /// It runs beside the requests for locks, which take longer, so it adds no latency.
+    async fn check_read_ts(&self, issued_ts: Timestamp) -> Result<(), Error> {
+        if self.txn.read_set.read_ts <= issued_ts {
+            return Ok(());
+        }
+        self.txn.read_set.check_issued(self.gateway.fetch_timestamp().await?)
     }
 
     /// Returns `None` if every part is locked. Keeps in `parts` those that may hold a lock.
@@ -221,6 +242,7 @@ impl<H: Host> Coordinator<'_, H> {
                     attempt,
                     epoch: part.route.epoch,
                     part: part.txn.clone(),
+                    content_hash: self.content_hash,
                     anchor_key,
                 }
                 .into(),
@@ -333,10 +355,9 @@ impl<H: Host> Coordinator<'_, H> {
         let router = self.gateway.get_router();
         let anchor_key = &self.key.anchor_key;
         let mut retry = Retry::new(self.gateway.get_host().now() + COORDINATION_TIMEOUT);
-        let build_operation = || RegionOperation::RecordOutcome {
-            key: self.key.clone().into(),
-            outcome: outcome.clone().into(),
-        };
+        let request =
+            OutcomeRequest { key: self.key.clone(), content_hash: self.content_hash, outcome };
+        let build_operation = || RegionOperation::RecordOutcome(request.clone().into());
         loop {
             let (route, _) = router.locate_region(Position::At(anchor_key), retry.deadline).await?;
             match self.call_leader(anchor_key, route, &mut retry, build_operation).await {
@@ -373,6 +394,10 @@ impl<H: Host> Coordinator<'_, H> {
             )),
             error => error,
         });
-        self.gateway.shared.registry.lock().publish_result(&self.key, result);
+        self.gateway
+            .shared
+            .registry
+            .lock()
+            .publish_result(&(self.key.clone(), self.content_hash), result);
     }
 }

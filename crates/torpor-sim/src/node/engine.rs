@@ -12,7 +12,7 @@ use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::txn::{Outcome, RetryKey};
+use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
 
@@ -73,7 +73,7 @@ impl Engine for RecordingEngine {
         self.inner.read_changes(range, shard, from, to, byte_limit)
     }
 
-    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {
+    fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
         self.inner.get_outcome(key)
     }
 

@@ -14,7 +14,7 @@ use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{
-    CommittedWrite, Mutation, Outcome, RetryKey, RetryRecord, slice_mutations,
+    CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord, slice_mutations,
 };
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
@@ -370,7 +370,7 @@ impl Engine for MemoryEngine {
         ChangePage { writes, to }
     }
 
-    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome> {
+    fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
         self.state.read().visible.retry_records.get(key).map(|record| record.outcome.clone())
     }
 

@@ -13,7 +13,7 @@ use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord};
+use torpor_proto::txn::{CommittedWrite, RecordedOutcome, RetryKey, RetryRecord};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
 pub use self::memory::MemoryEngine;
@@ -107,7 +107,7 @@ pub trait Engine: Send + Sync {
         byte_limit: usize,
     ) -> ChangePage;
 
-    fn get_outcome(&self, key: &RetryKey) -> Option<Outcome>;
+    fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome>;
 
     /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps above
     /// `since`. Following `next_cursor` from an empty cursor returns all that were written before

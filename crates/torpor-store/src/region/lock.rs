@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::txn::{
-    AttemptId, CommittedWrite, LockRequest, Mutation, Outcome, RetryKey, RetryRecord, Txn,
-    TxnHeader, find_mutation, slice_mutations,
+    Anchor, AttemptId, CommittedWrite, LockRequest, Mutation, Outcome, RecordedOutcome, RetryKey,
+    RetryRecord, Txn, TxnHeader, find_mutation, slice_mutations,
 };
 use torpor_proto::{Key, KeyRange, Timestamp};
 
@@ -23,8 +23,7 @@ pub(crate) struct Lock {
 pub(crate) struct LockContent {
     pub header: TxnHeader,
     pub first_try_ms: u64,
-    /// Set in the region that keeps the transaction's retry record.
-    pub anchor_key: Option<Key>,
+    pub anchor: Anchor,
     /// The read set and the keys of the conditions.
     pub read_spans: Vec<KeyRange>,
     pub mutations: Vec<Mutation>,
@@ -35,8 +34,10 @@ impl Lock {
         let Txn { header, first_try_ms, conditions, read_set, mutations } = request.part;
         let mut read_spans = read_set.spans;
         read_spans.extend(conditions.iter().map(|condition| KeyRange::from_key(&condition.key)));
-        let anchor_key = request.anchor_key;
-        let content = LockContent { header, first_try_ms, anchor_key, read_spans, mutations };
+        let anchor = request
+            .anchor_key
+            .map_or(Anchor::Remote, |key| Anchor::Hashed(key, request.content_hash));
+        let content = LockContent { header, first_try_ms, anchor, read_spans, mutations };
         Self { attempt: request.attempt, min_commit_ts, content: Arc::new(content) }
     }
 
@@ -58,13 +59,13 @@ impl Lock {
         if commit_ts < self.min_commit_ts {
             return None;
         }
-        let LockContent { header, first_try_ms, anchor_key, mutations, .. } = &*self.content;
+        let LockContent { header, first_try_ms, anchor, mutations, .. } = &*self.content;
         let write = (!mutations.is_empty())
             .then(|| Arc::new(CommittedWrite::new(commit_ts, header.clone(), mutations.clone())));
-        let record = anchor_key.clone().map(|anchor_key| RetryRecord {
-            key: RetryKey { anchor_key, id: header.id, first_try_ms: *first_try_ms },
+        let record = anchor.get_local().map(|(key, content_hash)| RetryRecord {
+            key: RetryKey { anchor_key: key.clone(), id: header.id, first_try_ms: *first_try_ms },
             recorded_ts: commit_ts,
-            outcome: Outcome::Committed(commit_ts),
+            outcome: RecordedOutcome::new(Outcome::Committed(commit_ts), content_hash),
         });
         Some(Effects::for_commit(commit_ts, write, record))
     }
@@ -72,10 +73,11 @@ impl Lock {
     /// Returns the part of this lock in `range`, if any.
     pub fn narrow(&self, range: &KeyRange) -> Option<Self> {
         let whole = &*self.content;
+        let has_anchor = whole.anchor.get_local().is_some_and(|(key, _)| range.contains(key));
         let content = LockContent {
             header: whole.header.clone(),
             first_try_ms: whole.first_try_ms,
-            anchor_key: whole.anchor_key.clone().filter(|key| range.contains(key)),
+            anchor: if has_anchor { whole.anchor.clone() } else { Anchor::Remote },
             read_spans: whole.read_spans.iter().filter_map(|span| span.intersect(range)).collect(),
             mutations: slice_mutations(&whole.mutations, range).to_vec(),
         };

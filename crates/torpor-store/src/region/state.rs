@@ -10,16 +10,19 @@ use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::txn::{AttemptId, CommittedWrite, Outcome, RetryKey, RetryRecord};
+use torpor_proto::txn::{
+    AttemptId, CommittedWrite, ContentHash, Outcome, RecordedOutcome, RetryKey, RetryRecord,
+};
 use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
 use super::{AdminCommand, Change, Lock, MergeState};
 
-/// The content of a log entry, after the epoch in which it was proposed.
+/// The content of a log entry, after the epoch in which it was proposed. The order of the variants is
+/// part of the stored format.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Commits a one-region transaction that has mutations, with its retry record.
-    Write {
+    /// `Write` as release 0.1.0 logged it.
+    UnhashedWrite {
         write: Arc<CommittedWrite>,
         first_try_ms: u64,
     },
@@ -38,6 +41,12 @@ pub(crate) enum Command {
     },
     Measure(Measurement),
     Admin(Box<AdminCommand>),
+    /// Commits a one-region transaction that has mutations, with its retry record.
+    Write {
+        write: Arc<CommittedWrite>,
+        first_try_ms: u64,
+        content_hash: ContentHash,
+    },
 }
 
 /// The size of a region's newest versions, and the changes that were counted when the scan began.
@@ -71,6 +80,19 @@ pub(crate) struct RegionState {
 }
 
 impl Effects {
+    /// Returns the effects of a one-region transaction that has mutations.
+    pub fn for_write(
+        write: Arc<CommittedWrite>,
+        first_try_ms: u64,
+        content_hash: Option<ContentHash>,
+    ) -> Self {
+        let (commit_ts, anchor_key) = (write.commit_ts, write.mutations[0].key().clone());
+        let key = RetryKey { anchor_key, id: write.header.id, first_try_ms };
+        let outcome = RecordedOutcome::new(Outcome::Committed(commit_ts), content_hash);
+        let record = RetryRecord { key, recorded_ts: commit_ts, outcome };
+        Self::for_commit(commit_ts, Some(write), Some(record))
+    }
+
     pub fn for_commit(
         commit_ts: Timestamp,
         write: Option<Arc<CommittedWrite>>,
@@ -114,13 +136,11 @@ impl RegionState {
 
     fn apply(&mut self, command: Command) -> Effects {
         let effects = match command {
-            Command::Write { write, first_try_ms } => {
-                let commit_ts = write.commit_ts;
-                let anchor_key = write.mutations[0].key().clone();
-                let key = RetryKey { anchor_key, id: write.header.id, first_try_ms };
-                let outcome = Outcome::Committed(commit_ts);
-                let record = RetryRecord { key, recorded_ts: commit_ts, outcome };
-                Effects::for_commit(commit_ts, Some(write), Some(record))
+            Command::UnhashedWrite { write, first_try_ms } => {
+                Effects::for_write(write, first_try_ms, None)
+            }
+            Command::Write { write, first_try_ms, content_hash } => {
+                Effects::for_write(write, first_try_ms, Some(content_hash))
             }
             Command::Record(record) => Effects::for_commit(record.recorded_ts, None, Some(record)),
             Command::Lock(lock) => {

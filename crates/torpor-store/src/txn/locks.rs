@@ -72,7 +72,7 @@ impl Proposal {
         match self {
             Self::Commit(txn) => (txn.first_try_ms, txn.header.id, None),
             Self::Lock(lock) => (lock.part.first_try_ms, lock.part.header.id, Some(lock.attempt)),
-            Self::RecordOutcome { key, .. } => (key.first_try_ms, key.id, None),
+            Self::RecordOutcome(it) => (it.key.first_try_ms, it.key.id, None),
         }
     }
 
@@ -209,18 +209,25 @@ impl Proposer<'_> {
 
     pub fn append_lock(&mut self, token: Token, request: LockRequest) {
         if self.find_lock_index(request.attempt).is_some() {
-            return self.append_empty_entry(token, Response::Lock(LockResponse::Locked));
+            return self.append_empty_entry(token, Ok(Response::Lock(LockResponse::Locked)));
         }
         if let Some(anchor_key) = request.anchor_key.clone() {
             let (id, first_try_ms) = (request.part.header.id, request.part.first_try_ms);
             let key = RetryKey { anchor_key, id, first_try_ms };
             let make_response = |outcome| Response::Lock(LockResponse::Finished(outcome));
-            if !self.admit_first_try(token, &key, self.context.newest_ts, make_response) {
+            if !self.admit_first_try(
+                token,
+                &key,
+                request.content_hash,
+                self.context.newest_ts,
+                make_response,
+            ) {
                 return;
             }
         }
         if let Err(outcome) = self.validate(&request.part) {
-            return self.append_empty_entry(token, Response::Lock(LockResponse::Refused(outcome)));
+            return self
+                .append_empty_entry(token, Ok(Response::Lock(LockResponse::Refused(outcome))));
         }
         // Both timestamps are issued, and the commit timestamp is requested after this lock.
         let floor_ts = self.context.newest_ts.max(self.pipeline.newest_commit_ts);
@@ -230,7 +237,7 @@ impl Proposer<'_> {
         self.pipeline.locks.push(LeaderLock::new(lock, self.context.now));
         self.wait_for_log(Waiter::Request {
             token,
-            response: Response::Lock(LockResponse::Locked),
+            reply: Ok(Response::Lock(LockResponse::Locked)),
         });
     }
 
@@ -272,7 +279,7 @@ impl Proposer<'_> {
             }
         }
         if let Some(token) = token {
-            self.wait_for_log(Waiter::Request { token, response: Response::Done });
+            self.wait_for_log(Waiter::Request { token, reply: Ok(Response::Done) });
         }
         // Proposals that take no lock go first, or a queue of attempts would starve them. Then the
         // oldest attempt does, so that it need not wound the others.

@@ -13,7 +13,7 @@ mod validation;
 
 use torpor_proto::check::Health;
 use torpor_proto::placement::Decision;
-use torpor_proto::txn::{AttemptId, LockRequest, Outcome, RetryKey, Txn};
+use torpor_proto::txn::{AttemptId, LockRequest, OutcomeRequest, Txn};
 use torpor_proto::{Epoch, Error, Timestamp};
 
 pub(crate) use self::pipeline::Pipeline;
@@ -29,7 +29,7 @@ use crate::worker::{Context, Ticket};
 pub(crate) enum Proposal {
     Commit(Box<Txn>),
     Lock(Box<LockRequest>),
-    RecordOutcome { key: Box<RetryKey>, outcome: Box<Outcome> },
+    RecordOutcome(Box<OutcomeRequest>),
 }
 
 impl Proposal {
@@ -49,7 +49,7 @@ impl Proposal {
             Self::Lock(request) => {
                 state.has_range_of(request.epoch) && request.part.is_within(range)
             }
-            Self::RecordOutcome { key, .. } => range.contains(&key.anchor_key),
+            Self::RecordOutcome(request) => range.contains(&request.key.anchor_key),
         }
     }
 
@@ -209,7 +209,7 @@ impl Replica {
         let applied = self.get_applied();
         while let Some(waiter) = self.get_pipeline().and_then(|it| it.take_applied(applied.index)) {
             match waiter {
-                Waiter::Request { token, response } => context.reply(token, Ok(response)),
+                Waiter::Request { token, reply } => context.reply(token, reply),
                 Waiter::Read(requester) => self.send_read_index(requester, Some(applied), context),
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
-use torpor_proto::request::Response;
+use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
 use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, cpu_cache};
 
@@ -19,10 +19,10 @@ use crate::region::{Lock, RegionState};
 use crate::worker::Ticket;
 
 pub(crate) enum Waiter {
-    /// `response` is sent if the entry is applied.
+    /// `reply` is sent if the entry is applied.
     Request {
         token: Token,
-        response: Response,
+        reply: Reply,
     },
     Read(IndexRequester),
 }
@@ -224,6 +224,6 @@ impl Pipeline {
 
 impl Waiter {
     fn for_failure(token: Token) -> Self {
-        Self::Request { token, response: Response::Done }
+        Self::Request { token, reply: Ok(Response::Done) }
     }
 }

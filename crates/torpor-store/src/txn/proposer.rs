@@ -5,8 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use torpor_proto::limits::RETRY_WINDOW;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::request::Response;
-use torpor_proto::txn::{CommittedWrite, Outcome, RetryKey, RetryRecord, Txn};
+use torpor_proto::request::{Reply, Response};
+use torpor_proto::txn::{
+    CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
+    Txn,
+};
 use torpor_proto::{Error, LogIndex, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
@@ -75,9 +78,15 @@ impl Proposer<'_> {
                 self.submit(token, proposal);
             }
             Proposal::Commit(txn) => self.append_commit(token, *txn, timestamp),
-            Proposal::RecordOutcome { key, outcome } => {
-                if self.admit_first_try(token, &key, timestamp, Response::Outcome) {
-                    self.append_record(token, *key, *outcome, timestamp);
+            Proposal::RecordOutcome(request) => {
+                if self.admit_first_try(
+                    token,
+                    &request.key,
+                    request.content_hash,
+                    timestamp,
+                    Response::Outcome,
+                ) {
+                    self.append_record(token, *request, timestamp);
                 }
             }
         }
@@ -88,12 +97,13 @@ impl Proposer<'_> {
         &mut self,
         token: Token,
         key: &RetryKey,
+        content_hash: ContentHash,
         current_ts: Timestamp,
         make_response: fn(Outcome) -> Response,
     ) -> bool {
-        if let Some(outcome) = self.find_outcome(key) {
+        if let Some(recorded) = self.find_outcome(key) {
             self.context.counters.increment(Counter::RetriesDeduplicated);
-            self.append_empty_entry(token, make_response(outcome));
+            self.append_empty_entry(token, recorded.answer_retry(content_hash).map(make_response));
             return false;
         }
         let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
@@ -115,44 +125,52 @@ impl Proposer<'_> {
     fn append_commit(&mut self, token: Token, txn: Txn, commit_ts: Timestamp) {
         let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
         let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
-        if !self.admit_first_try(token, &key, commit_ts, Response::Outcome) {
+        if let Err(error) = txn.read_set.check_issued(commit_ts) {
+            return self.context.reply(token, Err(error));
+        }
+        let content_hash = txn.hash_content();
+        if !self.admit_first_try(token, &key, content_hash, commit_ts, Response::Outcome) {
             return;
         }
         // A failure is recorded too: otherwise a delayed copy of this try could still commit.
         if let Err(outcome) = self.validate(&txn) {
-            return self.append_record(token, key, outcome, commit_ts);
+            return self.append_record(
+                token,
+                OutcomeRequest { key, content_hash, outcome },
+                commit_ts,
+            );
         }
         self.context.counters.increment(Counter::Commits);
         let outcome = Outcome::Committed(commit_ts);
         if txn.mutations.is_empty() {
-            return self.append_record(token, key, outcome, commit_ts);
+            return self.append_record(
+                token,
+                OutcomeRequest { key, content_hash, outcome },
+                commit_ts,
+            );
         }
         let Txn { header, first_try_ms, mutations, .. } = txn;
         let write = Arc::new(CommittedWrite::new(commit_ts, header, mutations));
-        let record = RetryRecord { key, recorded_ts: commit_ts, outcome: outcome.clone() };
-        let index = self.append(&Command::Write { write: Arc::clone(&write), first_try_ms });
-        let effects = Effects::for_commit(commit_ts, Some(write), Some(record));
-        self.add_effects(index, effects);
-        self.wait_for_log(Waiter::Request { token, response: Response::Outcome(outcome) });
+        let index =
+            self.append(&Command::Write { write: Arc::clone(&write), first_try_ms, content_hash });
+        self.add_effects(index, Effects::for_write(write, first_try_ms, Some(content_hash)));
+        self.wait_for_log(Waiter::Request { token, reply: Ok(Response::Outcome(outcome)) });
     }
 
-    fn append_record(
-        &mut self,
-        token: Token,
-        key: RetryKey,
-        outcome: Outcome,
-        timestamp: Timestamp,
-    ) {
-        let record = RetryRecord { key, recorded_ts: timestamp, outcome: outcome.clone() };
+    fn append_record(&mut self, token: Token, request: OutcomeRequest, recorded_ts: Timestamp) {
+        let OutcomeRequest { key, content_hash, outcome } = request;
+        let reply = Ok(Response::Outcome(outcome.clone()));
+        let outcome = RecordedOutcome::new(outcome, Some(content_hash));
+        let record = RetryRecord { key, recorded_ts, outcome };
         let index = self.append(&Command::Record(record.clone()));
-        self.add_effects(index, Effects::for_commit(timestamp, None, Some(record)));
-        self.wait_for_log(Waiter::Request { token, response: Response::Outcome(outcome) });
+        self.add_effects(index, Effects::for_commit(recorded_ts, None, Some(record)));
+        self.wait_for_log(Waiter::Request { token, reply });
     }
 
-    /// Sends `response` once an entry of this term has committed after every present entry.
-    pub fn append_empty_entry(&mut self, token: Token, response: Response) {
+    /// Sends `reply` once an entry of this term has committed after every present entry.
+    pub fn append_empty_entry(&mut self, token: Token, reply: Reply) {
         self.group.propose(Bytes::new());
-        self.wait_for_log(Waiter::Request { token, response });
+        self.wait_for_log(Waiter::Request { token, reply });
     }
 
     pub fn append(&mut self, command: &Command) -> LogIndex {

@@ -3,7 +3,8 @@
 use torpor_proto::feed::Shard;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::txn::{
-    Condition, Expected, Outcome, ReadSet, RetryKey, Txn, find_mutation, slice_mutations,
+    Condition, Expected, Outcome, ReadSet, RecordedOutcome, RetryKey, Txn, find_mutation,
+    slice_mutations,
 };
 use torpor_proto::{KeyRange, Timestamp};
 
@@ -15,7 +16,7 @@ use crate::engine::Version;
 const MAX_SEARCHED_WRITES: usize = 8;
 
 impl Proposer<'_> {
-    pub fn find_outcome(&self, key: &RetryKey) -> Option<Outcome> {
+    pub fn find_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
         if self.pipeline.keys.contains(&key.anchor_key) {
             let mut records =
                 self.pipeline.unapplied.iter().filter_map(|entry| entry.record.as_ref());
@@ -99,8 +100,18 @@ impl Proposer<'_> {
         self.list_unapplied_writes().any(is_conflict)
             || match recent_writes {
                 Some(mut writes) => writes.any(|write| is_conflict(write)),
-                None => self.has_stored_changes(span, read_ts, newest_ts),
+                None => {
+                    self.has_stored_changes(span, read_ts, newest_ts)
+                        || self.has_collected_changes(span, read_ts)
+                }
             }
+    }
+
+    /// The change index has no entries below a span point. The point only rises, so this check follows
+    /// the read of the index.
+    fn has_collected_changes(&self, span: &KeyRange, read_ts: Timestamp) -> bool {
+        let points = self.context.engine.get_span_points_above(read_ts);
+        points.is_some_and(|points| points.check_history(span, read_ts).is_err())
     }
 
     fn has_stored_changes(&self, span: &KeyRange, mut from: Timestamp, to: Timestamp) -> bool {

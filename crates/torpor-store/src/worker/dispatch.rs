@@ -44,8 +44,8 @@ impl Worker {
             }
             RegionOperation::Commit(txn) => replica.submit(token, Proposal::Commit(txn), context),
             RegionOperation::Lock(lock) => replica.submit(token, Proposal::Lock(lock), context),
-            RegionOperation::RecordOutcome { key, outcome } => {
-                replica.submit(token, Proposal::RecordOutcome { key, outcome }, context);
+            RegionOperation::RecordOutcome(request) => {
+                replica.submit(token, Proposal::RecordOutcome(request), context);
             }
             RegionOperation::Resolve { attempt, epoch, commit_ts } => {
                 replica.resolve_lock(token, attempt, epoch, commit_ts, context);

@@ -221,9 +221,9 @@ impl Model {
                 self.resolve_locks(attempt, commit_ts, Some(region));
                 Ok(Response::Done)
             }
-            RegionOperation::RecordOutcome { key, outcome } => {
-                Ok(Response::Outcome(self.retry_records.entry(key.id).or_insert(*outcome).clone()))
-            }
+            RegionOperation::RecordOutcome(it) => Ok(Response::Outcome(
+                self.retry_records.entry(it.key.id).or_insert(it.outcome).clone(),
+            )),
         }
     }
 

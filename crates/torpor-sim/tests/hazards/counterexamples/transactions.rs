@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use torpor_proto::txn::{Outcome, ReadSet};
-use torpor_proto::{Error, KeyRange, RegionId};
+use torpor_proto::{Error, Key, KeyRange, RegionId, TxnId};
 use torpor_routing::Freshness::At;
+use torpor_routing::{CommitRequest, CreateFeedOptions};
 use torpor_sim::{
     ClusterConfig, ConsumerOptions, FaultId, FeedProgress, NodeSet, TxnDraft, filters, get_key,
 };
@@ -111,5 +112,81 @@ fn retry_after_its_record_is_collected_executes_nothing() {
             session.commit_repeatedly(draft, &[Duration::ZERO, 20 * SECOND]).await
         });
         assert!(matches!(results[..], [Ok(_), Err(Error::OutcomeUnknown(_))]), "{results:?}");
+    });
+}
+
+/// Returns the keys of a one-region transaction, and those of one across regions.
+fn list_key_sets() -> [Vec<Key>; 2] {
+    [vec![get_key(REGION, 1)], vec![get_key(REGION, 2), get_key(NEXT_REGION, 2)]]
+}
+
+/// Sends a request that the history does not record, so the checkers fail if it writes anything.
+fn assert_refused(script: &mut Script, request: CommitRequest, expected_text: &str) {
+    let client = script.consumer;
+    let result =
+        script.execute(client, async |session| session.get_router().commit(request, SECOND).await);
+    assert!(
+        matches!(&result, Err(Error::InvalidArgument(text)) if text.contains(expected_text)),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn read_set_with_a_future_timestamp_is_refused() {
+    run_script(|script| {
+        for keys in list_key_sets() {
+            let read_ts = script.fetch_timestamp().saturating_add(60 * SECOND);
+            let read_set = ReadSet { read_ts, spans: vec![KeyRange::from_key(&keys[0])] };
+            let mutations = create_draft(&keys, "unchecked").mutations;
+            assert_refused(
+                script,
+                CommitRequest { mutations, read_set, ..Default::default() },
+                "future",
+            );
+        }
+    });
+}
+
+#[test]
+fn identity_that_is_reused_with_other_contents_is_refused() {
+    run_script(|script| {
+        for keys in list_key_sets() {
+            let (id, first_try_ms) =
+                (TxnId([keys.len() as u8; 16]), script.fetch_timestamp().physical_ms());
+            let draft =
+                TxnDraft { identity: Some((id, first_try_ms)), ..create_draft(&keys, "first") };
+            let client = script.consumer;
+            let results = script.execute(client, async |session| {
+                session.commit_repeatedly(draft, &[Duration::ZERO, SECOND]).await
+            });
+            assert!(results[0].is_ok() && results[0] == results[1], "{results:?}");
+
+            let mutations = create_draft(&keys, "second").mutations;
+            let (id, first_try_ms) = (Some(id), Some(first_try_ms));
+            let request = CommitRequest { mutations, id, first_try_ms, ..Default::default() };
+            assert_refused(script, request, "other contents");
+        }
+    });
+}
+
+#[test]
+fn scan_below_a_span_point_conflicts_with_a_collected_change() {
+    run_script_with_config(create_collection_config(), |script| {
+        let (client, ranges) =
+            (script.consumer, vec![KeyRange::from_key(&get_key(NEXT_REGION, 0))]);
+        let mut options = CreateFeedOptions::default();
+        options.definition.ranges = ranges;
+        script
+            .execute(client, async |it| it.get_router().create_feed("late", options, SECOND).await)
+            .unwrap();
+        let read_ts = script.fetch_timestamp();
+        script.put_value("concurrent");
+        script.advance(15 * SECOND);
+
+        let spans = vec![KeyRange::new(get_key(REGION, 0), get_key(REGION, 9))];
+        let read_set = ReadSet { read_ts, spans };
+        let draft = TxnDraft { read_set, ..create_draft(&[get_key(REGION, 0)], "stale") };
+        let outcome = script.execute(client, async |session| session.commit(draft).await);
+        assert_eq!(outcome, Ok(Outcome::Conflict));
     });
 }
