@@ -83,6 +83,9 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
     def MultiGet(self, request, context):
         return self.stub.MultiGet(request, timeout=TIMEOUT_S)
 
+    def GetTimestamp(self, request, context):
+        return self.stub.GetTimestamp(request, timeout=TIMEOUT_S)
+
     def Commit(self, request, context):
         self.txn_ids.append(request.identity.id)
         fault = self.commit_faults.pop(0) if self.commit_faults else None

@@ -1,6 +1,7 @@
 """Reads, writes and transactions against a healthy cluster."""
 
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -19,6 +20,13 @@ def test_reads_return_current_and_past_values(client, prefix):
     assert client.get_many([]) == []
     assert client.delete(key) > second_ts
     assert client.get(key) is None
+
+
+def test_client_whose_clock_is_behind_can_write(client, prefix, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: 1.0)
+    monkeypatch.setattr(time, "time_ns", lambda: 1_000_000_000)
+    client.put(prefix, "1")
+    assert client.get(prefix) == b"1"
 
 
 def test_response_can_exceed_the_default_message_size(client, prefix):

@@ -22,6 +22,12 @@ const VERSION_HEADER: &str = "torpor-protocol-version";
 const CLUSTER_HEADER: &str = "torpor-cluster-id";
 const NODE_HEADER: &str = "torpor-node-id";
 
+impl Envelope {
+    pub fn new(payload: impl Into<prost::bytes::Bytes>) -> Self {
+        Self { payload: payload.into(), cluster_time_ms: None }
+    }
+}
+
 /// In request headers, the node that the client expects. In response headers, the actual node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Handshake {

@@ -38,6 +38,13 @@ impl Clock {
     }
 }
 
+/// The members' median wall clock, and the monotonic time at which it was computed.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading {
+    pub monotonic: MonotonicTime,
+    pub median_ms: u64,
+}
+
 /// What another member said about itself in its latest message.
 #[derive(Clone, Copy)]
 pub(crate) struct PeerSample {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ use torpor_proto::{Timestamp, codec};
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage, Page, PageId};
 use crate::feeds::{FeedTable, History};
+
+/// Collection follows a step of the timestamps at once by at most this much.
+pub(crate) const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);
 
 /// The content of a log entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -111,7 +115,10 @@ impl State {
     }
 
     fn raise_store_point(&mut self, point: CollectionPoint) {
-        let point = self.feeds.limit_collection(point, self.timestamp_bound);
+        // `point` excludes an unconfirmed step of the timestamps, which must not fail a feed either.
+        let max_age = self.directory.settings.history_retention + MAX_COLLECTION_STEP;
+        let current_ts = self.timestamp_bound.min(point.history_ts.saturating_add(max_age));
+        let point = self.feeds.limit_collection(point, current_ts);
         self.store_collection_point = self.store_collection_point.merge(point);
     }
 

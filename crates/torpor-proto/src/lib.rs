@@ -1,6 +1,7 @@
 //! Identifiers, requests and wire messages shared by every Torpor crate.
 
 pub mod check;
+pub mod cluster_clock;
 pub mod codec;
 pub mod cpu_cache;
 pub mod disaster;

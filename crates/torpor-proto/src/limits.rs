@@ -1,7 +1,5 @@
 //! The limits on user input.
 
-use std::time::Duration;
-
 use crate::{Error, KeyRange};
 
 pub const MAX_KEY_BYTES: usize = 4 << 10;
@@ -16,8 +14,6 @@ pub const MAX_SKIPPED_ORIGINS: usize = 64;
 pub const MAX_READ_KEYS: usize = 10_000;
 /// A read stops after the row that takes its response past this size.
 pub const MAX_READ_BYTES: usize = 2 << 20;
-/// How long after its first try a commit can be retried.
-pub const RETRY_WINDOW: Duration = Duration::from_secs(600);
 
 pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Error> {
     if actual > limit {

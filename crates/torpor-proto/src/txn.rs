@@ -103,7 +103,7 @@ pub struct TxnHeader {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
     pub header: TxnHeader,
-    /// The client's Unix time at the first try.
+    /// The client's estimate of the cluster's time at the first try.
     pub first_try_ms: u64,
     pub conditions: Vec<Condition>,
     pub read_set: ReadSet,

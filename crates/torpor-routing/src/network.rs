@@ -36,6 +36,11 @@ pub trait Network: Send + Sync + 'static {
 
     fn get_unix_ms(&self) -> u64;
 
+    /// Estimates the physical part of the newest timestamp, which can be far from the local clock.
+    fn get_cluster_ms(&self) -> u64 {
+        self.get_unix_ms()
+    }
+
     /// Transaction IDs consist of these values, so no two processes may share a sequence.
     fn get_random(&self) -> u64;
 

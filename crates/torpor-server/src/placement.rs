@@ -217,6 +217,7 @@ impl MemberDriver {
             state.member.handle_input(now, unix_ms, Input::Checkpoint);
             state.member.flush(now, unix_ms);
         }
+        clock::observe_timestamp(now, state.member.estimate_current_ts());
         self.timer.schedule(state.member.poll_timeout());
         let unflushed = state.outbox.enqueue_output();
         drop(state);

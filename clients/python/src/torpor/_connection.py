@@ -28,6 +28,8 @@ Response = TypeVar("Response")
 FIRST_ATTEMPT_TIMEOUT_S = 2.0
 FIRST_RETRY_DELAY_S = 0.005
 MAX_RETRY_DELAY_S = 0.25
+# For how long one answer of GetTimestamp is extrapolated.
+TIME_SAMPLE_LIFETIME_S = 10.0
 CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 64 << 20),
     # A store that hangs, or has lost power, closes no connection.
@@ -48,6 +50,18 @@ class Endpoint(NamedTuple):
     address: str
     channel: grpc.Channel
     stub: TorporStub
+
+
+class TimeSample(NamedTuple):
+    """The cluster's time, and the local clocks when it was received."""
+
+    cluster_time_ms: int
+    monotonic_s: float
+    wall_s: float
+
+    def get_age_s(self) -> float:
+        """Only the wall clock counts a suspension of the machine."""
+        return max(time.monotonic() - self.monotonic_s, time.time() - self.wall_s)
 
 
 class Backoff:
@@ -85,6 +99,7 @@ class Connection:
         self._index = random.randrange(len(addresses))
         self._lock = threading.Lock()
         self._is_closed = False
+        self._time_sample: TimeSample | None = None
 
     def close(self) -> None:
         with self._lock:
@@ -133,6 +148,8 @@ class Connection:
 
     def send_commit(self, request: torpor_pb2.CommitRequest) -> torpor_pb2.CommitResponse:
         """Every attempt has the identity of `request`, so at most one of them takes effect."""
+        if not request.identity.first_try_ms:
+            request.identity.first_try_ms = self._fetch_cluster_time_ms()
         errors: list[TorporError] = []
         try:
             return self.send_request(lambda stub, t: stub.Commit(request, timeout=t), errors)
@@ -162,6 +179,15 @@ class Connection:
                 return
             request.page_token = page.next_page_token
             limit = None if limit is None else limit - len(page.rows)
+
+    def _fetch_cluster_time_ms(self) -> int:
+        sample = self._time_sample
+        if sample is not None and (age_s := sample.get_age_s()) < TIME_SAMPLE_LIFETIME_S:
+            return sample.cluster_time_ms + int(age_s * 1000)
+        request = torpor_pb2.GetTimestampRequest()
+        response = self.send_request(lambda stub, t: stub.GetTimestamp(request, timeout=t))
+        self._time_sample = TimeSample(response.time_ms, time.monotonic(), time.time())
+        return response.time_ms
 
     def _read_tls_files(self) -> list[bytes]:
         if self._tls_directory is None:

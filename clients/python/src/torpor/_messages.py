@@ -1,7 +1,6 @@
 """The plain types of the client's interface, and their conversions to and from protobuf."""
 
 import os
-import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Self
@@ -93,12 +92,11 @@ def build_read_options(
 def build_commit_request(
     writes: Mapping[bytes, bytes | None], origin: Data, partition_key: Data
 ) -> torpor_pb2.CommitRequest:
-    """Returns a request with a new identity. A value of None in `writes` deletes its key."""
+    """Returns a request with a new ID. A value of None in `writes` deletes its key."""
     request = torpor_pb2.CommitRequest(
         origin=encode_data(origin), partition_key=encode_data(partition_key)
     )
     request.identity.id = os.urandom(16)
-    request.identity.first_try_ms = time.time_ns() // 1_000_000
     for key, value in writes.items():
         mutation = request.mutations.add()
         if value is None:

@@ -23,6 +23,7 @@ use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;
 
 use super::SILENCE_TIMEOUT;
+use super::clock::Clock;
 use super::dial::{DialError, OpenStream, Target, open_stream};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -51,6 +52,7 @@ struct Shared {
     /// Wakes the sweep of an idle connection.
     activity: Notify,
     health: watch::Sender<Health>,
+    clock: Arc<Clock>,
 }
 
 #[derive(Default)]
@@ -125,6 +127,7 @@ impl Connection {
             state: Mutex::default(),
             activity: Notify::new(),
             health: watch::Sender::new(Health::Responsive),
+            clock: target.clock.clone(),
         });
         let stream = open_stream(target, shared.clone().stream_batches()).await?;
         let identity = stream.identity;
@@ -186,7 +189,7 @@ impl Shared {
         futures::stream::poll_fn(move |context| {
             let state = &mut *self.state.lock();
             let batch = state.outbox.poll_batch(context, state.pending_calls.len());
-            batch.map(|payload| Some(Envelope { payload }))
+            batch.map(|payload| Some(Envelope::new(payload)))
         })
     }
 
@@ -194,6 +197,9 @@ impl Shared {
         let receive_replies = async {
             let mut replies = Vec::new();
             while let Ok(Some(envelope)) = stream.replies.message().await {
+                if let Some(cluster_ms) = envelope.cluster_time_ms {
+                    self.clock.record_cluster_time(cluster_ms);
+                }
                 if self.deliver_replies(&envelope.payload, &mut replies).is_err() {
                     break;
                 }

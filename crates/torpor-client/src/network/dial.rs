@@ -1,6 +1,7 @@
 //! Opens one `Direct` stream on its own TCP connection.
 
 use std::error::Error as _;
+use std::sync::Arc;
 
 use futures::Stream;
 use futures::future::BoxFuture;
@@ -12,6 +13,8 @@ use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, Handshake};
 use torpor_tls::{ConnectFailure, Credentials, FailureKind, create_grpc_connector};
 
+use super::clock::Clock;
+
 /// Large enough that flow control never stalls a stream within one cross-zone round trip.
 const WINDOW_BYTES: u32 = 16 << 20;
 
@@ -21,6 +24,8 @@ pub struct Target {
     pub address: String,
     pub expected: Handshake,
     pub credentials: Option<Credentials>,
+    /// Learns the cluster's time from the node's replies.
+    pub clock: Arc<Clock>,
 }
 
 pub type DialError = ConnectFailure;

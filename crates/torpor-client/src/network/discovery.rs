@@ -1,5 +1,6 @@
 //! Finds the cluster: fetches the topology from the first endpoint that answers.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -11,6 +12,7 @@ use torpor_proto::{Error, NodeId};
 use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
+use super::clock::Clock;
 use super::connection::Connection;
 use super::dial::{DialError, Target, create_dial_error, parse_address};
 use crate::ClientConfig;
@@ -24,6 +26,7 @@ pub struct Discovery {
     pub address: String,
     pub node: Option<NodeId>,
     pub connection: Connection,
+    pub clock: Arc<Clock>,
     /// The endpoints that were tried before that one, and failed or stayed silent.
     pub skipped_addresses: Vec<String>,
 }
@@ -90,7 +93,8 @@ fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
 
 async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discovery, DialError> {
     let (expected, credentials) = (Handshake::default(), config.credentials.clone());
-    let target = Target { address: address.to_owned(), expected, credentials };
+    let target =
+        Target { address: address.to_owned(), expected, credentials, clock: Arc::default() };
     let (connection, identity) = Connection::open(&target).await?;
     let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
     let reply = match connection.submit(&request, Instant::now() + ATTEMPT_TIMEOUT) {
@@ -107,6 +111,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
             address: target.address,
             node: identity.node,
             connection,
+            clock: target.clock,
             skipped_addresses: Vec::new(),
         });
     }

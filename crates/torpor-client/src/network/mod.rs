@@ -5,6 +5,7 @@
 //! - A [`connection`] batches requests, matches replies and enforces deadlines.
 //! - [`dial`] opens the gRPC stream.
 
+mod clock;
 mod connection;
 mod dial;
 mod discovery;
@@ -13,7 +14,7 @@ mod link;
 mod tests;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -24,6 +25,7 @@ use torpor_proto::request::{Reply, Request};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 use torpor_routing::{CallError, Network};
 
+use self::clock::Clock;
 use self::dial::Target;
 use self::link::{Link, LinkState};
 use crate::{ClientConfig, Credentials};
@@ -35,7 +37,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct DirectNetwork {
     cluster: ClusterId,
     credentials: Option<Credentials>,
-    clock_origin: Instant,
+    clock: Arc<Clock>,
     runtime: Handle,
     nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
 }
@@ -55,7 +57,7 @@ impl DirectNetwork {
         let network = Self {
             cluster: topology.cluster,
             credentials: config.credentials.clone(),
-            clock_origin: Instant::now(),
+            clock: discovery.clock,
             runtime: Handle::current(),
             nodes: RwLock::default(),
         };
@@ -78,17 +80,17 @@ impl DirectNetwork {
 
     fn create_links(&self, node: &NodeInfo, address: &str, state: LinkState) -> Arc<NodeLinks> {
         let expected = Handshake { cluster: Some(self.cluster), node: Some(node.id) };
-        let target =
-            Target { address: address.to_owned(), expected, credentials: self.credentials.clone() };
+        let target = Target {
+            address: address.to_owned(),
+            expected,
+            credentials: self.credentials.clone(),
+            clock: self.clock.clone(),
+        };
         Arc::new(NodeLinks {
             advertised_address: node.addresses.client.clone(),
             requests: Link::new(&self.runtime, target.clone(), state),
             feed_polls: Link::new(&self.runtime, target, LinkState::Disconnected),
         })
-    }
-
-    fn to_instant(&self, time: MonotonicTime) -> Instant {
-        self.clock_origin + Duration::from_micros(time.0)
     }
 }
 
@@ -110,19 +112,23 @@ impl Network for DirectNetwork {
         deadline: MonotonicTime,
     ) -> Result<Reply, CallError> {
         let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
-        links.select_link(&request).call(&request, self.to_instant(deadline)).await
+        links.select_link(&request).call(&request, self.clock.convert_to_instant(deadline)).await
     }
 
     async fn sleep_until(&self, deadline: MonotonicTime) {
-        tokio::time::sleep_until(self.to_instant(deadline).into()).await;
+        tokio::time::sleep_until(self.clock.convert_to_instant(deadline).into()).await;
     }
 
     fn now(&self) -> MonotonicTime {
-        MonotonicTime::default() + self.clock_origin.elapsed()
+        self.clock.get_time()
     }
 
     fn get_unix_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+        clock::get_unix_ms()
+    }
+
+    fn get_cluster_ms(&self) -> u64 {
+        self.clock.get_cluster_ms()
     }
 
     fn get_random(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! Tests of the network against a mock node.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -14,6 +15,8 @@ use torpor_proto::{ErrorCode, Timestamp};
 
 use super::*;
 
+/// In the year 2096, so the local clock is behind.
+const CLUSTER_TIME_MS: u64 = 4_000_000_000_000;
 const CLUSTER: ClusterId = ClusterId(77);
 const NODE: NodeId = NodeId(4);
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,7 +65,7 @@ impl MockNode {
             };
             append_entry(&mut replies, id, &Reply::Ok(response));
         }
-        Envelope { payload: replies.into() }
+        Envelope { payload: replies.into(), cluster_time_ms: Some(CLUSTER_TIME_MS) }
     }
 }
 
@@ -115,6 +118,15 @@ async fn concurrent_calls_share_a_message_and_get_their_own_replies() {
         assert_eq!(reply, Ok(Ok(Response::Timestamp(Timestamp(id)))));
     }
     assert!(node.batch_count.load(SeqCst) < 100);
+}
+
+#[tokio::test]
+async fn first_transaction_is_dated_by_the_cluster_time() {
+    let node = MockNode::start().await;
+    let router = torpor_routing::Router::new(node.connect().await, None, node.get_topology());
+    let mutations = vec![crate::Mutation::Delete { key: "a".into() }];
+    let txn = router.prepare_txn(crate::CommitRequest { mutations, ..Default::default() }).unwrap();
+    assert!(txn.first_try_ms >= CLUSTER_TIME_MS, "first_try_ms is {}", txn.first_try_ms);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod decisions;
 mod directory;
 mod feeds;
 mod followers;
+mod physical_time;
 mod reports;
 mod snapshot;
 mod timestamps;
@@ -15,13 +16,15 @@ use torpor_proto::placement::{BatchId, CollectionPoint};
 use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
+use self::collection::CollectionClock;
 use self::decisions::DecisionPipeline;
 use self::feeds::FeedPipeline;
 use self::followers::Followers;
 use self::reports::ReportPipeline;
 pub(crate) use self::snapshot::SNAPSHOT_TIMEOUT;
+pub(crate) use self::timestamps::BOUND_LEAD;
 use self::timestamps::TimestampAllocator;
-use crate::clock::RunningTime;
+use crate::clock::{ClockReading, RunningTime};
 use crate::config::MemberConfig;
 use crate::counters::{Counter, Counters};
 use crate::directory::{DirectoryRequest, Membership};
@@ -74,6 +77,7 @@ pub(crate) struct Leadership {
     decisions: DecisionPipeline,
     reports: ReportPipeline,
     feeds: FeedPipeline,
+    collection_clock: CollectionClock,
     proposed_collection_point: CollectionPoint,
     /// Each request with the number of its split keys that are known to be staged.
     directory_queue: JobQueue<(DirectoryRequest, usize)>,
@@ -96,6 +100,7 @@ impl Leadership {
             decisions: DecisionPipeline::default(),
             reports: ReportPipeline::default(),
             feeds: FeedPipeline::default(),
+            collection_clock: CollectionClock::default(),
             proposed_collection_point: CollectionPoint::default(),
             directory_queue: JobQueue::default(),
             directory_index: LogIndex::default(),
@@ -120,7 +125,7 @@ impl Leadership {
         &mut self,
         raft: &mut RaftGroup,
         state: &State,
-        physical_ms: u64,
+        reading: ClockReading,
         config: &MemberConfig,
         counters: &mut Counters,
     ) {
@@ -129,8 +134,9 @@ impl Leadership {
             return;
         }
         let bound = state.timestamp_bound;
-        let allocator = self.allocator.get_or_insert_with(|| TimestampAllocator::new(bound));
-        allocator.update(physical_ms, bound);
+        let allocator =
+            self.allocator.get_or_insert_with(|| TimestampAllocator::new(bound, reading));
+        allocator.update(reading, bound);
         while let Some(&(origin, count)) = self.timestamp_queue.0.front()
             && let Some(first) = allocator.allocate_timestamps(count.into())
         {
@@ -151,7 +157,7 @@ impl Leadership {
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         let last_issued = allocator.get_last_issued();
         self.feeds.run_requests(raft, state, last_issued, &mut self.answers);
-        self.advance_collection_point(raft, state, last_issued, &config.tuning);
+        self.advance_collection_point(raft, state, last_issued, reading, &config.tuning);
     }
 
     pub fn take_confirmed_answers(&mut self) -> impl Iterator<Item = Answer> {

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use torpor_proto::Timestamp;
 
-const BOUND_LEAD: Duration = Duration::from_millis(250);
+use super::physical_time::PhysicalTime;
+use crate::clock::ClockReading;
+
+pub(crate) const BOUND_LEAD: Duration = Duration::from_millis(250);
 /// The bound is renewed when the clock is this close to it, so that no request waits for a sync.
 const RENEWAL_LEAD: Duration = Duration::from_millis(150);
 /// The space that is kept above the last timestamp, which is ahead of the clock after a quick leader
@@ -18,14 +21,19 @@ pub(crate) struct TimestampAllocator {
     last_issued: Timestamp,
     committed_bound: Timestamp,
     proposed_bound: Timestamp,
+    physical_time: PhysicalTime,
     /// The smallest timestamp of the current physical millisecond.
     clock: Timestamp,
 }
 
 impl TimestampAllocator {
     /// `bound` reflects every entry of earlier terms, so no earlier leader issued anything above it.
-    pub fn new(bound: Timestamp) -> Self {
+    pub fn new(bound: Timestamp, reading: ClockReading) -> Self {
+        // A new leader cannot tell a step from an outage, so it follows a median that is ahead. The
+        // minimum is below its predecessor's time, so that leader changes do not add up to a lead.
+        let min_ms = bound.saturating_sub(2 * BOUND_LEAD).physical_ms();
         Self {
+            physical_time: PhysicalTime::new(reading.monotonic, reading.median_ms.max(min_ms)),
             last_issued: bound,
             committed_bound: bound,
             proposed_bound: bound,
@@ -33,7 +41,8 @@ impl TimestampAllocator {
         }
     }
 
-    pub fn update(&mut self, physical_ms: u64, committed_bound: Timestamp) {
+    pub fn update(&mut self, reading: ClockReading, committed_bound: Timestamp) {
+        let physical_ms = self.physical_time.advance_time(reading.monotonic, reading.median_ms);
         self.clock = Timestamp::from_physical_ms(physical_ms);
         self.committed_bound = committed_bound;
     }

@@ -8,18 +8,18 @@ mod requests;
 use std::collections::{BTreeMap, VecDeque};
 
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::placement::FromPlacement;
-use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term};
+use torpor_proto::placement::{CollectionPoint, FromPlacement};
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
 
 use self::images::Images;
 use crate::batcher::Batcher;
-use crate::clock::{Clock, PeerSamples, RunningTime};
+use crate::clock::{Clock, ClockReading, PeerSamples, RunningTime};
 use crate::config::{MemberConfig, to_replica_id};
 use crate::counters::{Counter, Counters};
 use crate::election::ElectionTimer;
 use crate::io::{Action, Input};
-use crate::leader::Leadership;
+use crate::leader::{BOUND_LEAD, Leadership};
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, Outbox};
 use crate::recovery::RecoveredState;
@@ -159,6 +159,15 @@ impl Member {
         &self.counters
     }
 
+    /// Returns about the leader's time when it proposed the latest applied bound.
+    pub fn estimate_current_ts(&self) -> Timestamp {
+        self.state.timestamp_bound.saturating_sub(BOUND_LEAD)
+    }
+
+    pub fn get_collection_point(&self) -> CollectionPoint {
+        self.state.store_collection_point
+    }
+
     pub fn get_term(&self) -> Term {
         self.raft.get_term()
     }
@@ -191,8 +200,9 @@ impl Member {
     fn run_leader(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
         let (now, raft) = (self.clock.running, &mut self.raft);
-        let physical_ms = self.peer_samples.get_median_unix_ms(&self.clock);
-        leadership.run_batches(raft, &self.state, physical_ms, &self.config, &mut self.counters);
+        let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
+        let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
+        leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
         let mut context = Context {
             now,
             directory: &self.state.directory,

@@ -67,6 +67,64 @@ fn timestamps_rise_after_all_clocks_step_back_and_all_members_restart() {
     assert!(get_timestamp(&mut cluster, MEMBER_IDS[0]) > before);
 }
 
+fn set_majority_clock_offset(cluster: &mut Cluster, offset_ms: i64) {
+    for member in &MEMBER_IDS[..2] {
+        cluster.get_node(*member).clock_offset_ms = offset_ms;
+    }
+}
+
+#[test]
+fn large_step_of_two_clocks_is_followed_only_if_it_lasts() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    get_timestamp(&mut cluster, MEMBER_IDS[0]);
+    for (offset_ms, duration_ms, expected_lead_ms) in
+        [(2 * HOUR_MS, 10_000, -1000), (0, 1000, 0), (2 * HOUR_MS, 121_000, 2 * HOUR_MS)]
+    {
+        set_majority_clock_offset(&mut cluster, offset_ms);
+        cluster.run_for_ms(duration_ms);
+        let lead_ms = measure_lead_ms(&mut cluster, MEMBER_IDS[0]);
+        assert!(lead_ms.abs_diff(expected_lead_ms) < 50, "the lead is {lead_ms} ms");
+    }
+}
+
+/// Leaves the timestamps 2 hours ahead of three correct clocks.
+fn restart_with_wrong_clocks(cluster: &mut Cluster) {
+    for offset_ms in [2 * HOUR_MS, 0] {
+        set_majority_clock_offset(cluster, offset_ms);
+        MEMBER_IDS.into_iter().for_each(|member| cluster.restart_member(member));
+        cluster.run_for_ms(3000);
+        assert!(measure_lead_ms(cluster, MEMBER_IDS[0]) > HOUR_MS);
+        cluster.run_for_ms(1000);
+    }
+}
+
+#[test]
+fn timestamps_that_are_ahead_of_the_clocks_advance_at_nine_tenths_of_their_rate() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    restart_with_wrong_clocks(&mut cluster);
+    let start_ms = get_timestamp(&mut cluster, MEMBER_IDS[0]).physical_ms();
+    cluster.run_for_ms(10_000);
+    let advance_ms = get_timestamp(&mut cluster, MEMBER_IDS[0]).physical_ms() - start_ms;
+    assert!(advance_ms.abs_diff(9000) < 10, "timestamps advanced by {advance_ms} ms");
+}
+
+#[test]
+fn restart_with_wrong_clocks_collects_nothing_early() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let written_ts = get_timestamp(&mut cluster, MEMBER_IDS[0]);
+    cluster.run_for_ms(1000);
+    restart_with_wrong_clocks(&mut cluster);
+    for minute in 1..=61 {
+        cluster.run_for_ms(60_000);
+        get_timestamp(&mut cluster, MEMBER_IDS[0]);
+        cluster.run_for_ms(100);
+        let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_collection_point();
+        assert_eq!(point.history_ts > written_ts, minute >= 60, "in minute {minute}");
+        let retry_window_ms = cluster.get_true_unix_ms() - point.first_try_ms;
+        assert!((600_000..620_000).contains(&retry_window_ms), "{retry_window_ms} in {minute}");
+    }
+}
+
 #[test]
 fn repeated_restarts_do_not_push_timestamps_further_ahead() {
     let mut cluster = Cluster::start(1, Tuning::default());
@@ -123,6 +181,8 @@ fn successor_starts_above_a_bound_that_it_did_not_know_to_be_committed() {
         MEMBER_IDS
             .into_iter()
             .for_each(|member| cluster.get_node(member).clock_offset_ms = HOUR_MS);
+        // The leader follows the step after 120 s.
+        cluster.run_for_ms(119_000);
         while measure_lead_ms(&mut cluster, follower) < HOUR_MS / 2 {}
         let before = get_timestamp(&mut cluster, follower);
         cluster.crash_member(leader);

@@ -236,6 +236,10 @@ impl<H: Host> Network for GatewayNetwork<H> {
         self.host.get_unix_ms()
     }
 
+    fn get_cluster_ms(&self) -> u64 {
+        self.host.get_cluster_ms()
+    }
+
     fn get_random(&self) -> u64 {
         self.host.get_random()
     }

@@ -54,7 +54,7 @@ impl<N: Network> Router<N> {
         let partition_key = request.partition_key.as_ref().or(mutations.first().map(Mutation::key));
         let partition_hash = partition_key.map_or(0, |key| crc32fast::hash(key));
         let header = TxnHeader { id, origin, partition_hash };
-        let first_try_ms = request.first_try_ms.unwrap_or_else(|| network.get_unix_ms());
+        let first_try_ms = request.first_try_ms.unwrap_or_else(|| network.get_cluster_ms());
         let txn = Txn { header, first_try_ms, conditions, read_set, mutations };
         txn.validate()?;
         Ok(txn)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use smallvec::smallvec;
+use torpor_proto::cluster_clock::scale_to_slowest_rate;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
 use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
@@ -241,8 +242,12 @@ impl<N: Network> Router<N> {
             Freshness::FreshSnapshot => Consistency::FreshSnapshot,
             Freshness::At(read_ts) => Consistency::At(read_ts),
             Freshness::MaxStaleness(staleness) => {
-                let now_ts = Timestamp::from_physical_ms(self.get_network().get_unix_ms());
-                Consistency::NotBefore(now_ts.saturating_sub(staleness))
+                // Either clock can be behind, and a bound that is too high only makes the read fresh.
+                let network = self.get_network();
+                let get_bound =
+                    |now_ms, age| Timestamp::from_physical_ms(now_ms).saturating_sub(age);
+                let min_ts = get_bound(network.get_cluster_ms(), scale_to_slowest_rate(staleness));
+                Consistency::NotBefore(min_ts.max(get_bound(network.get_unix_ms(), staleness)))
             }
         }
     }

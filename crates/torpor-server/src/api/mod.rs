@@ -185,6 +185,16 @@ impl<N: Network> Torpor for PublicService<N> {
         )
     }
 
+    async fn get_timestamp(
+        &self,
+        request: Request<v1::GetTimestampRequest>,
+    ) -> GrpcResult<v1::GetTimestampResponse> {
+        let (Operations { router, timeout, .. }, _) = self.begin_call(request);
+        build_response(router.get_timestamp(timeout).await.map(|timestamp| {
+            v1::GetTimestampResponse { timestamp: timestamp.0, time_ms: timestamp.physical_ms() }
+        }))
+    }
+
     async fn get_status(
         &self,
         request: Request<v1::GetStatusRequest>,

@@ -54,7 +54,7 @@ impl Endpoint {
         });
         let mut client =
             DirectClient::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut request = tonic::Request::new(Envelope { payload: codec::encode(request).into() });
+        let mut request = tonic::Request::new(Envelope::new(codec::encode(request)));
         Handshake::default().write(request.metadata_mut());
         let address = &self.address;
         match tokio::time::timeout(timeout, client.bootstrap(request)).await {

@@ -12,11 +12,11 @@ use torpor_proto::codec::{self, DecodeError};
 
 use super::ReplyQueue;
 use crate::access::Caller;
-use crate::bootstrap;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
 use crate::process::{Process, StartupPhase};
+use crate::{bootstrap, clock};
 
 /// As many of the shortest requests as a client puts in one message.
 const MAX_BATCH_LENGTH: usize = direct::TARGET_BATCH_BYTES / 2;
@@ -66,7 +66,7 @@ impl Direct for DirectService {
             Ok(()) => bootstrap::service::handle_request(&self.process, request).await,
             Err(error) => Err(error),
         };
-        Ok(Response::new(Envelope { payload: codec::encode(&reply).into() }))
+        Ok(Response::new(Envelope::new(codec::encode(&reply))))
     }
 }
 
@@ -112,7 +112,11 @@ impl Stream for ExchangeStream {
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         loop {
             if let Some(payload) = self.replies.pop_payload(context) {
-                return Poll::Ready(Some(Ok(Envelope { payload: payload.into() })));
+                let cluster_time_ms = clock::find_confirmed_cluster_ms();
+                return Poll::Ready(Some(Ok(Envelope {
+                    payload: payload.into(),
+                    cluster_time_ms,
+                })));
             }
             match ready!(self.requests.poll_next_unpin(context)?) {
                 None => return Poll::Ready(None),

@@ -107,6 +107,7 @@ impl Store {
         let now = clock::get_time();
         inputs.into_iter().for_each(|input| state.control.handle_input(now, input));
         state.control.flush(now);
+        clock::observe_timestamp(now, state.control.get_newest_timestamp());
         let mut worker_mask = 0_u64;
         for action in state.control.drain_actions() {
             match action {

@@ -63,6 +63,10 @@ impl Network for StoreHost {
         clock::get_unix_ms()
     }
 
+    fn get_cluster_ms(&self) -> u64 {
+        clock::get_cluster_ms()
+    }
+
     fn get_random(&self) -> u64 {
         rand::random()
     }

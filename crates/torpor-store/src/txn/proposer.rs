@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use torpor_proto::limits::RETRY_WINDOW;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{
@@ -107,16 +106,15 @@ impl Proposer<'_> {
             return false;
         }
         let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
-        let window_ms = RETRY_WINDOW.as_millis() as u64;
         // An earlier try's record may have been collected, so its absence proves nothing.
         let is_collected = first_try_ms < self.context.engine.get_collection_point().first_try_ms;
-        if !is_collected && first_try_ms.abs_diff(current_ms) <= window_ms {
+        if !is_collected {
             return true;
         }
         let message = format!(
             "first_try_ms {first_try_ms} is outside the retry window at the cluster's time \
-             {current_ms}, so this try was not executed; check the client's clock, and read the keys \
-             to learn the outcome of any earlier try"
+             {current_ms}, so this try was not executed; read the keys to learn the outcome of any \
+             earlier try, and take a new transaction's first_try_ms from GetTimestamp"
         );
         self.context.reply(token, Err(Error::OutcomeUnknown(message)));
         false

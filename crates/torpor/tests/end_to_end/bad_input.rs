@@ -187,7 +187,7 @@ async fn malformed_frame_closes_only_its_connection() {
         }
     }
 
-    let malformed = Envelope { payload: vec![0xff; 64].into() };
+    let malformed = Envelope::new(vec![0xff; 64]);
     let mut request = tonic::Request::new(stream::iter([malformed]).chain(stream::pending()));
     Handshake::default().write(request.metadata_mut());
     let response = DirectClient::new(open_channel(&cluster, 0).await).exchange(request).await;

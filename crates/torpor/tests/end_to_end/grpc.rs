@@ -1,7 +1,7 @@
 //! The public gRPC API, through generated stubs alone.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use tonic::transport::{Channel, Endpoint};
@@ -77,7 +77,9 @@ async fn commit_checks_conditions_and_read_set_and_is_safe_to_resend() {
     let cluster = TestCluster::start().await;
     let (mut stub, mut other_stub) =
         (connect_stub(&cluster, 0).await, connect_stub(&cluster, 1).await);
-    let first_try_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let time = stub.get_timestamp(v1::GetTimestampRequest {}).await.unwrap().into_inner();
+    // As from a client whose clock is 2 hours ahead.
+    let first_try_ms = time.time_ms + 7_200_000;
     let expected = Some(condition::Expected::Absent(true));
     let mut request = v1::CommitRequest {
         conditions: vec![v1::Condition { key: "a1".into(), expected }],

@@ -26,7 +26,7 @@ impl RawStream {
     }
 
     fn send_payload(&self, payload: Vec<u8>) {
-        self.requests.unbounded_send(Envelope { payload: payload.into() }).unwrap();
+        self.requests.unbounded_send(Envelope::new(payload)).unwrap();
     }
 
     /// Sends `count` copies of `operation` in one message, with the IDs from 0.

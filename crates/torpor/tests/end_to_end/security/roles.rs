@@ -21,7 +21,7 @@ use super::*;
 async fn send_request(channel: &Channel, request: &Request) -> Reply {
     let mut payload = Vec::new();
     direct::append_entry(&mut payload, 1, request);
-    let envelopes = stream::iter([Envelope { payload: payload.into() }]).chain(stream::pending());
+    let envelopes = stream::iter([Envelope::new(payload)]).chain(stream::pending());
     let mut call = tonic::Request::new(envelopes);
     Handshake::default().write(call.metadata_mut());
     let mut replies = DirectClient::new(channel.clone()).exchange(call).await.unwrap().into_inner();
