@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use prost::bytes::Bytes;
 use tokio::time::{Instant, MissedTickBehavior};
+use torpor_proto::limits::check_limit;
 use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp};
@@ -21,6 +22,8 @@ use crate::v1::{self, feed_request};
 const REGION_REPORT_INTERVAL: Duration = Duration::from_millis(900);
 /// A few check rounds, after which the feed normally knows every region.
 const FIRST_REGION_REPORT_DELAY: Duration = Duration::from_millis(300);
+/// Leaves space in a message for the transaction's other fields.
+const MAX_TXN_EVENT_BYTES: usize = crate::MAX_MESSAGE_BYTES - (1 << 20);
 
 /// Which events a user asked for, and where they end.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +44,11 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
     if request.name.is_empty() && (request.shard.is_some() || request.auto_ack) {
         return Err(invalid_argument("shard and auto_ack require the name of a feed"));
     }
+    let max_txn_bytes = match request.max_txn_bytes {
+        0 => MAX_TXN_EVENT_BYTES,
+        byte_count => byte_count as usize,
+    };
+    check_limit("max_txn_bytes", max_txn_bytes, MAX_TXN_EVENT_BYTES)?;
     let named = NamedShard { name: request.name, shard_index: request.shard };
     let options = FeedOptions {
         ranges: join_ranges(&request.prefixes, request.ranges),
@@ -54,6 +62,7 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         skipped_origins: request.skip_origins,
         accepted_gaps: request.accept_gaps.into_iter().map(Timestamp).collect(),
         named: Some(named).filter(|named| !named.name.is_empty()),
+        max_txn_bytes: Some(max_txn_bytes),
     };
     let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };
     Ok((options, FeedFormat { delivery, until_ts }))
@@ -117,8 +126,12 @@ impl Converter {
         let mut output = Vec::new();
         for event in events {
             match event {
-                FeedEvent::Txn(write) if write.commit_ts > until_ts => {}
-                FeedEvent::Txn(write) => output.push(convert_txn(&write)),
+                FeedEvent::Txn(write) | FeedEvent::TxnPart(write) if write.commit_ts > until_ts => {
+                }
+                FeedEvent::Txn(write) => output.push(Event::Txn(convert_txn(&write))),
+                FeedEvent::TxnPart(write) => {
+                    output.push(Event::Txn(v1::FeedTxn { continued: true, ..convert_txn(&write) }));
+                }
                 FeedEvent::Resolved(ts) if ts < until_ts => output.push(self.build_resolved(ts)),
                 FeedEvent::Resolved(_) => {
                     output.extend(self.report_regions());
@@ -172,18 +185,19 @@ impl Converter {
     }
 }
 
-fn convert_txn(write: &CommittedWrite) -> Event {
+fn convert_txn(write: &CommittedWrite) -> v1::FeedTxn {
     let changes = (write.mutations.iter()).map(|mutation| v1::Change {
         key: mutation.key().clone(),
         value: mutation.value().cloned(),
         old_value: write.get_old_value(mutation.key()).cloned(),
     });
-    Event::Txn(v1::FeedTxn {
+    v1::FeedTxn {
         commit_ts: write.commit_ts.0,
         id: Bytes::copy_from_slice(&write.header.id.0),
         changes: changes.collect(),
         origin: write.header.origin.clone(),
-    })
+        continued: false,
+    }
 }
 
 fn convert_row(Row { key, value, commit_ts }: Row) -> Event {

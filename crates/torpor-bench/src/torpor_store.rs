@@ -151,6 +151,7 @@ impl Store for TorporStore {
                 FeedEvent::Region { .. }
                 | FeedEvent::GroupResolved { .. }
                 | FeedEvent::Gap { .. }
+                | FeedEvent::TxnPart(_)
                 | FeedEvent::RescanPage(_)
                 | FeedEvent::ScanPage { .. } => None,
             })

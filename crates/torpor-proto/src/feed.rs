@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::txn::{CommittedWrite, TxnHeader};
 use crate::{Epoch, Error, KeyRange, RegionId, Timestamp};
 
+/// The most bytes of writes in one frame, whatever the store's worker count. It is half of what a
+/// reply may hold.
+pub const MAX_FRAME_WRITE_BYTES: usize = 32 << 20;
+
 /// Random, chosen by the consumer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SubscriptionId(pub u64);
@@ -87,10 +91,10 @@ pub struct RegionSubscription {
     pub from: Timestamp,
 }
 
-/// Applied in field order. Frames of one store's workers merge by concatenating each field.
+/// Applied in field order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedFrame {
-    /// The store no longer serves these regions, because of `StaleRoute`, `TooOld` or `TooLarge`.
+    /// The store no longer serves these regions, because of `StaleRoute`, `TooOld` or `Overloaded`.
     pub dropped: Vec<(RegionId, Error)>,
     /// A region with a batch has left its group, at the group's previous resolved timestamp.
     pub batches: Vec<FeedBatch>,
@@ -101,6 +105,42 @@ pub struct FeedFrame {
     pub groups: Vec<(GroupId, Timestamp)>,
     /// The frame's size limit left out changes that are ready and not above the ceiling.
     pub has_more: bool,
+    /// The writes with these commit timestamps lack some old values, which the consumer must read.
+    pub incomplete_commits: Vec<Timestamp>,
+}
+
+impl FeedFrame {
+    /// Adds the frame of another worker of the same store.
+    pub fn append_frame(&mut self, frame: Self) {
+        let Self { dropped, batches, joined, groups, has_more, incomplete_commits } = frame;
+        self.dropped.extend(dropped);
+        self.batches.extend(batches);
+        self.joined.extend(joined);
+        self.groups.extend(groups);
+        self.has_more |= has_more;
+        self.incomplete_commits.extend(incomplete_commits);
+    }
+
+    /// Drops regions with `Overloaded` until the writes fit in `byte_limit`, and the consumer then
+    /// adds them again. The region that is furthest behind always stays, so the feed advances.
+    pub fn limit_size(&mut self, byte_limit: usize) {
+        if self.batches.iter().map(FeedBatch::count_bytes).sum::<usize>() <= byte_limit {
+            return;
+        }
+        // The sort is stable, and the `from` of a region's batches never decreases.
+        self.batches.sort_by_key(|batch| batch.from);
+        let mut byte_count = 0;
+        self.batches.retain(|batch| {
+            let batch_bytes = batch.count_bytes();
+            if byte_count == 0 || batch_bytes == 0 || byte_count + batch_bytes <= byte_limit {
+                byte_count += batch_bytes;
+                return true;
+            }
+            self.dropped.push((batch.region, Error::Overloaded("the feed frame is full".into())));
+            self.has_more = true;
+            false
+        });
+    }
 }
 
 /// Every write of one region with a commit timestamp in `(from, to]`. The interval can be empty.
@@ -111,4 +151,65 @@ pub struct FeedBatch {
     pub to: Timestamp,
     /// Strictly ascending by commit timestamp.
     pub writes: Vec<Arc<CommittedWrite>>,
+}
+
+impl FeedBatch {
+    pub fn count_bytes(&self) -> usize {
+        self.writes.iter().map(|write| write.count_bytes()).sum()
+    }
+
+    /// Ends the batch at the write that takes it to `byte_limit`. Returns its size.
+    pub fn truncate_writes(&mut self, byte_limit: usize) -> usize {
+        let mut byte_count = 0;
+        let last_index = self.writes.iter().position(|write| {
+            byte_count += write.count_bytes();
+            byte_count >= byte_limit
+        });
+        if let Some(last_index) = last_index
+            && let Some(first_omitted) = self.writes.get(last_index + 1)
+        {
+            self.to = first_omitted.commit_ts.previous();
+            self.writes.truncate(last_index + 1);
+        }
+        byte_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::txn::Mutation;
+
+    /// Has one write of 1 MB at each timestamp in `(from, to]`.
+    fn build_batch(region: u64, from: u64, to: u64) -> FeedBatch {
+        let put = Mutation::Put { key: "k".into(), value: vec![0; 1_000_000].into() };
+        let build_write =
+            |ts| CommittedWrite::new(Timestamp(ts), Default::default(), vec![put.clone()]).into();
+        let writes = (from + 1..=to).map(build_write).collect();
+        FeedBatch { region: RegionId(region), from: Timestamp(from), to: Timestamp(to), writes }
+    }
+
+    #[test]
+    fn full_frame_keeps_the_regions_that_are_furthest_behind_and_reports_the_others() {
+        for (byte_limit, kept, dropped) in
+            [(3_500_000, &[2, 3, 4][..], &[1][..]), (1, &[2, 4], &[3, 1])]
+        {
+            let batches = [(1, 30, 31), (2, 10, 12), (3, 20, 21), (4, 40, 40)]
+                .map(|(region, from, to)| build_batch(region, from, to));
+            let mut frame = FeedFrame { batches: batches.into(), ..FeedFrame::default() };
+            frame.limit_size(byte_limit);
+            assert_eq!(Vec::from_iter(frame.batches.iter().map(|batch| batch.region.0)), kept);
+            assert_eq!(Vec::from_iter(frame.dropped.iter().map(|(region, _)| region.0)), dropped);
+            assert!(frame.has_more);
+        }
+    }
+
+    #[test]
+    fn truncated_batch_ends_below_its_first_omitted_write() {
+        for (byte_limit, write_count) in [(1, 1), (1_500_000, 2), (usize::MAX, 5)] {
+            let mut batch = build_batch(1, 10, 15);
+            assert_eq!(batch.truncate_writes(byte_limit), batch.count_bytes());
+            assert!(batch == build_batch(1, 10, 10 + write_count), "byte_limit {byte_limit}");
+        }
+    }
 }

@@ -7,8 +7,6 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_TXN_BYTES: usize = 8 << 20;
 pub const MAX_TXN_KEYS: usize = 10_000;
 pub const MAX_ORIGIN_BYTES: usize = 256;
-/// The most bytes of old values that a feed delivers for one transaction in one region.
-pub const MAX_OLD_VALUE_BYTES: usize = 16 << 20;
 pub const MAX_SKIPPED_ORIGINS: usize = 64;
 /// The most keys in one multi-key get, and the most rows in one page of a scan.
 pub const MAX_READ_KEYS: usize = 10_000;

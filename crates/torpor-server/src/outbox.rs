@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use torpor_proto::limits::check_limit;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::request::Reply;
-use torpor_proto::{NodeId, codec};
+use torpor_proto::{Error, NodeId, codec};
 
 use crate::grpc::ReplyQueue;
 use crate::transport::{Link, Transport};
 
 /// A frame of this size takes no further message.
 const TARGET_FRAME_BYTES: usize = 1 << 20;
+/// Leaves space in a message for the replies that precede a large one.
+const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 
 /// Where the reply to a request goes.
@@ -83,12 +86,16 @@ impl Outbox {
     }
 
     pub fn add_message(&mut self, to: NodeId, lane: Lane, message: &NodeMessage) {
+        codec::encode_into(message, self.get_peer_buffer(to, lane));
+    }
+
+    fn get_peer_buffer(&mut self, to: NodeId, lane: Lane) -> &mut Vec<u8> {
         let messages = self.peer_messages.entry((to, lane)).or_insert_with(create_buffer);
         if messages.len() >= TARGET_FRAME_BYTES {
             self.unflushed.enqueue(self.transport.get_link(to, lane), messages);
             messages.clear();
         }
-        codec::encode_into(message, messages);
+        messages
     }
 
     pub fn add_reply(&mut self, target: ReplyTarget, reply: Reply) {
@@ -99,7 +106,13 @@ impl Outbox {
                 queue.encode_reply(replies, id, &reply);
             }
             ReplyTarget::Peer { node, lane, id } => {
-                self.add_message(node, lane, &NodeMessage::Reply { id, reply: Box::new(reply) });
+                let encode = |reply, buffer: &mut _| {
+                    codec::encode_into(&NodeMessage::Reply { id, reply: Box::new(reply) }, buffer);
+                };
+                let buffer = self.get_peer_buffer(node, lane);
+                if let Err(error) = append_bounded_reply(buffer, |buffer| encode(reply, buffer)) {
+                    encode(Err(error), buffer);
+                }
             }
             ReplyTarget::Local(sender) => drop(sender.send(reply)),
         }
@@ -119,6 +132,18 @@ impl Outbox {
     pub fn send_output(&mut self) {
         self.enqueue_output().flush();
     }
+}
+
+/// Appends a reply with `encode`, unless it exceeds `MAX_REPLY_BYTES`. The receiver would close its
+/// connection and repeat the request, so the caller must send the returned error instead.
+pub fn append_bounded_reply(
+    buffer: &mut Vec<u8>,
+    encode: impl FnOnce(&mut Vec<u8>),
+) -> Result<(), Error> {
+    let start = buffer.len();
+    encode(buffer);
+    check_limit("reply size in bytes", buffer.len() - start, MAX_REPLY_BYTES)
+        .inspect_err(|_| buffer.truncate(start))
 }
 
 fn create_buffer() -> Vec<u8> {

@@ -130,13 +130,19 @@ class Feed:
 def group_events(responses: Iterator[torpor_pb2.FeedResponse]) -> Iterator[FeedBatch]:
     rows: list[Row] = []
     transactions: list[FeedTransaction] = []
+    is_continued = False
     for response in responses:
         for event in response.events:
             match event.WhichOneof("event"):
                 case "row":
                     rows.append(decode_row(event.row))
                 case "txn":
-                    transactions.append(decode_transaction(event.txn))
+                    transaction = decode_transaction(event.txn)
+                    if is_continued:
+                        transactions[-1].changes.extend(transaction.changes)
+                    else:
+                        transactions.append(transaction)
+                    is_continued = event.txn.continued
                 case "scan_progress":
                     yield FeedBatch(rows, transactions, None, event.scan_progress.checkpoint)
                     rows, transactions = [], []

@@ -113,6 +113,7 @@ impl Consumer {
                     api::FeedEvent::Gap { .. } | api::FeedEvent::RescanPage(_) => {
                         bail!("no region was recovered")
                     }
+                    api::FeedEvent::TxnPart(_) => bail!("the feed has no max_txn_bytes"),
                     api::FeedEvent::ScanPage { .. } => bail!("the feed has no initial scan"),
                     api::FeedEvent::Region { range, group, .. } => {
                         FeedEvent::SpanGroup { span: decode_span(&range), group }

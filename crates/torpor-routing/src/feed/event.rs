@@ -18,6 +18,9 @@ pub enum FeedEvent {
     /// In ordered delivery a whole transaction, in commit order. In per-region delivery one
     /// region's part of it, in commit order for each key.
     Txn(Arc<CommittedWrite>),
+    /// Only with [`FeedOptions::max_txn_bytes`](super::FeedOptions::max_txn_bytes): the next changes
+    /// of a larger transaction. Further parts follow directly, and the last one is a `Txn`.
+    TxnPart(Arc<CommittedWrite>),
     /// Every change at or below this timestamp has been delivered, in all subscribed ranges.
     Resolved(Timestamp),
     /// From now on, the resolved timestamp of the keys in `range` is that of `group`. It is never
@@ -70,6 +73,7 @@ impl RegionTable {
                 self.regions.insert(range.start.clone(), entry);
             }
             FeedEvent::Txn(_)
+            | FeedEvent::TxnPart(_)
             | FeedEvent::Resolved(_)
             | FeedEvent::ScanPage { .. }
             | FeedEvent::Gap { .. }

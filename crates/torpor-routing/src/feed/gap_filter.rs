@@ -71,7 +71,7 @@ impl GapFilter {
         let gap = self.gaps.iter().min_by_key(|gap| self.get_stop_ts(gap));
         let stop_ts = gap.map_or(Timestamp::MAX, |gap| self.get_stop_ts(gap));
         let is_before_stop = |event: &mut FeedEvent| match event {
-            FeedEvent::Txn(write) => write.commit_ts <= stop_ts,
+            FeedEvent::Txn(write) | FeedEvent::TxnPart(write) => write.commit_ts <= stop_ts,
             FeedEvent::Resolved(ts) => *ts <= stop_ts,
             _ => true,
         };

@@ -51,7 +51,7 @@ impl PageRequest {
                     let next_key = page.remaining.map(|it| it.start).or(self.next_range_start);
                     return Ok(Page { rows, next_key });
                 }
-                Err(error) if error.is_retryable() => {}
+                Err(error) if error.is_retryable() => router.wait_for_feed_retry().await,
                 Err(error) => return Err(error),
             }
         }

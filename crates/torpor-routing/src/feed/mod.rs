@@ -1,5 +1,6 @@
 //! The change feed's consumer. [`Feed`] makes the calls, and the frontier holds the state.
 
+mod assembler;
 mod checkpoint;
 mod connection;
 mod event;
@@ -25,8 +26,9 @@ use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request, Response};
-use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp};
+use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
+use self::assembler::TxnAssembler;
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::event::{FeedEvent, RegionTable};
@@ -48,6 +50,8 @@ const ROUTE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often the consumer of a named feed reports its progress, and so learns whether it is fenced.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The delay before a failed read of rows or old values is repeated.
+const READ_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The most calls whose results go into one batch of events.
 const MAX_COMPLETIONS_PER_READ: usize = 16;
 /// The bytes that ordered delivery aims to hold: over a second of 150,000 transactions a second.
@@ -61,6 +65,8 @@ pub struct Feed<N> {
     router: Router<N>,
     cluster: ClusterId,
     start_ts: Timestamp,
+    /// The latest minimum that has been passed to `assembler`.
+    collected_ts: Timestamp,
     /// The latest minimum that has been delivered, or passed to `gap_filter`.
     resolved_ts: Timestamp,
     ranges: Arc<[KeyRange]>,
@@ -72,6 +78,7 @@ pub struct Feed<N> {
     frontier: Frontier,
     /// Set for ordered delivery.
     order_buffer: Option<OrderBuffer>,
+    assembler: TxnAssembler,
     gap_filter: GapFilter,
     /// The latest generation of the placement service in which the gaps have been listed.
     generation: u32,
@@ -105,19 +112,36 @@ enum Completion {
     Discovery,
     ScanPage(Result<Page, Error>),
     RescanPage(Result<Page, Error>),
+    OldValues(Result<Vec<Option<Value>>, Error>),
     Report(Result<(), Error>),
+}
+
+impl<N: Network> Router<N> {
+    /// An overloaded store refuses a read at once, so a retry without a delay would add to its load.
+    async fn wait_for_feed_retry(&self) {
+        self.get_network().sleep_until(self.compute_deadline(READ_RETRY_DELAY)).await;
+    }
 }
 
 impl<N: Network> Feed<N> {
     fn new(router: Router<N>, subscription: Subscription) -> Self {
-        let Subscription { ranges, start, fresh_ts, delivery, filter, accepted_gaps, session } =
-            subscription;
+        let Subscription {
+            ranges,
+            start,
+            fresh_ts,
+            delivery,
+            filter,
+            accepted_gaps,
+            session,
+            max_txn_bytes,
+        } = subscription;
         let (start_ts, now) = (start.timestamp, router.get_network().now());
         let is_ordered = delivery == Delivery::Ordered;
         let mut feed = Self {
             cluster: router.get_topology().cluster,
             router,
             start_ts,
+            collected_ts: start_ts,
             resolved_ts: start_ts,
             ranges: ranges.as_slice().into(),
             filter,
@@ -125,6 +149,7 @@ impl<N: Network> Feed<N> {
             is_scanning: false,
             frontier: Frontier::new(ranges, start_ts, fresh_ts, delivery),
             order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
+            assembler: TxnAssembler::new(max_txn_bytes),
             gap_filter: GapFilter::new(delivery, accepted_gaps),
             generation: 0,
             connections: BTreeMap::new(),
@@ -172,6 +197,7 @@ impl<N: Network> Feed<N> {
             }
             self.start_route_loads();
             self.start_polls();
+            self.start_old_value_read();
             let Poll::Ready(Some(completion)) = self.calls.poll_next_unpin(context) else {
                 is_idle = true;
                 break;
@@ -179,6 +205,8 @@ impl<N: Network> Feed<N> {
             self.error = self.handle_completion(completion).err();
             let released_count = self.events.len();
             self.collect_events();
+            self.assembler.assemble_events(&mut self.events, released_count);
+            self.record_resolved_ts(released_count);
             if self.gap_filter.is_active() {
                 self.filter_events(released_count);
             }
@@ -198,7 +226,10 @@ impl<N: Network> Feed<N> {
     fn handle_completion(&mut self, completion: Completion) -> Result<(), Error> {
         match completion {
             Completion::Tick(time) => {
-                self.frontier.handle_tick(self.get_ceiling());
+                // No region has stalled while the stores are not polled.
+                if !self.is_polling_paused() {
+                    self.frontier.handle_tick(self.get_ceiling());
+                }
                 self.is_loading_paused = false;
                 self.schedule_tick(time);
                 self.start_report(time);
@@ -221,6 +252,7 @@ impl<N: Network> Feed<N> {
                     None => self.gap_filter.finish_rescan(&mut self.events),
                 }
             }
+            Completion::OldValues(values) => self.assembler.add_old_values(values?),
             // An unreachable placement service does not end the feed.
             Completion::Report(Err(error)) if !error.is_retryable() => return Err(error),
             Completion::Report(_) => {
@@ -273,6 +305,7 @@ impl<N: Network> Feed<N> {
                 if connection.is_direct() {
                     self.router.record_contact(store);
                 }
+                self.assembler.add_incomplete_commits(&frame.incomplete_commits);
                 return self.frontier.apply_frame(store, *frame, ceiling);
             }
             Ok(Err(error)) if !error.is_retryable() => return Err(error),
@@ -319,9 +352,35 @@ impl<N: Network> Feed<N> {
                 buffer.release_writes(minimum, newest_ts, &mut self.events);
             }
         }
-        if minimum > self.resolved_ts {
-            self.resolved_ts = minimum;
+        if minimum > self.collected_ts {
+            self.collected_ts = minimum;
             self.events.push(FeedEvent::Resolved(minimum));
+        }
+    }
+
+    fn record_resolved_ts(&mut self, released_count: usize) {
+        let mut events = self.events[released_count..].iter();
+        if let Some(FeedEvent::Resolved(ts)) =
+            events.rfind(|it| matches!(it, FeedEvent::Resolved(_)))
+        {
+            self.resolved_ts = *ts;
+        }
+    }
+
+    /// A rescan or an incomplete transaction holds the later events back, so polling would fill the
+    /// memory.
+    fn is_polling_paused(&self) -> bool {
+        self.gap_filter.get_rescan().is_some() || self.assembler.is_waiting()
+    }
+
+    /// The read waits until the earlier parts have been returned, which bounds the memory.
+    fn start_old_value_read(&mut self) {
+        if self.events.is_empty()
+            && self.gap_filter.get_rescan().is_none()
+            && let Some(request) = self.assembler.take_request()
+        {
+            let read = request.read_values(self.router.clone());
+            self.calls.push(read.map(Completion::OldValues).boxed());
         }
     }
 
@@ -423,8 +482,7 @@ impl<N: Network> Feed<N> {
     /// Keeps one poll in progress at each store that the frontier needs. They are independent, so
     /// a silent store delays no other.
     fn start_polls(&mut self) {
-        // A rescan holds the later events back, so polling would fill the memory.
-        if self.gap_filter.get_rescan().is_some() {
+        if self.is_polling_paused() {
             return;
         }
         for store in self.frontier.drain_new_stores() {

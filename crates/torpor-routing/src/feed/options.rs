@@ -14,6 +14,9 @@ use super::{Checkpoint, Feed};
 use crate::ranges::merge_ranges;
 use crate::{Network, Router};
 
+/// The first poll of a subscription holds its ranges, and must fit in one message.
+const MAX_RANGE_BYTES: usize = 32 << 20;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedOptions {
     /// In any order, and they may overlap. No range at all means every key.
@@ -32,6 +35,10 @@ pub struct FeedOptions {
     pub named: Option<NamedShard>,
     /// The `to_ts` of each gap whose spans the feed rescans. It ends at any other gap.
     pub accepted_gaps: Vec<Timestamp>,
+    /// Divides a transaction with more bytes of keys, values and old values into
+    /// [parts](super::FeedEvent::TxnPart), each with at least one change. By default a transaction is
+    /// held whole, and its old values can have 10 GiB.
+    pub max_txn_bytes: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +79,7 @@ pub(super) struct Subscription {
     pub accepted_gaps: Vec<Timestamp>,
     /// The named feed, and this consumer's identity in it.
     pub session: Option<(String, ConsumerId)>,
+    pub max_txn_bytes: Option<usize>,
 }
 
 impl FeedStart {
@@ -144,6 +152,7 @@ impl<N: Network> Router<N> {
             filter,
             accepted_gaps,
             session: None,
+            max_txn_bytes: options.max_txn_bytes,
         };
         if let Some(named) = options.named {
             self.attach_consumer(named, target, &mut subscription, deadline).await?;
@@ -155,6 +164,8 @@ impl<N: Network> Router<N> {
 pub(super) fn normalize_ranges(ranges: Vec<KeyRange>) -> Result<Vec<KeyRange>, Error> {
     check_limit("range count of the feed", ranges.len(), MAX_READ_KEYS)?;
     ranges.iter().try_for_each(check_range)?;
+    let range_bytes = ranges.iter().map(|range| range.start.len() + range.end.len()).sum();
+    check_limit("range bound bytes of the feed", range_bytes, MAX_RANGE_BYTES)?;
     if let Some(range) = ranges.iter().find(|range| range.is_empty()) {
         let message = format!("the feed's range {range:?} is empty; start must be below end");
         return Err(Error::InvalidArgument(message));

@@ -82,6 +82,7 @@ impl<N: Network> Router<N> {
             filter,
             accepted_gaps: Vec::new(),
             session: None,
+            max_txn_bytes: None,
         };
         let mut feed = Feed::new(self.clone(), subscription);
         // The filter selects no transaction, so the first event is a resolved timestamp.

@@ -182,13 +182,9 @@ impl<H: Host> Gateway<H> {
         let calls = polls.into_iter().enumerate().map(|(i, poll)| host.poll_worker(i, poll.into()));
         let mut merged = Box::<FeedFrame>::default();
         for response in try_join_all(calls).await? {
-            let frame = *expect_response!(response, Response::Feed)?;
-            merged.dropped.extend(frame.dropped);
-            merged.batches.extend(frame.batches);
-            merged.joined.extend(frame.joined);
-            merged.groups.extend(frame.groups);
-            merged.has_more |= frame.has_more;
+            merged.append_frame(*expect_response!(response, Response::Feed)?);
         }
+        merged.limit_size(torpor_proto::feed::MAX_FRAME_WRITE_BYTES);
         Ok(match self.get_router().get_topology().get_generation() {
             0 => Response::Feed(merged),
             generation => Response::FeedAfterRecovery { generation, frame: merged },

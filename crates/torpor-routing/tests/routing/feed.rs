@@ -103,6 +103,7 @@ impl Consumer {
             }
             FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => self.check_regions(),
             FeedEvent::Gap { .. } | FeedEvent::RescanPage(_) => panic!("no region was recovered"),
+            FeedEvent::TxnPart(_) => panic!("the feed has no max_txn_bytes"),
             FeedEvent::ScanPage { .. } => panic!("the feed has no initial scan"),
         }
     }
@@ -347,6 +348,27 @@ fn ordered_feed_catches_up_on_half_an_hour_within_a_second() {
         consumer.read_events(SECOND).await;
         assert_eq!(consumer.last_commit_ts, cluster.lock().model.writes[1799].commit_ts);
     });
+}
+
+#[test]
+fn regions_that_do_not_fit_in_a_frame_are_added_again_without_a_gap() {
+    for delivery in DELIVERIES {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            let start = FeedStart::After(cluster.lock().model.issue_timestamp());
+            let value = Value::from(vec![0; 1 << 20]);
+            (0..100).for_each(|_| commit_random_txn(&mut cluster.lock().model, &value));
+            let options = FeedOptions { start, delivery, ..Default::default() };
+            let mut consumer = Consumer::subscribe(&cluster, options).await;
+            consumer.read_events(2 * SECOND).await;
+            assert!(consumer.feed.get_resolved_ts() > cluster.lock().model.writes[99].commit_ts);
+            let calls = std::mem::take(&mut cluster.lock().client_calls);
+            let added_counts = calls.iter().map(|(_, request)| match request {
+                Request::PollFeed(poll) => poll.added.len(),
+                _ => 0,
+            });
+            assert!(added_counts.sum::<usize>() > REGION_COUNT, "no frame was limited");
+        });
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ use torpor_proto::Error;
 use torpor_proto::request::{Reply, Response};
 
 use crate::access::Caller;
+use crate::outbox::append_bounded_reply;
 
 /// With this much unsent, a stream's further read results are discarded.
 const MAX_UNSENT_BYTES: usize = 64 << 20;
@@ -59,15 +60,18 @@ impl ReplyQueue {
                 | Response::FeedAfterRecovery { .. }
                 | Response::Placement(_))
         );
-        if is_discardable && self.unsent_bytes.load(Ordering::Relaxed) >= MAX_UNSENT_BYTES {
+        let result = if is_discardable
+            && self.unsent_bytes.load(Ordering::Relaxed) >= MAX_UNSENT_BYTES
+        {
             let message = format!("the stream has more than {MAX_UNSENT_BYTES} unread reply bytes");
-            direct::append_entry(payload, id, &Reply::Err(Error::Overloaded(message)));
+            Err(Error::Overloaded(message))
         } else {
-            direct::append_entry(
-                payload,
-                id,
-                self.caller.mask_reply(reply).as_ref().unwrap_or(reply),
-            );
+            let masked_reply = self.caller.mask_reply(reply);
+            let reply = masked_reply.as_ref().unwrap_or(reply);
+            append_bounded_reply(payload, |payload| direct::append_entry(payload, id, reply))
+        };
+        if let Err(error) = result {
+            direct::append_entry(payload, id, &Reply::Err(error));
         }
     }
 
@@ -108,6 +112,16 @@ mod tests {
     use torpor_proto::read::ReadResponse;
 
     use super::*;
+
+    #[test]
+    fn reply_above_the_message_limit_is_replaced_by_an_error() {
+        let (queue, mut payload) = (ReplyQueue::default(), Vec::new());
+        let byte_counts = vec![u64::MAX; torpor_api::MAX_MESSAGE_BYTES / 10];
+        queue.encode_reply(&mut payload, 1, &Ok(Response::Done));
+        queue.encode_reply(&mut payload, 2, &Ok(Response::HistoryBytes(byte_counts)));
+        let replies = Vec::from_iter(direct::decode_batch::<Reply>(&payload).map(Result::unwrap));
+        assert!(matches!(replies[..], [(1, Ok(Response::Done)), (2, Err(Error::TooLarge(_)))]));
+    }
 
     #[test]
     fn full_queue_discards_read_results_but_keeps_other_replies() {

@@ -10,7 +10,7 @@ use torpor_proto::message::NodeMessage;
 use torpor_witness::Stamp;
 
 const HEADER_BYTES: usize = 8;
-/// Above the largest message, a feed frame with one maximal transaction from each worker.
+/// Well above the largest request or reply, which is below 64 MiB.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
 
 #[derive(Debug, thiserror::Error)]

@@ -97,9 +97,13 @@ impl Link {
     /// Queues one frame of encoded `messages` for [`Self::flush`]. Returns `false` if it is dropped.
     pub fn enqueue(self: &Arc<Self>, messages: &[u8]) -> bool {
         let metrics = &self.transport.metrics;
+        let is_oversized = messages.len() >= MAX_PAYLOAD_BYTES;
+        if is_oversized {
+            let (peer, frame_bytes) = (self.peer, messages.len());
+            tracing::error!(%peer, frame_bytes, "dropping a frame above {MAX_PAYLOAD_BYTES} bytes");
+        }
         let mut state = self.state.lock();
-        let is_full = state.queue.len() >= MAX_QUEUE_BYTES || messages.len() >= MAX_PAYLOAD_BYTES;
-        if is_full || state.is_unreachable {
+        if is_oversized || state.queue.len() >= MAX_QUEUE_BYTES || state.is_unreachable {
             metrics.add(Metric::PeerFramesDropped, 1);
             return false;
         }

@@ -151,6 +151,7 @@ impl<'a> Subscription<'a> {
             FeedEvent::Txn(write) => FeedRecord::Write(write),
             FeedEvent::Resolved(resolved_ts) => FeedRecord::Resolved(resolved_ts),
             FeedEvent::Gap { .. } | FeedEvent::RescanPage(_) => panic!("no region was recovered"),
+            FeedEvent::TxnPart(_) => panic!("the feed has no max_txn_bytes"),
             FeedEvent::ScanPage { .. } => panic!("the feed has no initial scan"),
             FeedEvent::Region { range, group, .. } => {
                 self.assign_group(&range, group);

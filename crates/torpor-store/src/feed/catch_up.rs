@@ -45,6 +45,7 @@ pub(crate) struct CatchUpResult {
     pub(super) batches: Vec<FeedBatch>,
     pub(super) dropped: Vec<(RegionId, Error)>,
     pub(super) has_more: bool,
+    pub(super) incomplete_commits: Vec<Timestamp>,
 }
 
 impl CatchUp {
@@ -55,11 +56,13 @@ impl CatchUp {
             batches: Vec::new(),
             dropped: Vec::new(),
             has_more: false,
+            incomplete_commits: Vec::new(),
         };
         let mut reader = Reader {
             engine,
             selection: &self.selection,
             remaining_bytes: self.byte_limit.min(MAX_CATCH_UP_BYTES),
+            incomplete_commits: &mut result.incomplete_commits,
         };
         for interval in self.intervals {
             if reader.remaining_bytes == 0 {
@@ -69,8 +72,8 @@ impl CatchUp {
             let Interval { region, from, to, .. } = interval;
             let range = interval.range.clone();
             let page = reader.read_interval(interval);
-            match self.selection.check_history(&range, from, engine).and(page) {
-                Ok(page) => {
+            match self.selection.check_history(&range, from, engine) {
+                Ok(()) => {
                     result.has_more |= page.to < to;
                     result.batches.push(FeedBatch {
                         region,
@@ -90,21 +93,22 @@ struct Reader<'a> {
     engine: &'a dyn Engine,
     selection: &'a Selection,
     remaining_bytes: usize,
+    incomplete_commits: &'a mut Vec<Timestamp>,
 }
 
 impl Reader<'_> {
     /// Returns a non-empty first part of `interval`.
-    fn read_interval(&mut self, mut interval: Interval) -> Result<ChangePage, Error> {
+    fn read_interval(&mut self, mut interval: Interval) -> ChangePage {
         let byte_limit = self.remaining_bytes;
         let mut page = match interval.recent_writes.take() {
             Some(writes) => ChangePage { writes, to: interval.to },
             None => self.read_changes(&interval),
         };
         if self.selection.filter.has_old_values {
-            let byte_count = self.add_old_values(&mut page, byte_limit)?;
+            let byte_count = self.add_old_values(&mut page, byte_limit);
             self.remaining_bytes = self.remaining_bytes.min(byte_limit.saturating_sub(byte_count));
         }
-        Ok(page)
+        page
     }
 
     /// Writes that are read and then left out also count, which bounds the time of the task.
@@ -119,7 +123,7 @@ impl Reader<'_> {
     }
 
     /// Ends `page` at the write that takes it past `byte_limit`. Returns its size.
-    fn add_old_values(&self, page: &mut ChangePage, byte_limit: usize) -> Result<usize, Error> {
+    fn add_old_values(&mut self, page: &mut ChangePage, byte_limit: usize) -> usize {
         let mut byte_count = 0;
         for index in 0..page.writes.len() {
             if byte_count >= byte_limit {
@@ -127,10 +131,13 @@ impl Reader<'_> {
                 page.writes.truncate(index);
                 break;
             }
-            add_old_values(Arc::make_mut(&mut page.writes[index]), self.engine)?;
-            byte_count += page.writes[index].count_bytes();
+            let write = Arc::make_mut(&mut page.writes[index]);
+            if !add_old_values(write, self.engine) {
+                self.incomplete_commits.push(write.commit_ts);
+            }
+            byte_count += write.count_bytes();
         }
-        Ok(byte_count)
+        byte_count
     }
 }
 
@@ -154,13 +161,23 @@ mod tests {
         engine
     }
 
-    /// Reads `(from, 40]` with old values, for writes that a replica still has in memory.
     fn read_old_values(engine: &MemoryEngine, from: u64, byte_limit: usize) -> CatchUpResult {
+        let (range, shard, to) = (KeyRange::default(), Default::default(), Timestamp(40));
+        let page = create_engine().read_changes(&range, shard, Timestamp(from), to, usize::MAX);
+        run_catch_up(engine, page.writes, from, byte_limit)
+    }
+
+    /// Reads `(from, 40]` with old values, for `writes` that a replica still has in memory.
+    fn run_catch_up(
+        engine: &MemoryEngine,
+        writes: Vec<Arc<CommittedWrite>>,
+        from: u64,
+        byte_limit: usize,
+    ) -> CatchUpResult {
         let (range, from, to) = (KeyRange::default(), Timestamp(from), Timestamp(40));
         let filter = FeedFilter { has_old_values: true, ..FeedFilter::default() };
-        let page = create_engine().read_changes(&range, filter.shard, from, to, usize::MAX);
         let selection = Arc::new(Selection { ranges: vec![range.clone()], filter });
-        let (region, recent_writes) = (RegionId(1), Some(page.writes));
+        let (region, recent_writes) = (RegionId(1), Some(writes));
         let intervals =
             vec![Interval { region, range, from, to, newest_commit_ts: to, recent_writes }];
         let (subscription, token) = (SubscriptionId(1), Token(1));
@@ -181,6 +198,21 @@ mod tests {
         let result = read_old_values(&engine, 15, 1 << 20);
         assert!(result.batches.is_empty());
         assert!(matches!(result.dropped[..], [(_, Error::TooOld(_))]));
+    }
+
+    #[test]
+    fn write_that_lacks_old_values_is_reported_as_incomplete() {
+        let engine = MemoryEngine::default();
+        let writes = [10, 20].map(|ts| {
+            let puts = ["a", "b", "c", "d", "e"]
+                .map(|key| Mutation::Put { key: key.into(), value: vec![0; 1 << 20].into() });
+            Arc::new(CommittedWrite::new(Timestamp(ts), Default::default(), puts.into()))
+        });
+        engine.write(WriteBatch { writes: writes.to_vec(), ..WriteBatch::default() });
+        let result = run_catch_up(&engine, writes[1..].to_vec(), 10, 1);
+        assert_eq!(result.incomplete_commits, [Timestamp(20)]);
+        let write = &result.batches[0].writes[0];
+        assert_eq!((write.mutations.len(), write.old_values.len()), (5, 4));
     }
 
     #[test]

@@ -146,6 +146,7 @@ impl Worker {
         let subscription = context.feeds.subscriptions.get_mut(&result.subscription);
         let subscription = subscription.expect("a subscription with an open poll is kept");
         subscription.frame.has_more |= result.has_more;
+        subscription.frame.incomplete_commits = result.incomplete_commits;
         for (region, error) in result.dropped {
             subscription.drop_region(region, error);
         }

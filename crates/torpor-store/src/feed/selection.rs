@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use torpor_proto::feed::FeedFilter;
-use torpor_proto::limits::MAX_OLD_VALUE_BYTES;
 use torpor_proto::txn::{CommittedWrite, slice_mutations};
 use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
 use crate::engine::Engine;
+
+/// The old values of one transaction can have 10 GiB. A frame carries about this many bytes of them,
+/// and the consumer reads the others.
+const MAX_INLINE_OLD_VALUE_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 pub(super) struct Selection {
@@ -65,22 +68,18 @@ impl Selection {
 /// Adds the version that precedes each mutation. `write` is at or below the region's resolved
 /// timestamp, so no earlier version is still a lock. The caller checks the collection point
 /// afterwards, because a collected version would read as an absent key.
-pub(super) fn add_old_values(write: &mut CommittedWrite, engine: &dyn Engine) -> Result<(), Error> {
-    let (commit_ts, mut byte_count) = (write.commit_ts, 0);
+///
+/// Returns `false` if it has stopped at `MAX_INLINE_OLD_VALUE_BYTES`, before the last mutation.
+pub(super) fn add_old_values(write: &mut CommittedWrite, engine: &dyn Engine) -> bool {
+    let mut byte_count = 0;
     for key in write.mutations.iter().map(|mutation| mutation.key()) {
-        let Some(value) = engine.get(key, commit_ts.previous()).and_then(|it| it.value) else {
-            continue;
-        };
-        byte_count += value.len();
-        if byte_count > MAX_OLD_VALUE_BYTES {
-            return Err(Error::TooLarge(format!(
-                "the old values of the transaction at {commit_ts} exceed {MAX_OLD_VALUE_BYTES} \
-                 bytes in one region; read the feed without old values until that timestamp, and \
-                 read that transaction's keys at timestamp {}",
-                commit_ts.previous()
-            )));
+        if byte_count >= MAX_INLINE_OLD_VALUE_BYTES {
+            return false;
         }
-        write.old_values.push((key.clone(), value));
+        if let Some(value) = engine.get(key, write.commit_ts.previous()).and_then(|it| it.value) {
+            byte_count += key.len() + value.len();
+            write.old_values.push((key.clone(), value));
+        }
     }
-    Ok(())
+    true
 }

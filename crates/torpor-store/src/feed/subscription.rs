@@ -146,9 +146,11 @@ impl Subscription {
                 .map(|writes| self.selection.select_writes(writes, range));
             match recent_writes {
                 Some(writes) if writes.is_empty() || !self.selection.filter.has_old_values => {
-                    let batch_bytes = writes.iter().map(|write| write.count_bytes()).sum();
+                    let mut batch = FeedBatch { region, from, to, writes };
+                    let batch_bytes = batch.truncate_writes(remaining_bytes);
                     remaining_bytes = remaining_bytes.saturating_sub(batch_bytes);
-                    self.advance_cursor(FeedBatch { region, from, to, writes });
+                    self.frame.has_more |= batch.to < to;
+                    self.advance_cursor(batch);
                 }
                 _ => {
                     let (range, newest_commit_ts) =

@@ -1,5 +1,7 @@
 //! `torpor feed`: the change feed as JSON Lines.
 
+use std::num::NonZeroUsize;
+
 use anyhow::Result;
 use futures::TryStreamExt;
 use torpor_api::feed::{FeedFormat, convert_feed};
@@ -40,6 +42,9 @@ pub struct Args {
     /// Print each change's previous value
     #[arg(long)]
     old_values: bool,
+    /// Divide a larger transaction into several lines [default: hold each one whole in memory]
+    #[arg(long, value_name = "BYTES")]
+    max_txn_bytes: Option<NonZeroUsize>,
     /// Leave out the transactions with this origin; can be repeated
     #[arg(long = "skip-origin", value_parser = create_bytes_parser(), value_name = "TAG")]
     skipped_origins: Vec<Key>,
@@ -87,6 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
         skipped_origins: args.skipped_origins,
         accepted_gaps: args.accepted_gaps.into_iter().map(Timestamp).collect(),
         named: args.name.clone().map(|name| NamedShard { name, shard_index: args.shard }),
+        max_txn_bytes: args.max_txn_bytes.map(NonZeroUsize::get),
     };
     let client = args.client.connect().await?;
     let feed = client.subscribe(options).await?;
@@ -131,6 +137,9 @@ fn format_event(event: Event, has_old_values: bool) -> JsonObject {
                 .add("id", format!("{:x}", txn.id));
             if !txn.origin.is_empty() {
                 line = line.add_bytes("origin", Some(&txn.origin));
+            }
+            if txn.continued {
+                line = line.add("continued", true);
             }
             line.add_list("changes", changes)
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use serde_json::json;
 use torpor_client::{
-    Client, CommitRequest, CreateFeedOptions, Error, FeedDefinition, FeedEvent, FeedOptions, Key,
+    Client, CommitRequest, CreateFeedOptions, FeedDefinition, FeedEvent, FeedOptions, Key,
     KeyRange, Mutation, NamedShard, Timestamp, Value,
 };
 
@@ -128,27 +128,4 @@ async fn command_prints_rows_old_values_and_origins() {
     let checkpoint = get_checkpoint(&lines[..=scan_end]);
     let lines = cluster.run_json(&format!("feed --from {checkpoint} {flags}")).await;
     assert_eq!((filter_lines(&lines, "row").len(), list_changes(&lines)), (0, expected));
-}
-
-#[tokio::test]
-async fn oversized_old_values_end_the_feed_with_an_error() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.connect().await;
-    let keys = Vec::from_iter((0..17).map(|index| Key::from(format!("a{index}"))));
-    for key in &keys {
-        client.put(key.clone(), vec![0; 1 << 20]).await.unwrap();
-    }
-    let options = FeedOptions { has_old_values: true, ..FeedOptions::default() };
-    let mut feed = client.subscribe(options).await.unwrap();
-    let deletes = keys.into_iter().map(|key| Mutation::Delete { key });
-    let commit_ts = client.write(deletes.collect()).await.unwrap();
-    loop {
-        match limit_time(feed.try_next()).await {
-            Ok(Some(FeedEvent::Resolved(ts))) => assert!(ts < commit_ts),
-            Err(Error::TooLarge(message)) => {
-                break assert!(message.contains(&commit_ts.to_string()));
-            }
-            other => panic!("expected TooLarge, got {other:?}"),
-        }
-    }
 }

@@ -11,6 +11,7 @@ mod deployment_page;
 mod disaster_recovery;
 mod feed_command;
 mod feed_content;
+mod feed_sizes;
 mod grpc;
 mod harness;
 mod key_value_commands;

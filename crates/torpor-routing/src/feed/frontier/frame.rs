@@ -43,6 +43,10 @@ impl Frontier {
                     }
                     self.set_slot(id, slot_index, Slot::Queued);
                 }
+                // The frame had no space for the region's writes. Its route is still valid.
+                Some((id, slot_index)) if matches!(error, Error::Overloaded(_)) => {
+                    self.set_slot(id, slot_index, Slot::Queued);
+                }
                 Some(_) if !error.is_retryable() => return Err(error),
                 Some((id, slot_index)) => self.handle_dropped_slot(id, slot_index),
                 None => {}
