@@ -10,6 +10,7 @@ pub mod feed;
 pub mod feed_delivery;
 pub mod named_feed;
 pub mod read;
+mod verify;
 pub mod write;
 
 /// The messages, client and server of the public `Torpor` and `Admin` services.

@@ -30,6 +30,7 @@ pub use client::{Client, ScanOptions, Transaction};
 pub use config::ClientConfig;
 pub use feed::Feed;
 pub use network::DirectNetwork;
+pub use torpor_proto::checksum::RowDigest;
 pub use torpor_proto::disaster::{Gap, GapSpan, Survivor};
 pub use torpor_proto::named_feed::{FeedDefinition, NamedFeed};
 pub use torpor_proto::operator::{
@@ -43,8 +44,8 @@ pub use torpor_proto::{
 };
 pub use torpor_routing::{
     BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest, CreateFeedOptions,
-    Delivery, FeedEvent, FeedOptions, FeedStart, FeedStatus, Freshness, GetResult, LostRegion,
-    MultiGetResult, NamedShard, ReadOptions, RecoveryReport, RegionInfo, RegionTable, Scan,
-    ScanPage, ScanRow,
+    Delivery, Divergence, DivergentKey, FeedEvent, FeedOptions, FeedStart, FeedStatus, Freshness,
+    GetResult, LostRegion, MultiGetResult, NamedShard, ReadOptions, RecoveryReport, RegionInfo,
+    RegionTable, Scan, ScanPage, ScanRow, UncheckedReplica, VerifyOptions, VerifyReport,
 };
 pub use torpor_tls::Credentials;

@@ -4,7 +4,7 @@ use futures::{Stream, TryStreamExt};
 
 use crate::{
     Client, ClusterChange, ClusterSettings, Error, LostRegion, NodeId, NodeList, Progress,
-    RecoveryReport, Setting,
+    RecoveryReport, Setting, VerifyOptions, VerifyReport,
 };
 
 impl Client {
@@ -42,6 +42,21 @@ impl Client {
     /// **It can lose acknowledged writes.** The timeout applies to each step.
     pub async fn recover_regions(&self, lost: &[NodeId]) -> Result<RecoveryReport, Error> {
         self.get_router().recover_regions(lost, self.timeout).await
+    }
+
+    /// Compares the replicas of every region in `options.range`, and yields the progress and the new
+    /// findings. A replica that gives no checksum within the timeout is reported as unchecked.
+    pub fn follow_verification(
+        &self,
+        options: VerifyOptions,
+    ) -> impl Stream<Item = Result<VerifyReport, Error>> + Send + use<> {
+        self.get_router().follow_verification(options, self.timeout)
+    }
+
+    /// Runs [`Self::follow_verification`] to its end. A difference is a result, not an error, so check
+    /// [`VerifyReport::is_verified`].
+    pub async fn verify_replicas(&self, options: VerifyOptions) -> Result<VerifyReport, Error> {
+        self.get_router().verify_replicas(options, self.timeout).await
     }
 
     /// Returns once `change` is complete, however long that takes.

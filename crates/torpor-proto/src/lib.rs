@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod cluster_clock;
+pub mod checksum;
 pub mod codec;
 pub mod cpu_cache;
 pub mod disaster;

@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::checksum::{Checksum, ChecksumRequest};
 use crate::disaster::Survivor;
 use crate::feed::{FeedFrame, FeedPoll};
 use crate::inspection::{Inspection, SlowestReplica, StoreActivity};
@@ -77,6 +78,8 @@ pub enum RegionOperation {
     MeasureHistory(Vec<Timestamp>),
     /// At any replica, without waking it. Gives `Response::Survivor`.
     DescribeSurvivor,
+    /// At any voter, without waking it. Gives `Response::Checksum`.
+    Checksum(Box<ChecksumRequest>),
 }
 
 impl RegionOperation {
@@ -107,6 +110,7 @@ pub enum Response {
         generation: u32,
         frame: Box<FeedFrame>,
     },
+    Checksum(Box<Checksum>),
 }
 
 pub type Reply = Result<Response, Error>;

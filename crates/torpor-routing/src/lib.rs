@@ -10,6 +10,7 @@ mod ranges;
 mod route_page;
 mod router;
 mod transaction;
+mod verify;
 
 pub use feed::{
     Checkpoint, CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, FeedStatus,
@@ -23,3 +24,4 @@ pub use router::{
     ScanRow,
 };
 pub use transaction::Transaction;
+pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

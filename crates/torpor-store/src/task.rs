@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use torpor_proto::checksum::ChecksumRequest;
 use torpor_proto::message::{RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::read::ReadTarget;
 use torpor_proto::region::Peer;
@@ -14,7 +15,7 @@ use crate::engine::Engine;
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
 use crate::lifecycle::{Coverage, Import, ImportResult};
-use crate::read::Lookup;
+use crate::read::{Lookup, compute_checksum};
 use crate::txn::Prefetch;
 
 pub struct Task {
@@ -32,6 +33,10 @@ pub(crate) enum Job {
     MeasureHistory {
         token: Token,
         timestamps: Vec<Timestamp>,
+    },
+    Checksum {
+        token: Token,
+        request: ChecksumRequest,
     },
     CatchUp(CatchUp),
     Export(Export),
@@ -96,6 +101,11 @@ impl Task {
                 let response = Response::HistoryBytes(count_history_bytes(engine, &timestamps));
                 return TaskOutput::Reply { token, reply: Ok(response) };
             }
+            Job::Checksum { token, request } => {
+                let reply =
+                    compute_checksum(engine, &request).map(Box::new).map(Response::Checksum);
+                return TaskOutput::Reply { token, reply };
+            }
             Job::Export(export) => return export.run(engine),
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
             Job::Import(import) => JobResult::Import(import.run(engine)),
@@ -142,7 +152,9 @@ impl Task {
     /// run: their number is bounded.
     pub fn refuse(self) -> Result<(Token, Reply), Box<Self>> {
         match self.job {
-            Job::Read { token, .. } | Job::MeasureHistory { token, .. } => {
+            Job::Read { token, .. }
+            | Job::MeasureHistory { token, .. }
+            | Job::Checksum { token, .. } => {
                 Ok((token, Err(Error::Overloaded("the store's read queue is full".into()))))
             }
             _ => Err(Box::new(self)),

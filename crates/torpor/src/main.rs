@@ -51,6 +51,8 @@ enum Command {
     Restore(commands::restore::Args),
     /// Recover regions or the placement service from the permanent loss of a majority, at the cost of recent writes
     Recover(commands::recover::Args),
+    /// Check that the replicas of each region hold the same rows
+    Verify(commands::verify::Args),
     /// Summarize the cluster's nodes and regions
     Status(commands::status::Args),
     /// Describe the region that holds a key
@@ -97,6 +99,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup(args) => block_on(commands::backup::run(args)),
         Command::Restore(args) => block_on(commands::restore::run(args)),
         Command::Recover(args) => block_on(commands::recover::run(args)),
+        Command::Verify(args) => block_on_current_thread(commands::verify::run(args)),
         Command::Status(args) => block_on_current_thread(commands::status::run(args)),
         Command::Region(args) => block_on_current_thread(commands::region::run(args)),
         Command::Node(args) => block_on_current_thread(commands::node::run(args)),

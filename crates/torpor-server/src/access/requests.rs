@@ -63,7 +63,9 @@ impl Caller {
             RegionOperation::Commit(txn) => self.check_txn(txn),
             RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),
             RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
-            RegionOperation::DescribeSurvivor => self.check_role(Role::Admin),
+            RegionOperation::DescribeSurvivor | RegionOperation::Checksum(_) => {
+                self.check_role(Role::Admin)
+            }
             RegionOperation::Lock(_)
             | RegionOperation::Resolve { .. }
             | RegionOperation::RecordOutcome { .. } => self.check_role(Role::Node),

@@ -113,6 +113,17 @@ impl<N: Network> Admin for PublicService<N> {
         })
     }
 
+    type VerifyReplicasStream = BoxStream<'static, Result<v1::VerifyProgress, Status>>;
+
+    async fn verify_replicas(
+        &self,
+        request: Request<v1::VerifyReplicasRequest>,
+    ) -> GrpcResult<Self::VerifyReplicasStream> {
+        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let reports = router.follow_verification(request.try_into().map_err(to_status)?, timeout);
+        Ok(Response::new(reports.map_ok(Into::into).map_err(to_status).boxed()))
+    }
+
     async fn update_settings(&self, request: Request<v1::Settings>) -> GrpcResult<v1::Settings> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         build_response(router.update_settings(request.into(), timeout).await.map(Into::into))

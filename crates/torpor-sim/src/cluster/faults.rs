@@ -1,7 +1,8 @@
 //! Injects and repairs faults.
 
-use torpor_proto::NodeId;
-use torpor_store::engine::Engine;
+use torpor_proto::txn::{CommittedWrite, Mutation};
+use torpor_proto::{NodeId, Timestamp};
+use torpor_store::engine::{Engine, WriteBatch};
 
 use super::Cluster;
 use crate::connectivity::Connectivity;
@@ -79,6 +80,18 @@ impl Cluster {
     /// Makes the engine's writes durable, as a full write buffer can at any time.
     pub fn flush_engine(&mut self, store: NodeId) {
         self.nodes[store.0 as usize].storage.engine.flush();
+    }
+
+    /// Adds versions to one store's engine only, so that its replica differs from the others.
+    pub fn write_to_engine(
+        &mut self,
+        store: NodeId,
+        commit_ts: Timestamp,
+        mutations: Vec<Mutation>,
+    ) {
+        let write = CommittedWrite::new(commit_ts, Default::default(), mutations);
+        let batch = WriteBatch { writes: vec![write.into()], ..WriteBatch::default() };
+        self.nodes[store.0 as usize].storage.engine.write(batch);
     }
 
     pub fn copy_disk(&mut self, node: NodeId) -> Storage {

@@ -395,7 +395,7 @@ fn record_descriptors(context: &mut Context<'_>, worker: &Worker) {
 
 fn classify_operation(operation: &RegionOperation) -> Option<TrafficKind> {
     match operation {
-        RegionOperation::GetReplicaStatus => None,
+        RegionOperation::GetReplicaStatus | RegionOperation::Checksum(_) => None,
         RegionOperation::Read(_) => Some(TrafficKind::ReadRequest),
         RegionOperation::Lock(_) => Some(TrafficKind::LockRequest),
         _ => Some(TrafficKind::WriteRequest),

@@ -132,7 +132,7 @@ impl DerefMut for Script {
 
 /// Setup and faults.
 impl Script {
-    fn new(config: ClusterConfig) -> Self {
+    pub fn new(config: ClusterConfig) -> Self {
         let (mut cluster, key) = (Cluster::new(config), get_key(REGION, 0));
         let (consumer, options) = (cluster.get_clients()[3], ConsumerOptions::default());
         let progress = options.progress.clone();

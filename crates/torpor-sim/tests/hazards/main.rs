@@ -13,3 +13,4 @@ mod reads;
 mod region_changes;
 mod resolved_timestamps;
 mod timestamp_service;
+mod verification;

@@ -1,5 +1,6 @@
 //! The engine read at the end of a read, merged with the values of committed locks.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
@@ -56,6 +57,18 @@ fn pick_newer(left: Option<Version>, right: Option<Version>) -> Option<Version> 
     left.into_iter().chain(right).max_by_key(|version| version.commit_ts)
 }
 
+/// Refuses a read of `ranges` whose history may have been collected. The collection points never fall,
+/// so a check after the read also covers the read.
+pub(super) fn check_history(
+    engine: &dyn Engine,
+    read_ts: Timestamp,
+    ranges: impl IntoIterator<Item = impl Borrow<KeyRange>>,
+) -> Result<(), Error> {
+    engine.get_collection_point().check_history(read_ts)?;
+    let Some(points) = engine.get_span_points_above(read_ts) else { return Ok(()) };
+    ranges.into_iter().try_for_each(|range| points.check_history(range.borrow(), read_ts))
+}
+
 impl Lookup {
     pub fn new(target: ReadTarget, store: NodeId) -> Self {
         Self { target, read_ts: None, overlay: BTreeMap::new(), store }
@@ -108,22 +121,17 @@ impl Lookup {
         self.check_response(response, engine)
     }
 
-    /// The collection points never fall, so a check after the read also covers the read.
     fn check_response(
         &self,
         response: ReadResponse,
         engine: &dyn Engine,
     ) -> Result<ReadResponse, Error> {
         let Some(read_ts) = self.read_ts else { return Ok(response) };
-        engine.get_collection_point().check_history(read_ts)?;
-        if let Some(points) = engine.get_span_points_above(read_ts) {
-            let check_range = |range: &KeyRange| points.check_history(range, read_ts);
-            match &self.target {
-                ReadTarget::Keys(keys) => {
-                    keys.iter().try_for_each(|key| check_range(&KeyRange::from_key(key)))?;
-                }
-                ReadTarget::Scan { range, .. } => check_range(range)?,
+        match &self.target {
+            ReadTarget::Keys(keys) => {
+                check_history(engine, read_ts, keys.iter().map(|key| KeyRange::from_key(key)))?
             }
+            ReadTarget::Scan { range, .. } => check_history(engine, read_ts, [range])?,
         }
         Ok(response)
     }

@@ -4,6 +4,7 @@
 //! ([`read_index`]), waits until that index is applied, asks for the decisions of the locks in its
 //! way, and then reads the engine ([`lookup`]).
 
+mod checksum;
 mod lookup;
 mod read_index;
 
@@ -18,6 +19,7 @@ use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, cpu_cache};
 
+pub(crate) use self::checksum::compute_checksum;
 pub(crate) use self::lookup::Lookup;
 pub(crate) use self::read_index::{IndexRequester, hash_key};
 use crate::Counter;

@@ -206,8 +206,10 @@ impl Context {
     }
 
     pub fn run_task(&mut self, job: Job) {
-        self.pending_request_count -=
-            usize::from(matches!(job, Job::Read { .. } | Job::MeasureHistory { .. }));
+        self.pending_request_count -= usize::from(matches!(
+            job,
+            Job::Read { .. } | Job::MeasureHistory { .. } | Job::Checksum { .. }
+        ));
         self.actions.push(WorkerAction::RunTask(Task {
             job,
             _guard: Arc::clone(&self.checkpoints.task_guard),

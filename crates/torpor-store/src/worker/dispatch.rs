@@ -34,6 +34,7 @@ impl Worker {
         }
         match request.operation {
             RegionOperation::Read(read) => replica.start_read(token, read, context),
+            RegionOperation::Checksum(request) => replica.start_checksum(token, *request, context),
             RegionOperation::GetReplicaStatus => {
                 let status = replica.get_status(context);
                 context.reply(token, Ok(Response::Replica(Box::new(status))));

@@ -28,3 +28,4 @@ pub mod settings;
 pub mod status;
 pub mod store;
 pub mod txn;
+pub mod verify;

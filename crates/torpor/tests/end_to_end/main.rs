@@ -23,3 +23,4 @@ mod region_commands;
 mod rust_client;
 mod security;
 mod upgrades;
+mod verify_command;

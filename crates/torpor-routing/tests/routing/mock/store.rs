@@ -189,6 +189,7 @@ impl Model {
         let (range, leader) = (&descriptor.range, descriptor.voters[0].store);
         match operation {
             RegionOperation::DescribeSurvivor => panic!("the mock has no disaster recovery"),
+            RegionOperation::Checksum(_) => panic!("the mock has no checksums"),
             RegionOperation::MeasureHistory(_) => panic!("the mock has no named feeds"),
             RegionOperation::Read(read) if read.target.is_within(range) => {
                 Ok(Response::Read(self.serve_read(store, read)))
