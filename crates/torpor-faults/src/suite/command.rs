@@ -1,7 +1,7 @@
 //! Runs the `torpor` binary as an operator would, and interrupts it.
 
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -45,6 +45,20 @@ impl CommandLine {
     pub async fn run(&self, line: &str) -> Result<Vec<Value>> {
         self.spawn(line)?.wait_for_success().await
     }
+
+    /// Fails unless `torpor verify` checks every replica and finds them equal.
+    pub async fn verify_replicas(&self) -> Result<()> {
+        let output = self.spawn("verify")?.wait_for_exit().await?;
+        let lines = parse_lines(&output.stdout);
+        let has_rows = lines.last().is_some_and(|summary| summary["rows"].as_u64() > Some(0));
+        let text = [output.stdout, output.stderr].concat();
+        ensure!(
+            output.status.success() && has_rows,
+            "`torpor verify` printed: {}",
+            String::from_utf8_lossy(&text)
+        );
+        Ok(())
+    }
 }
 
 pub struct RunningCommand {
@@ -86,10 +100,13 @@ impl RunningCommand {
         Ok(parse_lines(&output.stdout))
     }
 
-    pub async fn wait_for_success(self) -> Result<Vec<Value>> {
-        let line = self.line;
+    async fn wait_for_exit(self) -> Result<Output> {
         let output = tokio::time::timeout(2 * STEP_TIMEOUT, self.child.wait_with_output()).await;
-        let output = output.with_context(|| format!("`torpor {line}` has not ended"))??;
+        Ok(output.with_context(|| format!("`torpor {}` has not ended", self.line))??)
+    }
+
+    pub async fn wait_for_success(self) -> Result<Vec<Value>> {
+        let (line, output) = (self.line.clone(), self.wait_for_exit().await?);
         let message = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`torpor {line}` failed: {}", message.trim_end());
         Ok(parse_lines(&output.stdout))

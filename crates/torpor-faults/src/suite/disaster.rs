@@ -114,7 +114,7 @@ impl DisasterRun {
         self.wait_for_consumer().await?;
         consumer.shutdown().await;
         load.history.append(DisasterEvent::End(list_versions(rows)));
-        Ok(())
+        self.command_line.verify_replicas().await
     }
 
     async fn inject_disaster(&mut self, disaster: Disaster) -> Result<()> {

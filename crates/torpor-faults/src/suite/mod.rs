@@ -1,5 +1,5 @@
-//! The fault suite. Each scenario creates a local cluster, injects its faults under load, and checks
-//! the history.
+//! The fault suite. Each scenario creates a local cluster, injects its faults under load, compares
+//! the replicas, and checks the history.
 
 mod bulk;
 mod command;
@@ -215,7 +215,7 @@ async fn run_bulk_commands(
         println!("{}: {fault:?} took {:.1?}", Scenario::BulkData, start.elapsed());
     }
     run.finish(testbed.recording.start_ts).await?;
-    testbed.recorder.finish().await
+    testbed.finish().await
 }
 
 async fn run_faults(scenario: Scenario, mut testbed: Testbed, form: Form) -> Result<()> {
@@ -252,5 +252,5 @@ async fn run_faults(scenario: Scenario, mut testbed: Testbed, form: Form) -> Res
         region_changes.finish().await?;
     }
     testbed.check_no_node_has_exited()?;
-    testbed.recorder.finish().await
+    testbed.finish().await
 }

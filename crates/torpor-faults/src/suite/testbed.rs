@@ -17,6 +17,7 @@ use torpor_local::{
     ClusterOptions, LocalCluster, Node, PORTS_PER_NODE, PortReservation, Role, ZONES,
 };
 
+use super::command::CommandLine;
 use super::{Form, SuiteOptions};
 use crate::history::{Event, Reply, Timestamp};
 use crate::record::{Recorder, RecorderOptions, Recording, Transport};
@@ -40,6 +41,7 @@ pub struct Testbed {
     pub fault_duration: Duration,
     /// The names of the nodes that have been killed, or that are expected to stop by themselves.
     pub stopped_nodes: BTreeSet<String>,
+    command_line: CommandLine,
     _ports: PortReservation,
 }
 
@@ -72,8 +74,9 @@ impl Testbed {
         })
         .await?;
         let ports_of_nodes = cluster.get_nodes().iter().map(get_client_port);
+        let endpoints = Vec::from_iter(ports_of_nodes.map(|port| format!("{PROXY_HOST}:{port}")));
         let recorder = Recorder::start(RecorderOptions {
-            endpoints: ports_of_nodes.map(|port| format!("{PROXY_HOST}:{port}")).collect(),
+            endpoints: endpoints.clone(),
             history_path: directory.join(HISTORY_FILE),
             split_prefix: SPLIT_PREFIX.into(),
             range_count,
@@ -83,6 +86,7 @@ impl Testbed {
         })
         .await?;
         Ok(Self {
+            command_line: CommandLine::new(&options.binary, &endpoints, directory)?,
             recording: recorder.recording.clone(),
             recorder,
             cluster,
@@ -92,6 +96,12 @@ impl Testbed {
             stopped_nodes: BTreeSet::new(),
             _ports: ports,
         })
+    }
+
+    /// Ends the load and the history, and then compares all replicas.
+    pub async fn finish(self) -> Result<()> {
+        self.recorder.finish().await?;
+        self.command_line.verify_replicas().await
     }
 
     pub fn record_event(&self, event: Event) {
