@@ -178,7 +178,7 @@ impl<N: Network> Verification<N> {
         comparison: &RegionComparison,
         request: &ChecksumRequest,
     ) -> Result<Checksum, Failure> {
-        let (network, mut waited) = (self.router.get_network(), Duration::ZERO);
+        let (network, mut deadline) = (self.router.get_network(), None);
         loop {
             let (reply, send_time) =
                 self.send_request(store, comparison.route.region, request).await;
@@ -199,8 +199,7 @@ impl<N: Network> Verification<N> {
                 return Err(Failure::Rerouted(route, part));
             }
             let now = network.now();
-            waited += now - send_time + RETRY_INTERVAL;
-            if is_impaired || waited >= self.timeout {
+            if is_impaired || now >= *deadline.get_or_insert(send_time + self.timeout) {
                 self.with_store(store, |state| {
                     state.record_unchecked(now, self.timeout, error.is_none())
                 });
