@@ -1,8 +1,8 @@
 //! Identifiers, requests and wire messages shared by every Torpor crate.
 
 pub mod check;
-pub mod cluster_clock;
 pub mod checksum;
+pub mod cluster_clock;
 pub mod codec;
 pub mod cpu_cache;
 pub mod disaster;
