@@ -1,10 +1,16 @@
 //! The recovery from the permanent loss of a majority, and the gaps that it leaves.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Topology;
 use crate::region::RegionDescriptor;
 use crate::{Epoch, Key, KeyRange, NodeId, Timestamp};
+
+/// A store that has had no timestamp for this long confirms a read only with every voter. A recovery
+/// replaces only stores that have been silent for longer.
+pub const PLACEMENT_CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A recovery adds this to a region's epoch, which supersedes every epoch that only the lost replicas
 /// had. Splits and merges only raise an epoch, so keys with a lower one have never been recovered.

@@ -17,7 +17,7 @@ use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
 use crate::admin::MergeQuery;
 use crate::election::Liveness;
 use crate::lifecycle::{Handoff, VacancyRequest};
-use crate::read::ReadId;
+use crate::read::{PlacementContact, ReadId};
 
 #[derive(Debug)]
 pub struct ToWorker(pub(crate) WorkerEvent);
@@ -101,6 +101,7 @@ pub(crate) struct RoundInput {
     /// The time that the store has run, without its pauses.
     pub running_time: Duration,
     pub liveness: Arc<Liveness>,
+    pub placement_contact: PlacementContact,
     /// For one worker to pass to the engine.
     pub collection_point: Option<CollectionPoint>,
     pub span_points: Option<SpanPoints>,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use torpor_proto::disaster::{Gap, LostRegions, RECOVERY_EPOCH_STEP, RecoveryStep};
+use torpor_proto::disaster::{
+    Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep,
+};
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::region::{Peer, RegionAction, RegionCommand, RegionDescriptor};
 use torpor_proto::{Epoch, Error, Key, NodeId, ReplicaId, Timestamp};
@@ -12,8 +14,10 @@ use super::{Context, Scheduler, make_response};
 use crate::directory::{DirectoryCommand, Step, StoreState};
 
 /// Longer than an attempt can stay undecided, so that no transaction whose lock was lost can commit
-/// after the end of the gap.
-const MIN_DOWN_DURATION: Duration = Duration::from_secs(15);
+/// after the end of the gap. The lost stores have also stopped confirming reads by then: the margin
+/// covers the interval of their reports, and a slow clock.
+const MIN_DOWN_DURATION: Duration =
+    PLACEMENT_CONTACT_TIMEOUT.saturating_add(Duration::from_secs(5));
 /// The most regions that one request visits, while timestamps wait.
 const MAX_VISITED_REGIONS: usize = 4096;
 

@@ -205,3 +205,25 @@ fn slow_leader_sheds_reads_and_recovers() {
         assert!(readers.iter().all(|reader| reader.success_count.get() > 10));
     });
 }
+
+/// An operator may have declared the two stores lost, and recovered the region from the third.
+#[test]
+fn majority_that_was_paused_for_long_needs_the_placement_service_or_every_voter() {
+    run_script(|script| {
+        let (leader, [follower, survivor]) = script.get_roles();
+        let (majority, members) = ([leader, follower], script.get_members());
+        script.cut_links(majority, members);
+        let survivor_cut = script.cut_links(majority, survivor);
+        script.advance(5 * SECOND);
+        assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
+
+        let pauses = majority.map(|store| script.inject(Fault::PauseProcess(store)));
+        script.advance(10 * SECOND);
+        pauses.into_iter().for_each(|pause| script.repair(pause));
+        assert_eq!(majority.map(|store| script.read_value(store, Fresh)), [None, None]);
+
+        script.repair(survivor_cut);
+        script.advance(5 * SECOND);
+        assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
+    });
+}

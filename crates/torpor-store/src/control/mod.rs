@@ -33,6 +33,7 @@ use crate::election::Liveness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
 use crate::io::{ControlAction, ControlInput};
 use crate::lifecycle::VacancyRequest;
+use crate::read::PlacementContact;
 use crate::{Counter, Counters, StoreConfig};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -80,6 +81,7 @@ pub struct Control {
     detector: FailureDetector,
     liveness: Arc<Liveness>,
     placement: PlacementClient,
+    placement_contact: PlacementContact,
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
     new_span_points: Option<SpanPoints>,
@@ -125,6 +127,7 @@ impl Control {
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
             placement: PlacementClient::new(&config),
+            placement_contact: PlacementContact::default(),
             round: 0,
             phase: Phase::Idle,
             next_round_at: now,
@@ -299,6 +302,7 @@ impl Control {
                     self.placement.handle_timestamps(now, from, id, first, &mut self.output);
                 let Some((waiters, latency)) = served else { return };
                 self.detector.handle_timestamp(latency);
+                self.placement_contact.record_timestamp(now, latency);
                 if waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round)) {
                     self.is_round_timestamp_requested = false;
                     // A round that went without its timestamp is repeated at once.
@@ -363,6 +367,7 @@ impl Control {
                 round_ts,
                 running_time,
                 liveness: Arc::clone(&self.liveness),
+                placement_contact: self.placement_contact.clone(),
                 collection_point: self.new_collection_point.take(),
                 span_points: self.new_span_points.take(),
                 vacancy_request: vacancy_request.clone(),

@@ -7,6 +7,7 @@
 mod checksum;
 mod lookup;
 mod read_index;
+mod recovery_guard;
 
 use std::mem;
 
@@ -15,6 +16,7 @@ use torpor_proto::check::Health;
 use torpor_proto::message::QueryId;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
+use torpor_proto::region::Peer;
 use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, cpu_cache};
@@ -22,6 +24,7 @@ use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, cpu_cache};
 pub(crate) use self::checksum::compute_checksum;
 pub(crate) use self::lookup::Lookup;
 pub(crate) use self::read_index::{IndexRequester, hash_key};
+pub(crate) use self::recovery_guard::PlacementContact;
 use crate::Counter;
 use crate::internal::Asker;
 use crate::io::Token;
@@ -53,6 +56,8 @@ struct PendingRead {
 /// What a read waits for.
 enum Awaiting {
     Timestamp,
+    /// The terms of these voters, as [`recovery_guard`] explains.
+    Voters(Vec<Peer>),
     /// The request for a read index, or a leader's request for a term, has been sent.
     Confirmation,
     Apply,
@@ -131,7 +136,7 @@ impl Replica {
         let read = PendingRead { region, token, started_at: context.now, lookup, awaiting };
         context.reads.reads.insert(id, read);
         if !needs_timestamp {
-            self.request_read_index(id, context);
+            self.start_read_without_timestamp(id, context);
         } else if context.liveness.health == Health::NoTimestamps {
             context.refuse_read(id, "the timestamp service does not answer");
         } else {

@@ -52,7 +52,7 @@ impl Context {
 }
 
 impl Replica {
-    fn send_read_message(&self, to: Peer, body: RegionBody, context: &mut Context) {
+    pub(super) fn send_read_message(&self, to: Peer, body: RegionBody, context: &mut Context) {
         context.counters.increment(Counter::ReadMessages);
         context.send(to.store, self.address_message(to, body));
     }
@@ -112,6 +112,8 @@ impl Replica {
     ) {
         if let Some(scope) = context.confirm_read(id) {
             self.find_read_index(IndexRequester::Local(id), (from, term), scope, context);
+        } else {
+            self.handle_voter_term(from, id, term, context);
         }
     }
 

@@ -22,7 +22,7 @@ use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::leader_check::SessionViews;
 use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls, VacancyRequest};
-use crate::read::{PendingReads, ReadId};
+use crate::read::{PendingReads, PlacementContact, ReadId};
 use crate::task::{Job, Task};
 use crate::{Counters, StoreConfig};
 
@@ -73,6 +73,7 @@ pub(crate) struct Context {
     pub round_ts: Timestamp,
     /// The newest timestamp known to have been issued.
     pub newest_ts: Timestamp,
+    pub placement_contact: PlacementContact,
 
     pub sessions: SessionViews,
     pub campaigns: CampaignQueue,
@@ -132,6 +133,7 @@ impl Context {
             liveness,
             round_ts: Timestamp::ZERO,
             newest_ts: Timestamp::ZERO,
+            placement_contact: PlacementContact::default(),
             sessions: SessionViews::default(),
             campaigns: CampaignQueue::default(),
             tickets: Tickets::default(),

@@ -31,6 +31,7 @@ impl Worker {
             round.running_time - mem::replace(&mut self.context.running_time, round.running_time);
         self.context.last_round_at = self.context.now;
         self.context.round_ts = round.round_ts;
+        self.context.placement_contact = round.placement_contact;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
         let previous_liveness = mem::replace(&mut self.context.liveness, round.liveness);
         let probation = self.context.config.tuning.leader_return_delay;

@@ -1,0 +1,103 @@
+//! Keeps a majority that a disaster recovery has replaced from confirming reads.
+//!
+//! Two stores that were only paused while an operator declared them lost are still a majority of
+//! their old configuration. They get no timestamp, so they can commit nothing, but a read of one key
+//! needs none. Such a read therefore requires one of two proofs that no recovery has happened:
+//!
+//! - The store has had a timestamp within [`PLACEMENT_CONTACT_TIMEOUT`]. A recovery waits for longer.
+//! - Every voter answers, after the read began, with no higher term. A recovery keeps one voter, and
+//!   raises its term.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use torpor_proto::disaster::PLACEMENT_CONTACT_TIMEOUT;
+use torpor_proto::message::RegionBody;
+use torpor_proto::region::Peer;
+use torpor_proto::{MonotonicTime, Term};
+
+use super::{Awaiting, ReadId};
+use crate::replica::Replica;
+use crate::worker::Context;
+
+/// After an interruption, timestamps can come from replaced members that were paused with this store.
+/// They count only after this delay, in which a surviving neighbor tells the store of its removal.
+const RESUMPTION_DELAY: Duration = Duration::from_secs(2);
+
+/// The interval in which no recovery can have replaced this store.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PlacementContact(Option<Range<MonotonicTime>>);
+
+impl PlacementContact {
+    /// A timestamp proves contact only as of its request, since the answer may have waited in a socket.
+    pub fn record_timestamp(&mut self, now: MonotonicTime, latency: Duration) {
+        let start = match &self.0 {
+            None => now,
+            Some(interval) if now < interval.end => interval.start,
+            Some(_) => now + RESUMPTION_DELAY,
+        };
+        self.0 = Some(start..now + PLACEMENT_CONTACT_TIMEOUT.saturating_sub(latency));
+    }
+
+    fn is_current(&self, now: MonotonicTime) -> bool {
+        self.0.as_ref().is_some_and(|interval| interval.contains(&now))
+    }
+}
+
+impl Replica {
+    pub(super) fn start_read_without_timestamp(&self, id: ReadId, context: &mut Context) {
+        if context.placement_contact.is_current(context.now) {
+            return self.request_read_index(id, context);
+        }
+        let voters = self.state.descriptor.voters.iter().copied();
+        let other_voters = Vec::from_iter(voters.filter(|voter| voter.replica != self.id));
+        if !other_voters.iter().all(|voter| context.liveness.is_answering(voter.store)) {
+            return context.refuse_read(id, "neither the placement service nor all voters answer");
+        }
+        for voter in &other_voters {
+            self.send_read_message(*voter, RegionBody::TermRequest { id }, context);
+        }
+        if let Some(read) = context.reads.reads.get_mut(&id) {
+            read.awaiting = Awaiting::Voters(other_voters);
+        }
+    }
+
+    /// Does nothing unless read `id` awaits the voters.
+    pub(super) fn handle_voter_term(
+        &self,
+        from: Peer,
+        id: ReadId,
+        term: Term,
+        context: &mut Context,
+    ) {
+        let Some(read) = context.reads.reads.get_mut(&id) else { return };
+        let Awaiting::Voters(unanswered_voters) = &mut read.awaiting else { return };
+        unanswered_voters.retain(|voter| *voter != from);
+        if term > self.get_term() {
+            context.refuse_read(id, "a voter has a higher term");
+        } else if unanswered_voters.is_empty() {
+            self.request_read_index(id, context);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_time(second: u64) -> MonotonicTime {
+        MonotonicTime(0) + Duration::from_secs(second)
+    }
+
+    #[test]
+    fn contact_lasts_from_the_request_and_resumes_only_after_a_delay() {
+        let mut contact = PlacementContact::default();
+        assert!(!contact.is_current(get_time(0)));
+        contact.record_timestamp(get_time(4), Duration::from_secs(3));
+        assert_eq!([4, 10, 11].map(|it| contact.is_current(get_time(it))), [true, true, false]);
+        for second in [30, 31] {
+            contact.record_timestamp(get_time(second), Duration::ZERO);
+        }
+        assert_eq!([31, 32, 41].map(|it| contact.is_current(get_time(it))), [false, true, false]);
+    }
+}
