@@ -15,10 +15,11 @@
 //!
 //! | Node | Witnesses | Required answer |
 //! | --- | --- | --- |
-//! | Store | Its neighbors, the placement members | One placement member |
+//! | Store | Its neighbors, the placement members | Two members, directly or through a relay |
 //! | Placement member | The other members, the stores | All other members, or one store |
 //!
 //! In a cluster without stores, a member that has served before needs only one other member.
+//! Of two copies of one disk that start together, a witness answers only the first.
 //!
 //! # Detection limit
 //!

@@ -10,6 +10,8 @@ use crate::{Incarnation, RETRY_INTERVAL, Stamp};
 
 /// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than a start waits for silent witnesses, plus the time until its first heartbeat.
+const START_GRANT_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
@@ -19,6 +21,8 @@ pub(crate) struct Peer {
     recorded: Option<Stamp>,
     /// A later incarnation, and where its log says that the remembered incarnation ended.
     successor: Option<(Incarnation, Stamp)>,
+    /// The starting incarnation that was answered last, and until when that excludes its copies.
+    start_grant: Option<(Incarnation, MonotonicTime)>,
     contact_deadline: MonotonicTime,
     next_request_time: MonotonicTime,
 }
@@ -53,6 +57,22 @@ impl Peer {
         {
             self.successor = Some((incarnation, *end));
         }
+    }
+
+    /// Returns whether the answer to a request with `stamp` may count. Two copies of a current disk
+    /// can start at once, and neither is behind. Only one of them then gets a majority of answers.
+    pub fn try_grant_start(&mut self, now: MonotonicTime, stamp: Stamp, ends: &[Stamp]) -> bool {
+        let is_copy_of = |granted: Incarnation| {
+            let mut lineage = ends.iter().chain([&stamp]).map(|stamp| stamp.incarnation);
+            granted.counter > stamp.incarnation.counter
+                || lineage.any(|own| own.counter == granted.counter && own != granted)
+        };
+        let is_granted = self.is_verified(stamp.incarnation)
+            && !self.start_grant.is_some_and(|(granted, end)| now < end && is_copy_of(granted));
+        if is_granted && !stamp.is_serving() {
+            self.start_grant = Some((stamp.incarnation, now + START_GRANT_DURATION));
+        }
+        is_granted
     }
 
     /// Returns true at most once per [`RETRY_INTERVAL`].

@@ -9,6 +9,8 @@ use crate::{RECORD_INTERVAL, RETRY_INTERVAL, WitnessConfig};
 
 /// Within this time, every running store has sent a heartbeat to a placement member.
 const STORE_DISCOVERY_TIMEOUT: Duration = RECORD_INTERVAL.saturating_mul(2);
+/// Of three voters. During a replacement, a fourth member is listed.
+const MEMBER_MAJORITY: usize = 2;
 
 #[derive(Debug)]
 pub(crate) struct Startup {
@@ -20,7 +22,7 @@ pub(crate) struct Startup {
     /// It grows by one interval for each round of requests, so a pause of this node does not count
     /// as silence of its witnesses.
     silence_duration: Duration,
-    has_sent_requests: bool,
+    round_count: usize,
     next_request_time: MonotonicTime,
 }
 
@@ -43,7 +45,7 @@ impl Startup {
             answered: BTreeSet::new(),
             has_served,
             silence_duration: Duration::ZERO,
-            has_sent_requests: false,
+            round_count: 0,
             next_request_time: now,
         }
     }
@@ -56,16 +58,31 @@ impl Startup {
         self.unanswered.iter().copied()
     }
 
-    /// Returns the witnesses to ask now.
-    pub fn poll_requests(&mut self, now: MonotonicTime) -> Vec<NodeId> {
+    /// Returns the witnesses to ask now, each with the node that relays the request, if any.
+    pub fn poll_requests(
+        &mut self,
+        now: MonotonicTime,
+        config: &WitnessConfig,
+    ) -> Vec<(NodeId, Option<NodeId>)> {
         if now < self.next_request_time {
             return Vec::new();
         }
-        if std::mem::replace(&mut self.has_sent_requests, true) {
+        if self.round_count > 0 {
             self.silence_duration += RETRY_INTERVAL;
         }
+        self.round_count += 1;
         self.next_request_time = now + RETRY_INTERVAL;
-        self.get_unanswered().collect()
+        let mut requests = Vec::from_iter(self.get_unanswered().map(|witness| (witness, None)));
+        if let Some(relay) = self.choose_relay().filter(|_| !config.is_member(config.node)) {
+            let members = self.get_unanswered().filter(|witness| config.is_member(*witness));
+            requests.extend(members.map(|member| (member, Some(relay))));
+        }
+        requests
+    }
+
+    /// The nodes that have answered take turns, so that a round at most doubles its requests.
+    fn choose_relay(&self) -> Option<NodeId> {
+        self.answered.iter().nth(self.round_count.checked_rem(self.answered.len())?).copied()
     }
 
     pub fn add_witness(&mut self, node: NodeId) {
@@ -85,10 +102,11 @@ impl Startup {
     }
 
     fn has_required_answer(&self, config: &WitnessConfig) -> bool {
-        let has_member_answer =
-            config.get_other_members().any(|member| self.answered.contains(&member));
+        let member_answer_count =
+            config.get_other_members().filter(|member| self.answered.contains(member)).count();
+        // One member may have been cut off with its zone since before the copy was taken.
         if !config.is_member(config.node) {
-            return has_member_answer;
+            return member_answer_count >= MEMBER_MAJORITY;
         }
         // Every write that this member acknowledged is also on another member.
         if config.get_other_members().all(|member| self.answered.contains(&member)) {
@@ -101,6 +119,6 @@ impl Startup {
         }
         let is_store = |node: &NodeId| !config.is_member(*node);
         self.answered.iter().any(is_store)
-            || (self.has_served && has_member_answer && !self.unanswered.iter().any(is_store))
+            || (self.has_served && member_answer_count > 0 && !self.unanswered.iter().any(is_store))
     }
 }

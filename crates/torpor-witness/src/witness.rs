@@ -22,6 +22,16 @@ struct Message {
     /// The incarnation that this answers. It proves that `remembered` was read after that start.
     answered_incarnation: Option<Incarnation>,
     is_request: bool,
+    relay: Option<Relay>,
+}
+
+/// Carries a message between a starting store and a placement member that do not reach each other.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Relay {
+    /// The receiver forwards the message to this node.
+    To(NodeId),
+    /// The message has been forwarded from this node, whose frame had this stamp.
+    From(NodeId, Stamp),
 }
 
 /// One node's part in the protocol: it checks its own disk, and witnesses its peers.
@@ -112,7 +122,7 @@ impl Witness {
         let peer = self.peers.get_or_insert(from);
         let is_verified = peer.admit_stamp(now, stamp);
         if !is_verified && peer.try_start_request(now) {
-            self.send_request(from);
+            self.send_request(None, from);
         }
         is_verified
     }
@@ -129,6 +139,17 @@ impl Witness {
         if self.verdict.stale_reason.is_some() {
             return Ok(());
         }
+        let (from, stamp, relay) = match message.relay {
+            None => (from, stamp, None),
+            Some(Relay::From(origin, origin_stamp)) => (origin, origin_stamp, Some(from)),
+            Some(Relay::To(to)) => {
+                self.send_message(
+                    to,
+                    &Message { relay: Some(Relay::From(from, stamp)), ..message },
+                );
+                return Ok(());
+            }
+        };
         if let Some(remembered) = message.remembered
             && let Err(reason) = self.history.check_stamp(from, remembered)
         {
@@ -139,14 +160,15 @@ impl Witness {
         peer.verify_successor(stamp.incarnation, &message.ends);
         let needs_proof = !peer.admit_stamp(now, stamp) && peer.try_start_request(now);
         if message.is_request || needs_proof {
+            let is_granted = message.is_request && peer.try_grant_start(now, stamp, &message.ends);
             let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
             let answer = Message {
                 ends: Vec::from_iter(end),
-                answered_incarnation: Some(stamp.incarnation),
+                answered_incarnation: is_granted.then_some(stamp.incarnation),
                 is_request: needs_proof,
                 ..self.create_heartbeat(from)
             };
-            self.send_message(from, &answer);
+            self.send_through(relay, from, answer);
         }
         if let Some(startup) = &mut self.startup {
             if message.answered_incarnation == Some(self.history.current) {
@@ -185,8 +207,8 @@ impl Witness {
     /// Runs the timers that are due.
     pub fn flush(&mut self, now: MonotonicTime) {
         if let Some(startup) = &mut self.startup {
-            for witness in startup.poll_requests(now) {
-                self.send_request(witness);
+            for (witness, relay) in startup.poll_requests(now, &self.config) {
+                self.send_request(relay, witness);
             }
             self.try_finish_startup();
         }
@@ -246,8 +268,13 @@ impl Witness {
         Message { ends: self.history.get_recent_ends().to_vec(), ..self.create_heartbeat(to) }
     }
 
-    fn send_request(&mut self, to: NodeId) {
-        self.send_message(to, &Message { is_request: true, ..self.create_proof(to) });
+    fn send_request(&mut self, relay: Option<NodeId>, to: NodeId) {
+        self.send_through(relay, to, Message { is_request: true, ..self.create_proof(to) });
+    }
+
+    fn send_through(&mut self, relay: Option<NodeId>, to: NodeId, message: Message) {
+        let message = Message { relay: relay.and(Some(Relay::To(to))), ..message };
+        self.send_message(relay.unwrap_or(to), &message);
     }
 
     fn send_message(&mut self, to: NodeId, message: &Message) {

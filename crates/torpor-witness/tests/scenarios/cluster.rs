@@ -123,6 +123,10 @@ impl Cluster {
         self.cut_links.extend(peers.into_iter().flat_map(|peer| [(node, peer), (peer, node)]));
     }
 
+    pub fn discard_frames(&mut self) {
+        self.frames.clear();
+    }
+
     pub fn heal_links(&mut self) {
         self.cut_links.clear();
     }

@@ -132,3 +132,14 @@ fn random_faults_never_make_a_current_disk_stale_and_never_hide_an_old_one() {
         cluster.assert_stale_without_serving(restored);
     }
 }
+
+#[test]
+fn store_that_reaches_one_member_or_one_neighbor_serves_through_it() {
+    for relay in [MEMBERS[0], STORES[1]] {
+        let mut cluster = Cluster::create_serving(0);
+        cluster.cut_links(STORES[0], get_all_nodes().filter(|node| *node != relay));
+        cluster.start_node(STORES[0]);
+        cluster.run_for(LEADER_TIMEOUT_MS + ROUND_TRIP_MS);
+        cluster.assert_all_serving();
+    }
+}

@@ -184,3 +184,28 @@ fn empty_member_waits_for_heartbeats_although_a_new_store_has_answered() {
     cluster.run_for(1000);
     cluster.assert_stale_without_serving(MEMBERS[2]);
 }
+
+#[test]
+fn answers_of_an_isolated_zone_are_not_enough() {
+    let (isolated_zone, restored) = ([MEMBERS[1], STORES[1]], STORES[2]);
+    let other_nodes = || get_all_nodes().filter(|node| !isolated_zone.contains(node));
+    let mut cluster = Cluster::create_serving(0);
+    isolated_zone.into_iter().for_each(|node| cluster.cut_links(node, other_nodes()));
+    let old_disk = cluster.copy_disk(restored);
+    cluster.run_for(8000);
+
+    cluster.heal_links();
+    for node in isolated_zone.into_iter().chain([restored]) {
+        cluster.cut_links(node, other_nodes().filter(|other| *other != restored));
+    }
+    cluster.start_with_disk(restored, old_disk);
+    cluster.discard_frames();
+    cluster.run_for(20_000);
+    assert_eq!(cluster.get_status(restored), Status::Starting);
+
+    // The store still reaches only that zone, which now relays the objection.
+    cluster.heal_links();
+    cluster.cut_links(restored, other_nodes());
+    cluster.run_for(200);
+    cluster.assert_stale_without_serving(restored);
+}

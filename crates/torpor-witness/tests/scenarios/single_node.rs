@@ -133,3 +133,21 @@ fn arbitrary_bytes_are_rejected_or_leave_the_node_not_serving() {
     }
     assert!(message_count > 100 && record_count > 100, "{message_count}, {record_count}");
 }
+
+#[test]
+fn witness_answers_one_of_two_copies_that_start_together_and_its_restart() {
+    let (mut member, _) = start_witness(MEMBERS[0], &[]);
+    let mut is_answered = |mut store: Witness| {
+        store.flush(START);
+        let request = take_payload(&mut store);
+        member.handle_message(START, COORDINATOR, store.get_stamp(), &request).unwrap();
+        let answer = take_payload(&mut member);
+        store.handle_message(START, MEMBERS[0], member.get_stamp(), &answer).unwrap();
+        store.get_unanswered_witnesses().all(|witness| witness != MEMBERS[0])
+    };
+    let (first, record) = start_witness(COORDINATOR, &[]);
+    let config = create_config(COORDINATOR, 7);
+    let (copy, _) = Recovery::default().finish(config, SyncPosition(0), START);
+    let (restarted, _) = start_witness(COORDINATOR, &[&record]);
+    assert_eq!([first, copy, restarted].map(&mut is_answered), [true, false, true]);
+}
