@@ -42,6 +42,7 @@ use crate::background::BackgroundThread;
 use crate::collector::{Collector, is_pass_due};
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
+pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 use crate::storage::Storage;
 

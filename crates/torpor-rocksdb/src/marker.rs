@@ -56,6 +56,11 @@ pub fn read_marker(directory: &Path) -> Result<Option<Marker>, OpenError> {
     marker.map(Some).map_err(|error| OpenError::Corrupt { path, cause: error.to_string() })
 }
 
+/// Returns the last complete flush of the engine in `directory`, or `None` if it has no marker.
+pub fn read_flush_number(directory: &Path) -> Result<Option<u64>, OpenError> {
+    Ok(read_marker(directory)?.map(|marker| marker.flush_number))
+}
+
 /// Replaces the marker atomically and durably.
 pub fn write_marker(directory: &Path, marker: &Marker) -> Result<(), OpenError> {
     let mut content = FORMAT_VERSION.to_be_bytes().to_vec();

@@ -6,6 +6,7 @@
 //! | `topology` | The addresses of the other nodes |
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
+//! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::seal) |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
 //! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them |
 //! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |
@@ -123,6 +124,9 @@ impl DataDirectory {
             if role == NodeRole::Store {
                 check_exists(&directory.get_engine_path())?;
             }
+        }
+        if identity.set_aside_name.is_none() {
+            directory.check_seals(&identity)?;
         }
         Ok(Some((directory, identity)))
     }
@@ -263,7 +267,7 @@ impl DataDirectory {
         self.write_file(TOPOLOGY_FILE, topology)
     }
 
-    fn read_file<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+    pub fn read_file<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let path = self.path.join(name);
         match fs::read_to_string(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -273,7 +277,7 @@ impl DataDirectory {
     }
 
     /// Replaces the file atomically and durably.
-    fn write_file(&self, name: &str, content: &impl Serialize) -> Result<()> {
+    pub fn write_file(&self, name: &str, content: &impl Serialize) -> Result<()> {
         let json = serde_json::to_string_pretty(content)? + "\n";
         let text = format!("torpor {FORMAT_VERSION} {}\n{json}", format_checksum(&json));
         let path = self.path.join(name);
@@ -281,7 +285,7 @@ impl DataDirectory {
         File::create(&temporary_path)
             .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
             .and_then(|()| fs::rename(&temporary_path, &path))
-            .and_then(|()| self.handle.sync_all())
+            .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }
@@ -289,8 +293,8 @@ impl DataDirectory {
 fn check_exists(path: &Path) -> Result<()> {
     ensure!(
         path.exists(),
-        "{} is missing, so this node has lost data that it acknowledged; start a new node with an \
-         empty --data-dir",
+        "{} is missing, so this node lacks data that it acknowledged; mount or restore it, or start \
+         a new node with an empty --data-dir",
         path.display()
     );
     Ok(())

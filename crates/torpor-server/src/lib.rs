@@ -35,6 +35,7 @@ mod pacer;
 mod placement;
 mod placement_gauges;
 mod process;
+mod seal;
 mod shutdown;
 mod status_page;
 mod store;

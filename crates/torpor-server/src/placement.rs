@@ -96,6 +96,7 @@ async fn start_node(
     let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
     let node = Node::start(process, log, config, peer_listener)?;
     membership::confirm_membership(process, endpoints, &node).await;
+    process.data_directory.advance_seals(membership)?;
     Ok(ConfirmedNode { node, founders, recovery })
 }
 

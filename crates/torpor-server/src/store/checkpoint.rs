@@ -7,6 +7,8 @@ use tokio::sync::watch;
 use torpor_store::WorkerInput;
 
 use super::Store;
+use crate::data_directory::DataDirectory;
+use crate::fatal;
 use crate::log_writer::AppendPosition;
 
 /// A log of this age is truncated below `checkpoint_bytes` too, so that a restart replays little.
@@ -117,7 +119,11 @@ impl Store {
     }
 
     /// The body of the checkpoint thread, which exists because an engine flush blocks.
-    pub fn run_checkpoints(&self) {
+    pub fn run_checkpoints(&self, data_directory: &DataDirectory) {
+        let advance_seals = || {
+            let result = data_directory.advance_seals(self.node.membership);
+            result.unwrap_or_else(|error| fatal::stop_with_error(error));
+        };
         let Checkpointer { state, changed, finished_count, .. } = &self.checkpointer;
         loop {
             let mut guard = state.lock();
@@ -131,7 +137,10 @@ impl Store {
             self.node.start_log_segment();
             let worker_count = self.workers.len();
             changed.wait_while(&mut state.lock(), |state| state.ready_worker_count < worker_count);
+            // Two steps, so that the engine refuses a log from before the flush, and the reverse.
+            advance_seals();
             self.engine.flush();
+            advance_seals();
             self.node.delete_old_log_segments();
             changed.wait_while(&mut state.lock(), |state| !state.are_segments_deleted);
             for worker in &self.workers {

@@ -83,6 +83,7 @@ async fn start_store(
     *recovery_state.replayed_store.lock() = Some(recovery);
     let node = Node::start(process, log, config, peer_listener)?;
     membership::confirm_membership(process, endpoints, &node).await;
+    process.data_directory.advance_seals(membership)?;
     let recovery = recovery_state.replayed_store.lock().take().expect("it was set above");
 
     let config = StoreConfig {
@@ -123,11 +124,13 @@ fn start_threads(
     process.peer_runtime.spawn(store.clone().run_control_timer());
     process.client_runtime.spawn(store.clone().log_state_changes());
     let (disk_limit, memory_bytes) = (options.disk_limit, options.node.memory_bytes as u64);
-    let (disk_store, process) = (store.clone(), process.clone());
+    let (disk_store, disk_process, process) = (store.clone(), process.clone(), process.clone());
+    thread::Builder::new().name("disk".into()).spawn(move || {
+        disk_store.watch_disk(&disk_process.data_directory, disk_limit, memory_bytes)
+    })?;
     thread::Builder::new()
-        .name("disk".into())
-        .spawn(move || disk_store.watch_disk(&process.data_directory, disk_limit, memory_bytes))?;
-    thread::Builder::new().name("checkpoint".into()).spawn(move || store.run_checkpoints())?;
+        .name("checkpoint".into())
+        .spawn(move || store.run_checkpoints(&process.data_directory))?;
     Ok(())
 }
 
