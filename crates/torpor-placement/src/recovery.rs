@@ -1,11 +1,12 @@
 //! Rebuilds a member from the records of its log.
 
+use bytes::Bytes;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, codec};
 use torpor_raft::{DurableState, HardState, LogAppend};
 
 use crate::clock::Clock;
-use crate::config::{MEMBER_IDS, MemberConfig};
+use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
 use crate::log::{FORMAT_VERSION, Record};
 use crate::member::Member;
 use crate::state::State;
@@ -95,6 +96,20 @@ impl Recovery {
             }
         }
         Ok(())
+    }
+
+    /// Returns the committed state in the form of [`Member::export_image`], for a member that does
+    /// not start.
+    pub fn export_image(&mut self) -> Result<Vec<Bytes>, RecoveryError> {
+        let Some(RecoveredState { state, raft, .. }) = &mut self.complete else {
+            return Ok(Vec::new());
+        };
+        for (_, entry) in raft.take_committed_entries() {
+            if !entry.data.is_empty() {
+                state.apply_command(codec::decode(&entry.data)?);
+            }
+        }
+        Ok(state.take_image(Tuning::default().chunk_bytes).encode_chunks().collect())
     }
 
     /// Builds a follower. Every replayed record must be durable.

@@ -1,5 +1,7 @@
 //! What a store contributes to the recovery of a placement service that has lost its majority.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::placement::CollectionPoint;
@@ -7,7 +9,10 @@ use crate::raft::LogPosition;
 use crate::region::RegionDescriptor;
 use crate::span_points::SpanPoints;
 use crate::txn::AttemptId;
-use crate::{KeyRange, RegionId, Timestamp, TxnId};
+use crate::{Epoch, KeyRange, RegionId, Timestamp, TxnId};
+
+/// The replicas of one store that survive a rollback, each with its epoch before it.
+pub type KeptReplicas = BTreeMap<RegionId, Epoch>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {

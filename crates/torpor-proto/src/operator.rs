@@ -40,6 +40,8 @@ pub enum OperatorRequest {
     Recover { lost: Vec<NodeId>, step: RecoveryStep },
     /// Gives `Gaps`, narrowed to these sorted, disjoint ranges. Any feed may ask about its own.
     ListGaps(Vec<KeyRange>),
+    /// Asks whether an old copy of this node's data directory may be given up. Gives `StopCheck`.
+    CheckRetirement(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,6 +47,8 @@ pub struct Identity {
     pub zone: String,
     /// Random. It names this directory until the node has an ID, so an empty disk is a new node.
     pub token: u64,
+    /// The peer address for which `token` was drawn.
+    pub token_address: Option<String>,
     /// `None` until the node has joined a cluster. It never changes afterwards.
     pub membership: Option<Membership>,
     /// A placement member's copy of the plan that created its group.
@@ -71,6 +73,7 @@ impl Identity {
             role,
             zone: zone.to_owned(),
             token: rand::random(),
+            token_address: None,
             membership: None,
             plan: None,
             founders: None,
@@ -173,6 +176,18 @@ impl DataDirectory {
         }
         self.write_identity(&new)?;
         Ok(new)
+    }
+
+    /// Draws another token for a directory that has not joined, and that starts at a new address. It
+    /// can be one of many copies of a machine image, which must not join as the same node. At an
+    /// unchanged address the token stays, so that an interrupted join gets the same ID.
+    pub fn bind_token(&self, mut identity: Identity, peer_address: &str) -> Result<Identity> {
+        if identity.membership.is_none() && identity.token_address.as_deref() != Some(peer_address)
+        {
+            (identity.token, identity.token_address) = (rand::random(), Some(peer_address.into()));
+            self.write_identity(&identity)?;
+        }
+        Ok(identity)
     }
 
     /// Durably writes the log that `node` starts from, if this directory becomes that member.

@@ -30,10 +30,8 @@ pub enum LogCommand {
     StartSegment,
     /// Syncs every earlier append, then deletes the segments before the one last started.
     DeleteOldSegments,
-    /// Syncs every earlier append, and no later one. The process then restarts as a new node.
-    Retire {
-        reason: String,
-    },
+    /// Syncs every earlier append, and no later one. The process then restarts.
+    Restart,
 }
 
 pub struct LogWriter {
@@ -82,9 +80,9 @@ impl LogWriter {
                 self.node.metrics.add(Metric::LogTruncations, 1);
                 self.node.get_core().inspect(|core| core.handle_segments_deleted());
             }
-            LogCommand::Retire { reason } => {
+            LogCommand::Restart => {
                 self.log.sync()?;
-                self.process.retire_identity(reason);
+                self.process.identity_retired.notify_one();
                 loop {
                     std::thread::park();
                 }

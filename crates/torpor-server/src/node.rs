@@ -16,7 +16,7 @@ use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId, Timestamp};
-use torpor_witness::{Action, Status, Witness, WitnessConfig};
+use torpor_witness::{Action, RESET_RECORD, StaleReason, Status, Witness, WitnessConfig};
 
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
@@ -95,6 +95,18 @@ impl RecoveredLog {
             Stream::Witness => Ok(witness.replay(record)?),
         })?;
         Ok(Self { log, witness })
+    }
+
+    pub fn get_stale_reason(&self) -> Option<StaleReason> {
+        self.witness.get_stale_reason()
+    }
+
+    /// One batch holds `record` and ends the stale verdict, so a crash keeps both or neither.
+    pub fn commit_rollback(&mut self, record: &[u8]) -> Result<()> {
+        self.log.append(Stream::Data, record);
+        self.log.append(Stream::Witness, RESET_RECORD);
+        self.log.sync()?;
+        Ok(())
     }
 }
 
@@ -265,8 +277,10 @@ impl Node {
             Status::Serving => self.confirmed.notify_one(),
             Status::Stale(_) if self.is_stale.swap(true, Ordering::AcqRel) => {}
             Status::Stale(reason) => {
-                self.log_commands
-                    .push_items([LogCommand::Retire { reason: reason.to_string() }], 0);
+                tracing::warn!(
+                    "{reason}; the node restarts, and serves nothing from this directory"
+                );
+                self.log_commands.push_items([LogCommand::Restart], 0);
             }
         }
         self.witness_timer.schedule(Some(witness.poll_timeout()));
@@ -310,11 +324,12 @@ impl FrameHandler for Node {
     }
 
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>) {
-        // Until this node serves, the recovery may still need the peer's state.
-        let is_fenced = self.is_peer_fenced(from);
-        if is_fenced && self.get_core().is_some() {
+        if self.is_peer_fenced(from) {
             let mut outbox = self.create_outbox();
-            outbox.add_message(from, Lane::Interactive, &NodeMessage::Fenced);
+            // Until this node serves, the recovery may still need the peer's state.
+            if self.get_core().is_some() {
+                outbox.add_message(from, Lane::Interactive, &NodeMessage::Fenced);
+            }
             return outbox.send_output();
         }
         let message_count = frames.iter().map(|frame| frame.messages.len()).sum();
@@ -333,7 +348,6 @@ impl FrameHandler for Node {
             }
         }
         if let Some(core) = self.get_core()
-            && !is_fenced
             && !(messages.is_empty() && requests.is_empty())
         {
             core.handle_batch(messages, requests);

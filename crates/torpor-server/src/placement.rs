@@ -94,9 +94,11 @@ async fn start_node(
     let leader_timeout = torpor_store::Tuning::default().leader_timeout;
     let send_interval = Duration::ZERO;
     let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
-    let node = Node::start(process, log, config, peer_listener)?;
-    membership::confirm_membership(process, endpoints, &node).await;
-    process.data_directory.advance_seals(membership)?;
+    let replayed_member = &process.recovery_state.replayed_member;
+    *replayed_member.lock() = Some(recovery);
+    let node =
+        membership::start_confirmed_node(process, endpoints, log, config, peer_listener).await?;
+    let recovery = replayed_member.lock().take().expect("it was set above");
     Ok(ConfirmedNode { node, founders, recovery })
 }
 

@@ -28,7 +28,7 @@ use crate::{fatal, grpc, http};
 const MAX_ZONE_BYTES: usize = 64;
 
 /// Why a node does not serve yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StartupPhase {
     #[error("the node is starting")]
     Starting,
@@ -44,6 +44,14 @@ pub enum StartupPhase {
     Recovering,
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
+    #[error(
+        "{reason}. The node keeps its files and waits, because {blocker}. Start it with its current \
+         data directory, or start the nodes that are down. If the whole cluster was restored from \
+         copies, run `torpor recover --restored`"
+    )]
+    AwaitingRetirement { reason: String, blocker: String },
+    #[error("the store is waiting for `torpor recover --restored`; repeat that if it has ended")]
+    AwaitingRollback,
 }
 
 pub struct Process {
@@ -130,6 +138,7 @@ impl Process {
             None => DataDirectory::create(path, role, zone)?,
         };
         let identity = data_directory.set_old_files_aside(identity)?;
+        let identity = data_directory.bind_token(identity, &listeners.addresses.peer)?;
         data_directory.complete_recovery(&identity)?;
         let process = Arc::new(Self {
             metrics: Arc::default(),
@@ -177,7 +186,7 @@ impl Process {
     }
 
     pub fn get_phase(&self) -> StartupPhase {
-        *self.phase.lock()
+        self.phase.lock().clone()
     }
 
     /// Registers the started `node`, and waits until its witnesses let it serve.
@@ -187,7 +196,8 @@ impl Process {
         let (process, fenced_node) = (self.clone(), node.clone());
         tokio::spawn(async move {
             fenced_node.wait_until_fenced().await;
-            process.stop_removed_node(fenced_node.membership).await
+            // No hand-over: meanwhile the node would keep serving with the other replaced nodes.
+            fatal::stop_with_error(process.record_removal(fenced_node.membership))
         });
         self.enter_phase(StartupPhase::AwaitingWitnesses);
         node.wait_for_confirmation().await;

@@ -75,14 +75,20 @@ impl Process {
         }
     }
 
-    pub async fn stop_removed_node(&self, Membership { cluster, node }: Membership) -> Infallible {
+    pub async fn stop_removed_node(&self, membership: Membership) -> Infallible {
+        let reason = self.record_removal(membership);
+        self.prepare_stop(StopMode::HandOver).await;
+        fatal::stop_with_error(reason)
+    }
+
+    /// Returns the reason with which this and every later start ends.
+    pub fn record_removal(&self, Membership { cluster, node }: Membership) -> String {
         let reason = format!(
             "node {node} has been removed from cluster {cluster}, and cannot return; to add this \
              machine as a new node, start it with an empty --data-dir"
         );
         self.data_directory.record_removal(&reason);
-        self.prepare_stop(StopMode::HandOver).await;
-        fatal::stop_with_error(reason)
+        reason
     }
 
     /// Makes the process start again, set its files aside and join under a new ID. The caller must

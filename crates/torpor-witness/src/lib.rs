@@ -55,7 +55,7 @@ use torpor_log::SyncPosition;
 use torpor_proto::NodeId;
 
 pub use history::{Incarnation, Stamp};
-pub use record::Recovery;
+pub use record::{RESET_RECORD, Recovery};
 pub use witness::Witness;
 
 /// The time between two log records, and between two heartbeats.
@@ -91,8 +91,8 @@ pub enum Status {
     /// The node must not vote, acknowledge or answer yet.
     Starting,
     Serving,
-    /// Final, and possible after `Serving`. The driver stops serving at once, syncs the last
-    /// [`Action::AppendLog`], which makes later starts stale too, and gives up this identity.
+    /// Final, and possible after `Serving`. The driver stops serving at once, and syncs the last
+    /// [`Action::AppendLog`], which makes later starts stale too.
     Stale(StaleReason),
 }
 

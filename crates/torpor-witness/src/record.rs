@@ -9,7 +9,11 @@ use crate::history::History;
 use crate::peers::{PeerChanges, Peers};
 use crate::{StaleReason, Witness, WitnessConfig};
 
-/// The conclusions that outlast an incarnation. Neither is ever withdrawn.
+/// Makes the node forget its stale verdict and its peers' stamps, once an operator has abandoned the
+/// history that they refer to. No [`Record`] starts with this byte.
+pub const RESET_RECORD: &[u8] = &[0xff];
+
+/// The conclusions that outlast an incarnation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Verdict {
     pub has_served: bool,
@@ -37,6 +41,10 @@ pub struct Recovery {
 impl Recovery {
     /// Takes the next record of the log's witness stream.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), DecodeError> {
+        if record == RESET_RECORD {
+            (self.verdict.stale_reason, self.peers) = Default::default();
+            return Ok(());
+        }
         let Record { history, verdict, peers } = codec::decode(record)?;
         self.history = history.or(self.history.take());
         self.verdict.has_served |= verdict.has_served;
@@ -44,6 +52,11 @@ impl Recovery {
         self.peers.replay_changes(peers);
         self.has_records = true;
         Ok(())
+    }
+
+    /// Returns why an earlier incarnation was found stale, if one was.
+    pub fn get_stale_reason(&self) -> Option<StaleReason> {
+        self.verdict.stale_reason
     }
 
     /// Starts a new incarnation. `log_position` is the synced position of the log as recovered.

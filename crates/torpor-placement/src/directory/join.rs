@@ -35,7 +35,6 @@ impl JoinRequest {
         Ok(self)
     }
 
-    /// Two running processes cannot listen on one address, so the earlier one has ended.
     fn has_address_of(&self, node: &NodeInfo) -> bool {
         let peer = &self.addresses.peer;
         node.zone == self.zone && node.addresses.peer == *peer && !peer.is_empty()
@@ -82,12 +81,13 @@ impl JoinRequest {
 }
 
 impl Directory {
-    /// `describe_loss` says which regions would lose their majority with the removal of a store.
+    /// `describe_blocker` says why a store cannot be replaced yet. Its second parameter is whether that
+    /// store has the address of the joining one.
     pub fn plan_store_join(
         &self,
         request: &JoinRequest,
         cluster: ClusterId,
-        describe_loss: impl Fn(NodeId) -> Option<String>,
+        mut describe_blocker: impl FnMut(NodeId, bool) -> Option<String>,
     ) -> Result<Step, Error> {
         if let Some(store) = self.list_stores().find(|store| store.token == request.token) {
             if store.state.is_removed() {
@@ -101,13 +101,15 @@ impl Directory {
             (self.list_stores()).filter(|store| store.state != StoreState::Removed).partition(
                 |it| request.replaces == Some(it.info.id) || request.has_address_of(&it.info),
             );
-        // A store at another address may still run, or return. The joining one tries again.
-        for store in
-            replaced.iter().filter(|it| !it.state.is_removed() && !request.has_address_of(&it.info))
-        {
-            if let Some(reason) = describe_loss(store.info.id) {
-                let message = format!("cannot replace store {} yet: {reason}", store.info.id);
-                return Err(Error::Unavailable(message));
+        // The replaced store can return, also at this address: its volume may only be unmounted. The
+        // joining one tries again.
+        for NodeRecord { info, .. } in &replaced {
+            if let Some(reason) = describe_blocker(info.id, request.has_address_of(info)) {
+                return Err(Error::Unavailable(format!(
+                    "cannot replace store {} yet: {reason}; if its data directory still exists, \
+                     start it with that",
+                    info.id
+                )));
             }
         }
         self.check_zone(&request.zone)?;

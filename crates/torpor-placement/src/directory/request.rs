@@ -41,6 +41,7 @@ impl DirectoryRequest {
                 check_limit("setting count", settings.len(), MAX_OPERATOR_ARGUMENTS)?;
             }
             OperatorRequest::ListNodes
+            | OperatorRequest::CheckRetirement(_)
             | OperatorRequest::Drain(_)
             | OperatorRequest::UndoDrain(_)
             | OperatorRequest::Remove(_) => {}

@@ -9,7 +9,6 @@ use crate::clock::RunningTime;
 use crate::directory::{DirectoryCommand, DirectoryRequest, Step};
 use crate::message::BatchResult;
 use crate::scheduler::Context;
-use crate::scheduler::describe_removal_loss;
 use crate::state::Command;
 
 impl Leadership {
@@ -60,8 +59,8 @@ impl Leadership {
         {
             let step = match request {
                 DirectoryRequest::JoinStore(join) => {
-                    directory.plan_store_join(join, config.cluster, |id| {
-                        describe_removal_loss(id, context)
+                    directory.plan_store_join(join, config.cluster, |id, has_same_address| {
+                        self.scheduler.describe_replacement_blocker(id, has_same_address, context)
                     })
                 }
                 DirectoryRequest::JoinMember(join) => {

@@ -3,6 +3,7 @@
 //! A survivor's state can be arbitrarily stale, so it only supplies what no store knows, and is an
 //! empty state if there is none. `docs/disaster-recovery.md` has the argument for each part.
 
+mod rollback;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, KeyRange, LogIndex, Term, Timestamp, TxnId};
 use torpor_raft::HardState;
 
+pub use self::rollback::plan_rollback;
 use crate::config::Tuning;
 use crate::decisions::DecisionRecord;
 use crate::directory::DirectoryCommand;

@@ -37,8 +37,18 @@ impl Scheduler {
         match step {
             RecoveryStep::ListRegions(start) => list_lost_regions(lost, start, context),
             RecoveryStep::RemoveStores => {
-                lost.iter()
-                    .try_for_each(|it| self.choose_successor(*it, *it, context).map(drop))?;
+                for store in lost {
+                    match self.choose_successor(*store, *store, context) {
+                        Err(error) if !self.has_waiting_successor(*store, context) => {
+                            return Err(error);
+                        }
+                        Err(_) if present_stores.is_empty() => {
+                            let message = format!("the successor of store {store} is starting");
+                            return Err(Error::Unavailable(message));
+                        }
+                        _ => {}
+                    }
+                }
                 Ok(match present_stores.is_empty() {
                     true => make_progress(0),
                     false => Step::Propose(DirectoryCommand::PutNodes(present_stores)),

@@ -16,6 +16,7 @@ mod operations;
 mod pass;
 mod pass_timer;
 mod region_requests;
+mod retirement;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +34,6 @@ use self::balance::Imbalances;
 use self::conditions::StoreConditions;
 use self::hot_regions::HotRegions;
 use self::merges::Merges;
-pub(crate) use self::node_requests::describe_removal_loss;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
@@ -92,6 +92,8 @@ pub(crate) struct Scheduler {
     is_reserving_ids: bool,
     /// A store whose removal is complete once no region names it.
     emptied_store: Option<NodeId>,
+    /// When a new store last asked to replace each of these stores.
+    replacement_requests: FxHashMap<NodeId, RunningTime>,
     /// Something has happened that the last pass did not see.
     is_pass_needed: bool,
     /// The last pass left something undone that no event may bring up again.
@@ -217,6 +219,9 @@ impl Scheduler {
             OperatorRequest::ListNodes => Ok(self.list_nodes(context)),
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),
             OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
+            OperatorRequest::CheckRetirement(node) => {
+                Ok(retirement::check_retirement(*node, context))
+            }
             OperatorRequest::CheckStop(nodes) => node_requests::check_stop(nodes, context),
             OperatorRequest::Remove(store) => self.plan_removal(*store, context),
             OperatorRequest::Split(key) => self.plan_split(key, context),

@@ -34,7 +34,10 @@ pub(super) fn find_store<'a>(id: NodeId, context: &Context<'a>) -> Result<&'a No
     })
 }
 
-fn find_present_store<'a>(id: NodeId, context: &Context<'a>) -> Result<&'a NodeRecord, Error> {
+pub(super) fn find_present_store<'a>(
+    id: NodeId,
+    context: &Context<'a>,
+) -> Result<&'a NodeRecord, Error> {
     match find_store(id, context)? {
         store if store.state.is_removed() => Err(Error::InvalidArgument(format!(
             "store {id} has been removed, and cannot come back"
@@ -108,14 +111,14 @@ pub(super) fn check_stop(nodes: &[NodeId], context: &Context) -> Result<Step, Er
 }
 
 /// A removed store can never join again, so its regions must have a majority without it.
-pub(crate) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<String> {
+pub(super) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<String> {
     let is_usable =
         |other| context.liveness.is_up(other) && find_present_store(other, context).is_ok();
     describe_majority_loss(&[id].into(), is_usable, context)
 }
 
 /// Says which regions on `stopped` would be left with fewer than two usable voters, if any.
-fn describe_majority_loss(
+pub(super) fn describe_majority_loss(
     stopped: &BTreeSet<NodeId>,
     is_usable: impl Fn(NodeId) -> bool,
     context: &Context,

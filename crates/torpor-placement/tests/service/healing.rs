@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use torpor_placement::{Counter, Tuning};
-use torpor_proto::NodeId;
-use torpor_proto::operator::{OperatorRequest, Setting};
+use torpor_proto::disaster::RecoveryStep;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse, Setting};
 use torpor_proto::placement::PlacementResponse;
+use torpor_proto::{Error, NodeId};
 
 use crate::balancing::{assert_balanced, start_loaded_cluster};
 use crate::mock_stores::MockCluster;
@@ -113,6 +114,10 @@ fn store_with_a_blank_disk_replaces_its_old_identity_among_three_stores() {
         let old_store = mock.get_store(old);
         old_store.is_down = true;
         let zone_index = old_store.zone_index;
+        if replaces.is_none() {
+            assert!(mock.join_store(new.into(), zone_index, peer, None).is_err());
+            mock.run_for_seconds(4);
+        }
         for _ in 0..2 {
             mock.join_store(new.into(), zone_index, peer, replaces).unwrap();
         }
@@ -167,4 +172,45 @@ fn region_whose_snapshot_outlasts_the_move_timeout_is_rebuilt_by_a_later_move() 
     mock.set_statistics(region.id, 300_000_000, 0, None);
     remove_dead_store(&mut mock, region.voters[1].store.0);
     assert_eq!(mock.cluster.sum_counter(Counter::MovesCanceled), 2);
+}
+
+fn can_retire(mock: &mut MockCluster, node: u32) -> bool {
+    let response = mock.send_operator_request(OperatorRequest::CheckRetirement(NodeId(node)));
+    response.unwrap() == OperatorResponse::StopCheck(Vec::new())
+}
+
+#[test]
+fn store_is_neither_replaced_nor_retired_while_it_runs_or_is_needed() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    for down_store in [None, Some(4), Some(5), None, None, None, None] {
+        down_store.into_iter().for_each(|store| mock.get_store(store).is_down = true);
+        for _ in 0..10 {
+            assert!(matches!(mock.join_store(7, 0, "store-4", None), Err(Error::Unavailable(_))));
+            assert!(!can_retire(&mut mock, 4));
+            mock.run_for_ms(100);
+        }
+    }
+    mock.get_store(5).is_down = false;
+    mock.run_for_seconds(2);
+    assert!(can_retire(&mut mock, 4));
+    mock.join_store(7, 0, "store-4", None).unwrap();
+}
+
+#[test]
+fn recovery_admits_the_stores_that_wait_at_the_lost_addresses() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    [4, 5].into_iter().for_each(|store| mock.get_store(store).is_down = true);
+    mock.run_for_seconds(16);
+    let (lost, step) = (vec![NodeId(4), NodeId(5)], RecoveryStep::RemoveStores);
+    let removal = OperatorRequest::Recover { lost, step };
+    let join_stores = |mock: &mut MockCluster| {
+        [(7, 0, "store-4"), (8, 1, "store-5")]
+            .map(|(token, zone_index, peer)| mock.join_store(token, zone_index, peer, None).is_ok())
+    };
+    assert!(matches!(mock.send_operator_request(removal.clone()), Err(Error::InvalidArgument(_))));
+    assert_eq!(join_stores(&mut mock), [false; 2]);
+    assert!(matches!(mock.send_operator_request(removal.clone()), Err(Error::Unavailable(_))));
+    assert_eq!(join_stores(&mut mock), [true; 2]);
+    mock.run_for_seconds(2);
+    mock.send_operator_request(removal).unwrap();
 }

@@ -11,10 +11,12 @@ use torpor_proto::Error;
 use torpor_proto::placement::{NodeRole, PlacementResponse, Topology};
 
 use super::client::Endpoints;
+use super::disaster::OfflineNode;
 use super::join::create_join_request;
+use super::retirement::retire_when_unneeded;
 use crate::data_directory::Membership;
-use crate::node::Node;
-use crate::process::Process;
+use crate::node::{Node, NodeConfig, RecoveredLog};
+use crate::process::{Process, StartupPhase};
 
 /// A restart needs no endpoint, so it waits only this long for one.
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -53,9 +55,36 @@ async fn check_cluster(membership: Membership, endpoints: &Endpoints) -> Result<
     }
 }
 
+/// Returns the node once it may serve. One with an old disk opens no peer connection, which could
+/// displace those of its current copy, and only answers a recovery.
+pub async fn start_confirmed_node(
+    process: &Arc<Process>,
+    endpoints: Endpoints,
+    log: RecoveredLog,
+    config: NodeConfig,
+    peer_listener: std::net::TcpListener,
+) -> Result<Arc<Node>> {
+    let (membership, stale_reason) = (config.membership, log.get_stale_reason());
+    let awaits_rollback = process.get_identity().fence.is_some_and(|fence| fence.awaits_rollback);
+    if stale_reason.is_none() && !awaits_rollback {
+        let node = Node::start(process, log, config, peer_listener)?;
+        confirm_membership(process, endpoints, &node).await;
+        process.data_directory.advance_seals(membership)?;
+        return Ok(node);
+    }
+    drop(peer_listener);
+    *process.recovery_state.offline_node.lock() =
+        Some(OfflineNode { topology: config.topology, log });
+    if let Some(reason) = stale_reason.filter(|_| !awaits_rollback) {
+        match retire_when_unneeded(process, &endpoints, membership, reason.to_string()).await {}
+    }
+    process.enter_phase(StartupPhase::AwaitingRollback);
+    std::future::pending().await
+}
+
 /// Waits until the witnesses let `node` serve. The members that it knows may all have been
 /// replaced, so it keeps asking `endpoints` meanwhile.
-pub async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: &Arc<Node>) {
+async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: &Arc<Node>) {
     let follow_topology = async {
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -95,8 +124,7 @@ async fn check_membership(
                  replaced at this address",
                 successor.id
             );
-            process.retire_identity(reason);
-            std::future::pending().await
+            match retire_when_unneeded(process, endpoints, membership, reason).await {}
         }
         None => match process.stop_removed_node(membership).await {},
     }

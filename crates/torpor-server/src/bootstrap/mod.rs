@@ -7,6 +7,7 @@ pub mod disaster;
 pub mod init;
 pub mod join;
 pub mod membership;
+mod retirement;
 pub mod service;
 
 use serde::{Deserialize, Serialize};

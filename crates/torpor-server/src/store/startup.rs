@@ -24,7 +24,7 @@ use crate::bootstrap::client::Endpoints;
 use crate::bootstrap::{join, membership};
 use crate::clock;
 use crate::data_directory::DataDirectory;
-use crate::node::{Node, NodeConfig, RecoveredLog};
+use crate::node::{NodeConfig, RecoveredLog};
 use crate::options::StoreOptions;
 use crate::process::{self, Process, StartupPhase, ThreadCounts};
 
@@ -81,9 +81,8 @@ async fn start_store(
     let recovery_state = &process.recovery_state;
     recovery_state.engine.get_or_init(|| engine.clone());
     *recovery_state.replayed_store.lock() = Some(recovery);
-    let node = Node::start(process, log, config, peer_listener)?;
-    membership::confirm_membership(process, endpoints, &node).await;
-    process.data_directory.advance_seals(membership)?;
+    let node =
+        membership::start_confirmed_node(process, endpoints, log, config, peer_listener).await?;
     let recovery = recovery_state.replayed_store.lock().take().expect("it was set above");
 
     let config = StoreConfig {

@@ -11,7 +11,7 @@ use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
 /// Far more terms than the lost replicas can have started without the survivor.
-const RECOVERY_TERM_STEP: u64 = 1 << 32;
+pub(crate) const RECOVERY_TERM_STEP: u64 = 1 << 32;
 
 impl Replica {
     pub(crate) fn describe_survivor(&self, context: &Context) -> Survivor {

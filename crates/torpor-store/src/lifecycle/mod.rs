@@ -20,6 +20,7 @@ use torpor_raft::DurableState;
 pub(crate) use self::checkpoint::Checkpoints;
 pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
+pub(crate) use self::disaster::RECOVERY_TERM_STEP;
 pub(crate) use self::import::{Import, ImportResult};
 pub(crate) use self::rate_limit::RateLimit;
 use self::snapshot::refuse_pull;

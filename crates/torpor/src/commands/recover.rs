@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use torpor_api::v1;
 use torpor_client::{LostRegion, NodeId};
+use torpor_server::PlacementRecoveryOptions;
 
 use super::feed::format_gap;
 use crate::client_args::ClientArgs;
@@ -12,12 +13,17 @@ use crate::output::{print_json, print_line};
 #[derive(clap::Args)]
 pub struct Args {
     /// The IDs of the stores whose data is lost
-    #[arg(long, required_unless_present = "placement", value_delimiter = ',', value_name = "ID")]
+    #[arg(long, value_delimiter = ',', value_name = "ID")]
+    #[arg(required_unless_present_any = ["placement", "restored"])]
     lost: Vec<u32>,
     /// Recover the placement service instead, on the three placement processes with these --listen
     /// addresses. Each is the surviving member or has an empty data directory
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
     placement: Vec<String>,
+    /// Recover a cluster whose nodes were started on copies of their data directories, such as disk
+    /// snapshots. Each region continues from its most recent copy
+    #[arg(long)]
+    restored: bool,
     /// Accept the loss and recover; without this, only print what may be lost
     #[arg(long)]
     yes: bool,
@@ -27,8 +33,17 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (lost, is_json) = (Vec::from_iter(args.lost.into_iter().map(NodeId)), args.client.json);
-    if !args.placement.is_empty() {
-        return super::recover_placement::run(args.placement, lost, args.yes, &args.client).await;
+    if args.restored || !args.placement.is_empty() {
+        let config = args.client.build_config();
+        let options = PlacementRecoveryOptions {
+            endpoints: config.endpoints,
+            members: args.placement,
+            lost_stores: lost,
+            is_restored: args.restored,
+            credentials: config.credentials,
+            timeout: config.timeout,
+        };
+        return super::recover_placement::run(options, args.yes, is_json).await;
     }
     let print_text = |text: &str| if is_json { Ok(()) } else { print_line(text) };
     let client = args.client.connect().await?;

@@ -1,7 +1,6 @@
-//! `torpor recover --placement`: a placement service that has lost its majority permanently.
+//! `torpor recover --placement` and `--restored`, which both found a new placement service.
 
 use anyhow::Result;
-use torpor_proto::NodeId;
 use torpor_proto::named_feed::{NamedFeed, RECOVERY_FEED_NAME};
 use torpor_proto::placement::NodeInfo;
 use torpor_server::{
@@ -9,31 +8,33 @@ use torpor_server::{
 };
 
 use super::feed::format_gap;
-use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, describe_range, describe_timestamp};
 use crate::output::{print_json, print_line};
 
 pub async fn run(
-    members: Vec<String>,
-    lost_stores: Vec<NodeId>,
+    options: PlacementRecoveryOptions,
     is_confirmed: bool,
-    client: &ClientArgs,
+    is_json: bool,
 ) -> Result<()> {
-    let config = client.build_config();
-    let recovery = PlacementRecovery::prepare(PlacementRecoveryOptions {
-        endpoints: config.endpoints,
-        members,
-        lost_stores,
-        credentials: config.credentials,
-        timeout: config.timeout,
-    })
-    .await?;
+    let is_restored = options.is_restored;
+    let recovery = PlacementRecovery::prepare(options).await?;
     let lost_stores = recovery.get_lost_stores().to_vec();
     // The plan also refuses, before any change, a cluster that cannot be recovered.
     let plan = recovery.plan().await?;
     let losses = recovery.list_majority_losses().await?;
-    let printer = Printer { is_json: client.json, has_majority_loss: !losses.is_empty() };
+    let printer = Printer { is_json, has_majority_loss: !losses.is_empty() };
     losses.into_iter().try_for_each(|loss| printer.print_majority_loss(loss))?;
+    if is_restored {
+        let count = recovery.count_outdated_replicas().await?;
+        printer.print_record(
+            JsonObject::default().add("type", "rollback").add("outdated_replicas", count),
+            format!(
+                "Each region continues from its most recent copy, which replaces {count} older \
+                 replicas. Later commits are lost, and a transaction across regions can be \
+                 incomplete."
+            ),
+        )?;
+    }
     if !is_confirmed {
         printer.print_report(&plan, &lost_stores)?;
         return printer

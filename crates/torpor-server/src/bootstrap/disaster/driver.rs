@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport};
+use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport, plan_rollback};
 use torpor_proto::inventory::Inventory;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{NodeInfo, PlacementRequest};
@@ -28,10 +28,12 @@ pub struct PlacementRecoveryOptions {
     /// The client addresses of any stores, and of a surviving member that is not in `members`.
     pub endpoints: Vec<String>,
     /// The client addresses of the three processes that become the new members. Each is blank, or
-    /// the survivor.
+    /// the survivor. If it is empty, the present members are used.
     pub members: Vec<String>,
     /// The stores that are lost too. They are removed.
     pub lost_stores: Vec<NodeId>,
+    /// The nodes run on old copies of their data directories, from which the cluster is to continue.
+    pub is_restored: bool,
     /// An administrator's, if the cluster has TLS.
     pub credentials: Option<Credentials>,
     /// The longest time for each step.
@@ -45,7 +47,8 @@ pub struct PlacementRecovery {
 }
 
 impl PlacementRecovery {
-    /// Fails unless the service lacks its majority, and every store answers or is named as lost.
+    /// Fails unless the service lacks its majority or the cluster was restored, and every store answers
+    /// or is named as lost.
     pub async fn prepare(options: PlacementRecoveryOptions) -> Result<Self, Error> {
         let attempt = async || survey_cluster(&options).await;
         let survey = retry_attempt(Some(options.timeout), attempt).await?;
@@ -60,6 +63,13 @@ impl PlacementRecovery {
     /// Returns what a recovery would keep and lose now. It changes nothing.
     pub async fn plan(&self) -> Result<RebuildReport, Error> {
         Ok(self.rebuild_state().await?.1)
+    }
+
+    /// Returns how many replicas a rollback would drop as outdated. It changes nothing.
+    pub async fn count_outdated_replicas(&self) -> Result<usize, Error> {
+        let inventories = self.fetch_inventories().await?;
+        let kept_count: usize = plan_rollback(&inventories)?.values().map(BTreeMap::len).sum();
+        Ok(inventories.values().map(|it| it.replicas.len()).sum::<usize>() - kept_count)
     }
 
     /// Returns the regions that lose their majority with the lost stores. It changes nothing.
@@ -79,7 +89,12 @@ impl PlacementRecovery {
         self,
         publish_report: impl FnOnce(RebuildReport) -> Result<(), E>,
     ) -> Result<[NodeInfo; 3], E> {
-        self.query_stores(async |store| self.fence_store(store).await).await?;
+        let (topology, awaits_rollback) = (self.survey.topology.clone(), self.options.is_restored);
+        let fence = RecoveryRequest::Fence { topology, awaits_rollback };
+        self.query_stores(async |_, store| self.restart_store(store, fence.clone()).await).await?;
+        if awaits_rollback {
+            self.roll_back_stores().await?;
+        }
         let (records, report) = self.rebuild_state().await?;
         publish_report(report)?;
         self.install_log(codec::encode(&records).into()).await?;
@@ -87,14 +102,37 @@ impl PlacementRecovery {
         Ok(self.survey.nodes.members.map(|(_, info)| info))
     }
 
-    /// Returns once the store has restarted. Its replicas then stay as they are.
-    async fn fence_store(&self, store: &Endpoint) -> Result<(), Error> {
+    async fn roll_back_stores(&self) -> Result<(), Error> {
+        let kept_replicas = plan_rollback(&self.fetch_inventories().await?)?;
+        let roll_back_store = async |id, store: &Endpoint| {
+            let checksum =
+                self.stage_bytes(store, codec::encode(&kept_replicas[&id]).into()).await?;
+            self.restart_store(store, RecoveryRequest::RollBack { checksum }).await
+        };
+        self.query_stores(roll_back_store).await.map(drop)
+    }
+
+    /// Returns the checksum of `content`.
+    async fn stage_bytes(&self, node: &Endpoint, content: Bytes) -> Result<u32, Error> {
+        for offset in (0..content.len()).step_by(PAGE_BYTES) {
+            let bytes = content.slice(offset..content.len().min(offset + PAGE_BYTES));
+            self.send_request(node, RecoveryRequest::Stage { offset, bytes }).await?;
+        }
+        Ok(crc32fast::hash(&content))
+    }
+
+    /// Returns once `request` has restarted the store. Its replicas then stay as they are.
+    async fn restart_store(&self, store: &Endpoint, request: RecoveryRequest) -> Result<(), Error> {
         let topology = &self.survey.topology;
-        self.send_request(store, RecoveryRequest::Fence(topology.clone())).await?;
+        let stays_offline = matches!(request, RecoveryRequest::Fence { awaits_rollback: true, .. });
+        self.send_request(store, request).await?;
         let check_restart = async || {
             let report = store.describe_for_recovery().await?;
             let generation = report.topology.map(|topology| topology.get_generation());
-            if report.is_serving || generation != Some(topology.get_generation()) {
+            if report.is_serving
+                || report.has_old_disk != stays_offline
+                || generation != Some(topology.get_generation())
+            {
                 let address = &store.address;
                 return Err(Error::Unavailable(format!("the store at {address} is restarting")));
             }
@@ -115,7 +153,7 @@ impl PlacementRecovery {
         let (txns, from_ts, to_ts) = rebuild.get_commit_search();
         let request = RecoveryRequest::FindCommits { txns, from_ts, to_ts };
         let find_commits =
-            async |store: &Endpoint| match self.send_request(store, request.clone()).await? {
+            async |_, store: &Endpoint| match self.send_request(store, request.clone()).await? {
                 RecoveryResponse::Commits(commits) => Ok(commits),
                 _ => Err(create_unexpected_error()),
             };
@@ -133,11 +171,7 @@ impl PlacementRecovery {
         let mut members = nodes.members.each_ref();
         members.sort_by_key(|(_, info)| !survivor_addresses.contains(&info.addresses.client));
         for (_, info) in members {
-            let member = self.connect(&info.addresses.client)?;
-            for offset in (0..log.len()).step_by(PAGE_BYTES) {
-                let bytes = log.slice(offset..log.len().min(offset + PAGE_BYTES));
-                self.send_request(&member, RecoveryRequest::Stage { offset, bytes }).await?;
-            }
+            self.stage_bytes(&self.connect(&info.addresses.client)?, log.clone()).await?;
         }
         let checksum = crc32fast::hash(&log);
         for (token, info) in members {
@@ -154,7 +188,9 @@ impl PlacementRecovery {
     }
 
     async fn wait_for_leader(&self) -> Result<(), Error> {
-        let members = Endpoints::parse(&self.options.members, self.options.credentials.clone())
+        let addresses =
+            self.survey.nodes.members.each_ref().map(|it| it.1.addresses.client.clone());
+        let members = Endpoints::parse(&addresses, self.options.credentials.clone())
             .map_err(|error| Error::InvalidArgument(error.to_string()))?;
         let request = PlacementRequest::Operate(OperatorRequest::ListNodes);
         let cluster = self.survey.topology.cluster;
@@ -164,10 +200,13 @@ impl PlacementRecovery {
 
     async fn fetch_inventory(&self) -> Result<Inventory, Error> {
         let mut inventory = Inventory::default();
-        for part in self.query_stores(async |store| self.fetch_export(store).await).await? {
-            inventory.merge(part);
-        }
+        self.fetch_inventories().await?.into_values().for_each(|part| inventory.merge(part));
         Ok(inventory)
+    }
+
+    async fn fetch_inventories(&self) -> Result<BTreeMap<NodeId, Inventory>, Error> {
+        let fetch_part = async |id, store: &Endpoint| Ok((id, self.fetch_export(store).await?));
+        self.query_stores(fetch_part).await.map(BTreeMap::from_iter)
     }
 
     async fn fetch_export<T: DeserializeOwned>(&self, node: &Endpoint) -> Result<T, Error> {
@@ -191,10 +230,10 @@ impl PlacementRecovery {
 
     async fn query_stores<T>(
         &self,
-        query: impl AsyncFn(&Endpoint) -> Result<T, Error>,
+        query: impl AsyncFn(NodeId, &Endpoint) -> Result<T, Error>,
     ) -> Result<Vec<T>, Error> {
         stream::iter(&self.survey.nodes.stores)
-            .map(async |(_, info)| query(&self.connect(&info.addresses.client)?).await)
+            .map(async |(_, info)| query(info.id, &self.connect(&info.addresses.client)?).await)
             .buffered(MAX_CONCURRENT_STORES)
             .try_collect()
             .await

@@ -2,6 +2,9 @@
 //!
 //! It founds a new group, with the node IDs of the next generation, from a state that is rebuilt
 //! from the stores and any surviving member. Like `init`, it runs over the client addresses.
+//!
+//! In a cluster that was restored from copies, it first *rolls back* the stores: each region continues
+//! from its most recent replica, and the witnesses forget the abandoned history.
 
 mod driver;
 mod majority;
@@ -17,7 +20,7 @@ use torpor_proto::{Timestamp, TxnId};
 
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
 pub use self::majority::MajorityLoss;
-pub use self::service::{CoreExport, RecoveryState, handle_request};
+pub use self::service::{CoreExport, OfflineNode, RecoveryState, handle_request};
 use crate::data_directory::Membership;
 
 /// The size of one part of an export or of a staged log.
@@ -30,12 +33,14 @@ pub enum RecoveryRequest {
     Describe,
     /// Makes a store restart with this topology. It then accepts nothing from the previous members,
     /// and changes no replica until a new member answers. Gives `Done`.
-    Fence(Topology),
+    Fence { topology: Topology, awaits_rollback: bool },
+    /// Makes a store that awaits a rollback restart with only the staged replicas. Gives `Done`.
+    RollBack { checksum: u32 },
     /// Gives a `Page` of a store's encoded inventory, or of a member's image. Offset 0 takes a new one.
     Export { offset: usize },
     /// Searches a store's versions in `(from_ts, to_ts]`. Gives `Commits`.
     FindCommits { txns: BTreeSet<TxnId>, from_ts: Timestamp, to_ts: Timestamp },
-    /// Replaces the encoded log records in a placement process from `offset` on. Gives `Done`.
+    /// Replaces the encoded argument of `RollBack` or `Adopt` from `offset` on. Gives `Done`.
     Stage { offset: usize, bytes: Bytes },
     /// Makes a placement process restart as `successor`, with the staged records. Gives `Done`.
     Adopt { successor: Box<Successor>, checksum: u32 },
@@ -64,6 +69,8 @@ pub struct NodeReport {
     /// `None` until the node has replayed its log.
     topology: Option<Topology>,
     is_serving: bool,
+    /// The node does not start without a recovery, or under its present ID.
+    has_old_disk: bool,
     /// The node is a store that has received a timestamp within its leader timeout.
     has_timestamps: bool,
 }
@@ -74,6 +81,9 @@ pub struct Fence {
     pub topology: Topology,
     /// The newest timestamp that the store had received, which a restart would forget.
     pub newest_ts: Timestamp,
+    /// The store contacts no peer until its rollback, since it would find the restored ones stale.
+    #[serde(default)]
+    pub awaits_rollback: bool,
 }
 
 /// The identity of one member of the new group.

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::{Error, Timestamp, codec};
@@ -11,7 +12,8 @@ use torpor_store::engine::Engine;
 
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
 use crate::data_directory::{Identity, name_set_aside_directory};
-use crate::process::Process;
+use crate::node::RecoveredLog;
+use crate::process::{Process, StartupPhase};
 use crate::{clock, fatal};
 
 #[derive(Default)]
@@ -19,9 +21,18 @@ pub struct RecoveryState {
     pub engine: OnceLock<Arc<dyn Engine>>,
     /// A store's replicas, between the replay of its log and the start of its workers.
     pub replayed_store: Mutex<Option<torpor_store::Recovery>>,
+    /// The same for a placement member.
+    pub replayed_member: Mutex<Option<torpor_placement::Recovery>>,
+    pub offline_node: Mutex<Option<OfflineNode>>,
     /// The latest export, and its checksum.
     export: Mutex<(Bytes, u32)>,
-    staged_log: Mutex<Vec<u8>>,
+    staged_bytes: Mutex<Vec<u8>>,
+}
+
+/// A node that has replayed its log, and does not start because its disk is old.
+pub struct OfflineNode {
+    pub topology: Topology,
+    pub log: RecoveredLog,
 }
 
 /// The state of a node that serves.
@@ -44,11 +55,16 @@ pub async fn handle_request(
             let commits = tokio::task::spawn_blocking(search).await;
             return Ok(RecoveryResponse::Commits(commits.expect("a panic ends the process")));
         }
-        RecoveryRequest::Fence(topology) => fence_store(process, topology)?,
+        RecoveryRequest::Fence { topology, awaits_rollback } => {
+            fence_store(process, topology, awaits_rollback)?;
+        }
+        RecoveryRequest::RollBack { checksum } => {
+            tokio::task::block_in_place(|| roll_back_store(process, checksum))?;
+        }
         RecoveryRequest::Stage { offset, bytes } => {
-            let mut staged_log = state.staged_log.lock();
-            staged_log.truncate(offset);
-            staged_log.extend_from_slice(&bytes);
+            let mut staged_bytes = state.staged_bytes.lock();
+            staged_bytes.truncate(offset);
+            staged_bytes.extend_from_slice(&bytes);
         }
         RecoveryRequest::Adopt { successor, checksum } => {
             adopt_successor(process, *successor, checksum)?;
@@ -66,6 +82,10 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
     // In this order, a store that is reported as waiting has the topology that it started with.
     let topology = process.get_node().ok().map(|node| node.topology.get_topology());
     let core = process.get_core().ok();
+    let offline_topology =
+        process.recovery_state.offline_node.lock().as_ref().map(|node| node.topology.clone());
+    let has_old_disk = offline_topology.is_some()
+        || matches!(process.get_phase(), StartupPhase::AwaitingRetirement { .. });
     Box::new(NodeReport {
         role,
         zone,
@@ -73,8 +93,9 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
         token,
         unix_ms: clock::get_unix_ms(),
         membership,
-        topology,
+        topology: topology.or(offline_topology),
         is_serving: core.is_some(),
+        has_old_disk,
         has_timestamps: core.is_some_and(|core| core.has_timestamps()),
     })
 }
@@ -96,6 +117,10 @@ async fn read_export(process: &Process, offset: usize) -> Result<RecoveryRespons
 
 async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     let state = &process.recovery_state;
+    if let Some(recovery) = state.replayed_member.lock().as_mut() {
+        let chunks = recovery.export_image();
+        return Ok(codec::encode(&chunks.map_err(|it| Error::InvalidArgument(it.to_string()))?));
+    }
     let mut inventory = match process.get_core() {
         Ok(core) => match core.export_state().await? {
             CoreExport::Member(chunks) => return Ok(codec::encode(&chunks)),
@@ -119,7 +144,7 @@ fn get_newest_timestamp(process: &Process) -> Timestamp {
     received_ts.max(fenced_ts).unwrap_or_default()
 }
 
-fn fence_store(process: &Process, topology: Topology) -> Result<(), Error> {
+fn fence_store(process: &Process, topology: Topology, awaits_rollback: bool) -> Result<(), Error> {
     let newest_ts = get_newest_timestamp(process);
     restart_with_identity(process, |identity| {
         let is_member = identity.membership.is_some_and(|membership| {
@@ -133,10 +158,37 @@ fn fence_store(process: &Process, topology: Topology) -> Result<(), Error> {
             Some(fence) if fence.topology.get_generation() >= topology.get_generation() => {
                 return Err(create_conflict_error());
             }
-            _ => identity.fence = Some(Fence { topology, newest_ts }),
+            _ => identity.fence = Some(Fence { topology, newest_ts, awaits_rollback }),
         }
         Ok(())
     })
+}
+
+fn roll_back_store(process: &Process, checksum: u32) -> Result<(), Error> {
+    let state = &process.recovery_state;
+    restart_with_identity(process, |identity| {
+        let Some(fence) = identity.fence.as_mut().filter(|fence| fence.awaits_rollback) else {
+            return Ok(());
+        };
+        let kept = take_staged_value(process, checksum)?;
+        let mut offline_node = state.offline_node.lock();
+        let node = offline_node.as_mut().ok_or_else(create_conflict_error)?;
+        let recovery = state.replayed_store.lock().take().ok_or_else(create_conflict_error)?;
+        let record = recovery.roll_back(&kept).map_err(anyhow::Error::from);
+        let result = record.and_then(|record| node.log.commit_rollback(&record));
+        result.unwrap_or_else(|error| fatal::stop_with_error(error));
+        fence.awaits_rollback = false;
+        Ok(())
+    })
+}
+
+fn take_staged_value<T: DeserializeOwned>(process: &Process, checksum: u32) -> Result<T, Error> {
+    let bytes = std::mem::take(&mut *process.recovery_state.staged_bytes.lock());
+    if crc32fast::hash(&bytes) != checksum {
+        return Err(create_conflict_error());
+    }
+    codec::decode(&bytes)
+        .map_err(|error| Error::InvalidArgument(format!("the staged bytes: {error}")))
 }
 
 fn adopt_successor(process: &Process, successor: Successor, checksum: u32) -> Result<(), Error> {
@@ -147,16 +199,13 @@ fn adopt_successor(process: &Process, successor: Successor, checksum: u32) -> Re
         let new = successor.membership;
         let is_replaceable =
             identity.membership.is_none_or(|old| old.cluster == new.cluster && old.node < new.node);
-        let staged_log = std::mem::take(&mut *process.recovery_state.staged_log.lock());
         if identity.role != NodeRole::Placement
             || identity.set_aside_name.is_some()
             || !is_replaceable
-            || crc32fast::hash(&staged_log) != checksum
         {
             return Err(create_conflict_error());
         }
-        let records: Vec<Vec<u8>> = codec::decode(&staged_log)
-            .map_err(|error| Error::InvalidArgument(format!("the staged log: {error}")))?;
+        let records: Vec<Vec<u8>> = take_staged_value(process, checksum)?;
         (process.data_directory.write_successor_log(new.node, &records))
             .map_err(|error| Error::InvalidArgument(format!("{error:#}")))?;
         let old_node = identity.membership.map(|membership| membership.node).unwrap_or_default();

@@ -27,16 +27,45 @@ pub struct Survey {
 /// An error is retryable if it can end by itself, as when a node is starting.
 pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey, Error> {
     let (reports, known, clock_offset_ms) = discover_nodes(options).await?;
-    let answers = reports.values().flatten();
-    let survivors = Vec::from_iter(
-        answers.clone().filter(|it| it.role == NodeRole::Placement && it.membership.is_some()),
+    let mut survivors = Vec::from_iter(
+        (reports.values().flatten())
+            .filter(|it| it.role == NodeRole::Placement && it.membership.is_some()),
     );
-    if let Some(NodeReport { addresses, .. }) = survivors.iter().find(|it| !it.is_serving) {
+    // In a restored cluster, a member can wait for ever for witnesses whose own disks are old.
+    let is_starting = |report: &&&NodeReport| match options.is_restored {
+        true => !report.has_old_disk && report.topology.is_none(),
+        false => !report.has_old_disk && !report.is_serving,
+    };
+    if let Some(NodeReport { addresses, .. }) = survivors.iter().find(is_starting) {
         let message = format!("the placement member at {} is starting", addresses.client);
         return Err(Error::Unavailable(message));
     }
+    survivors.retain(|report| report.topology.is_some());
+    match options.is_restored {
+        true => check_rollback_is_needed(&reports, &known)?,
+        false => check_majority_is_lost(&reports, &known)?,
+    }
+
+    let (stores, lost_stores) = divide_stores(&reports, &known, options)?;
+    let mut addresses = options.members.clone();
+    if addresses.is_empty() {
+        addresses
+            .extend(known.list_nodes(NodeRole::Placement).map(|it| it.addresses.client.clone()));
+    }
+    let members = plan_members(&reports, &addresses, known.get_generation() + 1)?;
+    let infos = stores.iter().chain(&members).map(|(_, info)| info.clone()).collect();
+    Ok(Survey {
+        topology: Topology { nodes: infos, ..known },
+        nodes: RecoveredNodes { members, stores, lost_stores },
+        survivor_addresses: survivors.iter().map(|it| it.addresses.client.clone()).collect(),
+        clock_offset_ms,
+    })
+}
+
+fn check_majority_is_lost(reports: &Reports, known: &Topology) -> Result<(), Error> {
     let members = Vec::from_iter(known.list_nodes(NodeRole::Placement));
-    let running_count = members.iter().filter(|it| find_report(&reports, it.id).is_some()).count();
+    let member_reports = members.iter().filter_map(|member| find_report(reports, member.id));
+    let running_count = member_reports.filter(|report| !report.has_old_disk).count();
     if 2 * running_count > members.len() {
         let conclusion = match (running_count == members.len(), known.get_generation()) {
             (true, 0) => "no recovery is needed",
@@ -51,21 +80,28 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
             members.len()
         )));
     }
-    if let Some(NodeReport { addresses, .. }) = answers.clone().find(|it| it.has_timestamps) {
-        return Err(Error::Unavailable(format!(
+    match reports.values().flatten().find(|report| report.has_timestamps) {
+        None => Ok(()),
+        Some(NodeReport { addresses, .. }) => Err(Error::Unavailable(format!(
             "the store at {} still gets timestamps, so the placement service has a majority",
             addresses.client
-        )));
+        ))),
     }
+}
 
-    let (stores, lost_stores) = divide_stores(&reports, &known, &options.lost_stores)?;
-    let members = plan_members(&reports, &options.members, known.get_generation() + 1)?;
-    let infos = stores.iter().chain(&members).map(|(_, info)| info.clone()).collect();
-    Ok(Survey {
-        topology: Topology { nodes: infos, ..known },
-        nodes: RecoveredNodes { members, stores, lost_stores },
-        survivor_addresses: survivors.iter().map(|it| it.addresses.client.clone()).collect(),
-        clock_offset_ms,
+/// Without an old disk, a rollback is still allowed as the repetition of an interrupted one.
+fn check_rollback_is_needed(reports: &Reports, known: &Topology) -> Result<(), Error> {
+    let mut answers = reports.values().flatten();
+    if answers.clone().any(|report| report.has_old_disk) {
+        return Ok(());
+    }
+    check_majority_is_lost(reports, known).map_err(|_| match answers.find(|it| !it.is_serving) {
+        Some(NodeReport { addresses, .. }) => {
+            Error::Unavailable(format!("the node at {} is starting", addresses.client))
+        }
+        None => Error::InvalidArgument(
+            "no node waits with an old data directory, so no recovery is needed".into(),
+        ),
     })
 }
 
@@ -129,8 +165,9 @@ type DividedStores = (Vec<(u64, NodeInfo)>, Vec<NodeInfo>);
 fn divide_stores(
     reports: &Reports,
     known: &Topology,
-    lost: &[NodeId],
+    options: &PlacementRecoveryOptions,
 ) -> Result<DividedStores, Error> {
+    let lost = &options.lost_stores;
     for id in lost {
         // An interrupted recovery has already removed the store.
         let is_store =
@@ -143,6 +180,13 @@ fn divide_stores(
     for info in known.list_nodes(NodeRole::Store) {
         let NodeInfo { id, addresses, .. } = info;
         match (find_report(reports, *id), lost.contains(id)) {
+            (Some(report), true) if report.has_old_disk => lost_stores.push(info.clone()),
+            (Some(report), false) if report.has_old_disk && !options.is_restored => {
+                return Err(Error::InvalidArgument(format!(
+                    "the data directory of store {id} is an old copy; start it with its current \
+                     one, name it in --lost, or pass --restored if the whole cluster was restored"
+                )));
+            }
             (Some(report), false) => stores.push((report.token, create_info(*id, report))),
             (None, true) => lost_stores.push(info.clone()),
             (Some(_), true) => {

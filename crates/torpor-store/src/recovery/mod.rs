@@ -1,5 +1,7 @@
 //! Builds a store from its engine and its log.
 
+mod rollback;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +42,8 @@ pub enum RecoveryError {
     Gap { region: RegionId, gap: LogGap },
     #[error("the engine holds a replica of region {region} that does not belong to store {store}")]
     ForeignRegion { region: RegionId, store: NodeId },
+    #[error("region {0} has no epoch left for another recovery; restore a backup")]
+    NoEpochLeft(RegionId),
 }
 
 /// Writes the records of the regions that were created on `store` with the cluster. They are durable
