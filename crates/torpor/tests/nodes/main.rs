@@ -1,5 +1,6 @@
 //! Tests of `torpor placement`, `torpor store` and `torpor init` as real processes on loopback.
 
+mod copies;
 mod direct_stream;
 mod disk_full;
 mod faults;

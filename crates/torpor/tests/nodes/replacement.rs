@@ -10,7 +10,7 @@ use torpor_client::{Client, NodeId, NodeState};
 use crate::faults::Workload;
 use crate::harness::{MEMBERS, SPARE, STORES, TestCluster, TestNode, assert_contains, wait_until};
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     let status = std::process::Command::new("cp").arg("-a").args([source, destination]).status();
     assert!(status.unwrap().success());
 }
