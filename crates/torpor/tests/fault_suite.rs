@@ -32,6 +32,7 @@ define_scenario_tests! {
     store_with_an_empty_disk_serves_nothing: EmptyStoreDisk,
     placement_member_with_an_old_disk_serves_nothing: OldPlacementDisk,
     placement_member_with_an_empty_disk_serves_nothing: EmptyPlacementDisk,
+    every_node_serves_again_after_an_operator_mistake: OperatorMistakes,
     bulk_commands_are_exact_after_kills: BulkData,
     placement_recovery_loses_only_what_it_reports: Disasters,
 }

@@ -81,7 +81,7 @@ impl Testbed {
         Ok(())
     }
 
-    fn derive_outage(&self, disruption: &Disruption) -> Outage {
+    pub fn derive_outage(&self, disruption: &Disruption) -> Outage {
         let list_ids = |role| self.list_nodes(role).iter().map(|node| node.id).collect::<Vec<_>>();
         let stores = list_ids(Role::Store);
         let hears_no_store = |store: &u32| {

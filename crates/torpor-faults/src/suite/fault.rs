@@ -12,6 +12,7 @@ use torpor_local::{Node, Role};
 use super::damage::Tear;
 use super::disruption::Disruption;
 use super::old_disk::DiskLoss;
+use super::operator_mistakes::Mistake;
 use super::testbed::{Testbed, get_client_port};
 
 /// The *leader* is the store that leads a randomly chosen region.
@@ -51,6 +52,7 @@ pub enum Fault {
     FlipLogBit,
     FlipEngineBit,
     LoseDisk(Role, DiskLoss),
+    MakeMistake(Mistake),
     /// Stops the writes, and counts the per-region messages.
     StayIdle,
 }
@@ -73,6 +75,9 @@ impl Testbed {
             Fault::FlipLogBit => self.flip_log_bit(&leader).await,
             Fault::FlipEngineBit => self.flip_engine_bits(&leader).await,
             Fault::LoseDisk(role, loss) => self.lose_disk(role, loss).await,
+            Fault::MakeMistake(mistake) => {
+                self.inject_mistake(mistake, [leader, followers[0].clone()]).await
+            }
             Fault::StayIdle => self.check_silence().await,
             _ => {
                 let disruption = self.plan_disruption(fault, leader, followers).await?;

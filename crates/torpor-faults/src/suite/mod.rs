@@ -9,6 +9,7 @@ mod disaster_load;
 mod disruption;
 mod fault;
 mod old_disk;
+mod operator_mistakes;
 mod region_changes;
 mod silence;
 mod testbed;
@@ -25,6 +26,7 @@ use self::bulk::{BULK_HISTORY_FILE, BulkFault, BulkRun};
 use self::damage::Tear;
 use self::fault::Fault;
 use self::old_disk::DiskLoss;
+use self::operator_mistakes::Mistake;
 use self::region_changes::RegionChanges;
 use self::testbed::{HISTORY_FILE, Testbed};
 use crate::check::bulk::check_bulk_history;
@@ -66,6 +68,7 @@ pub enum Scenario {
     EmptyStoreDisk,
     OldPlacementDisk,
     EmptyPlacementDisk,
+    OperatorMistakes,
     Silence,
     BulkData,
     Disasters,
@@ -149,6 +152,18 @@ impl Scenario {
             Self::EmptyStoreDisk => (vec![LoseDisk(Role::Store, DiskLoss::Empty)], vec![]),
             Self::OldPlacementDisk => (vec![LoseDisk(Role::Placement, DiskLoss::Old)], vec![]),
             Self::EmptyPlacementDisk => (vec![LoseDisk(Role::Placement, DiskLoss::Empty)], vec![]),
+            Self::OperatorMistakes => {
+                use Mistake::*;
+                let faults = [
+                    MissingDirectories,
+                    CopiedDirectories,
+                    SwappedFiles,
+                    PartialRestore,
+                    ReusedAddresses,
+                ]
+                .map(MakeMistake);
+                (faults.into(), vec![])
+            }
             Self::Silence => (vec![], vec![StayIdle]),
             // These inject their own faults.
             Self::BulkData | Self::Disasters => (vec![], vec![]),

@@ -5,6 +5,7 @@
 //! that lacks them, so nothing may be served until `holder` returns.
 
 use std::fs;
+use std::path::Path;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::history::{Event, Outage};
 use crate::wait::wait_until;
 
 /// Longer than the window in which a copy can go undetected.
-const MIN_COPY_AGE: Duration = Duration::from_secs(3);
+pub const MIN_COPY_AGE: Duration = Duration::from_secs(3);
 /// Enough for `victim` and `laggard` to start and to hold several elections.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
@@ -40,8 +41,7 @@ impl Testbed {
 
         let copy = victim.data_dir.with_extension("copy");
         self.kill_nodes(&[laggard.clone(), victim.clone()]).await?;
-        let status = Command::new("cp").arg("-a").args([&victim.data_dir, &copy]).status().await?;
-        ensure!(status.success(), "cannot copy {}: {status}", victim.data_dir.display());
+        copy_directory(&victim.data_dir, &copy).await?;
         self.start_nodes(from_ref(&victim)).await?;
         let write_every_key = async || self.send_puts(keys.clone()).await;
         wait_until("every key is written", STEP_TIMEOUT, write_every_key).await?;
@@ -100,4 +100,10 @@ impl Testbed {
         })
         .await
     }
+}
+
+pub async fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let status = Command::new("cp").arg("-a").args([source, destination]).status().await?;
+    ensure!(status.success(), "cannot copy {}: {status}", source.display());
+    Ok(())
 }
