@@ -44,3 +44,21 @@ ordinary compaction had started before the point rose, and its last output file 
 one, which skips such files. The collector then took the garbage as gone. It now waits up to 10 s for running compactions.
 Forcing the bottom level instead would rewrite it twice. The collector also no longer counts as idle while its estimate
 says that a compaction is due.
+
+## Deletes did not free a full disk
+
+Three stores with `disk_capacity = '200MB'` and 5 s of retention were filled with 100 KB values, and every key was deleted.
+After 91 s the engine still had 209 of its 219 MB, and writes were refused. There were three causes.
+
+- The collector sees only flushed deletions. 2,178 of them fill neither the write buffer nor the 1 MiB of log that starts
+  a checkpoint, and a full store takes nothing else. The collector now flushes a buffer that holds an expired deletion.
+- A compaction needed a third of all versions to be garbage. So deleting 7% of the rows, or moving them to a new store,
+  freed nothing. Counting bytes instead does not help: a flush knows the size of a new version, and not that of the one
+  which it replaces. On a full disk any garbage now starts a compaction. The estimate also keeps the bounds of its rows, so
+  that a deleted prefix does not rewrite the whole store.
+- A restart forgot the estimate. It now starts as an unknown amount in all rows, which counts only on a full disk.
+
+A compaction that runs out of space stops the store, and would do so again after each restart. So the new rule applies only
+if the disk has room for level 0 and one compaction. Lowering RocksDB's `max_compaction_bytes` to half of the memory budget
+would widen that on small disks. It was tried and removed: it changes every ordinary compaction, whose cost was not measured,
+and a test that closes the engine once the files have shrunk then caught a manual compaction halfway.

@@ -18,8 +18,9 @@ use torpor_store::engine::WriteBatch;
 use crate::database::Summary;
 use crate::format::{
     Bounds, EngineKey, RETRY_SPACE, VERSION_SPACE, encode_retry_key, encode_retry_value,
-    encode_version_key, encode_version_start, get_row_prefix,
+    encode_version_key, encode_version_start, get_row_end, get_row_prefix,
 };
+use crate::garbage::Garbage;
 use crate::partition::{Partition, read_sorted};
 
 const VERSIONS_PER_PARTITION: usize = 512;
@@ -36,6 +37,7 @@ pub struct WriteBuffer {
     memory_bytes: AtomicUsize,
     min_commit_ts: AtomicU64,
     max_commit_ts: AtomicU64,
+    min_deletion_ts: AtomicU64,
     max_first_try_ms: AtomicU64,
 }
 
@@ -50,6 +52,7 @@ impl WriteBuffer {
             memory_bytes: AtomicUsize::new(0),
             min_commit_ts: AtomicU64::new(u64::MAX),
             max_commit_ts: AtomicU64::new(0),
+            min_deletion_ts: AtomicU64::new(u64::MAX),
             max_first_try_ms: AtomicU64::new(0),
         }
     }
@@ -85,8 +88,24 @@ impl WriteBuffer {
         }
     }
 
-    pub fn count_versions(&self) -> u64 {
-        self.partitions.iter().map(|partition| partition.read().count_versions() as u64).sum()
+    /// Each version can replace an older one of its row.
+    pub fn estimate_garbage(&self) -> Garbage {
+        let all_versions = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
+        let mut garbage = Garbage::default();
+        for partition in &self.partitions {
+            let partition = read_sorted(partition, &all_versions);
+            let mut rows = partition.iterate_versions(&all_versions).map(|it| get_row_prefix(it.0));
+            if let Some(first_row) = rows.next() {
+                let end = get_row_end(rows.next_back().unwrap_or(first_row));
+                let bounds = Bounds { start: first_row.into(), end };
+                garbage.add(Garbage::new(partition.count_versions() as u64, bounds));
+            }
+        }
+        garbage
+    }
+
+    pub fn get_min_deletion_ts(&self) -> Timestamp {
+        Timestamp(self.min_deletion_ts.load(Relaxed))
     }
 
     /// Returns whether a batch whose insertion has ended can have a version in `(from, to]`.
@@ -159,6 +178,9 @@ impl WriteBuffer {
         let targets = Vec::from_iter(mutations.iter().map(locate));
         targets.iter().for_each(|(_, partition)| partition.read().prefetch_ends());
         for ((write, mutation), (key, partition)) in mutations.iter().zip(targets) {
+            if mutation.value().is_none() {
+                self.min_deletion_ts.fetch_min(write.commit_ts.0, Relaxed);
+            }
             header.clear();
             codec::encode_into(&write.header, header);
             let start = encode_version_start(self.flush_number, header, mutation.value());

@@ -170,10 +170,22 @@ impl View<'_> {
     }
 
     pub fn find_partition_hash(&self, version_key: &[u8]) -> Option<u32> {
-        let hash = self.read_buffered(version_key, decode_partition_hash).or_else(|| {
-            self.database.read_value(Family::Versions, version_key, decode_partition_hash)
-        })?;
-        Some(hash.or_abort(self.database.get_directory()))
+        self.read_exact(version_key, decode_partition_hash)
+    }
+
+    pub fn find_write(&self, version_key: &[u8]) -> Option<CommittedWrite> {
+        self.read_exact(version_key, |version| decode_write(version_key, version))
+    }
+
+    /// Decodes the version that has exactly this key, in any layer.
+    fn read_exact<T>(
+        &self,
+        key: &[u8],
+        decode: impl Fn(&[u8]) -> Result<T, FormatError> + Copy,
+    ) -> Option<T> {
+        let read_flushed = || self.database.read_value(Family::Versions, key, decode);
+        let result = self.read_buffered(key, decode).or_else(read_flushed)?;
+        Some(result.or_abort(self.database.get_directory()))
     }
 
     /// Decodes the buffered version that has exactly this key.

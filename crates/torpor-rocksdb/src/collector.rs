@@ -5,15 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use torpor_proto::Timestamp;
 use torpor_proto::placement::CollectionPoint;
+use torpor_proto::{KeyRange, Timestamp};
 
 use crate::buffer::WriteBuffer;
 use crate::database::{Family, Summary, Updater};
 use crate::error::OrAbort;
-use crate::format::{
-    Bounds, decode_user_key, get_deleted_version_key, get_row_end, get_row_prefix,
-};
+use crate::format::{Bounds, VERSION_SPACE, decode_user_key, get_deleted_version_key};
+use crate::garbage::Garbage;
 use crate::pack::{get_bucket, get_first_live_bucket};
 use crate::storage::Storage;
 
@@ -27,13 +26,13 @@ const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
 pub struct Collector {
     storage: Arc<Storage>,
     /// Versions that the point has not passed yet, as in `FlushState`.
-    future_garbage: Vec<(Timestamp, u64)>,
+    future_garbage: Vec<(Timestamp, Garbage)>,
     /// Versions that the highest span point has passed, and the collection point has not. Their keys
     /// are unknown, so they count as garbage at both moments.
-    held_garbage: Vec<(Timestamp, u64)>,
-    /// An upper estimate. It starts at zero, so garbage from before a restart waits for an ordinary
-    /// compaction, or for RocksDB's periodic one.
-    garbage_count: u64,
+    held_garbage: Vec<(Timestamp, Garbage)>,
+    garbage: Garbage,
+    /// The latest pass left a deletion below the point, because a buffer held its row.
+    has_postponed_deletions: bool,
     /// For each of `INDEX_FAMILIES`, the flush up to which it was compacted to nothing.
     emptied_flush_numbers: [u64; 2],
 }
@@ -56,25 +55,31 @@ fn is_fully_expired(family: Family, summary: Summary, point: CollectionPoint) ->
 
 impl Collector {
     pub fn new(storage: Arc<Storage>) -> Self {
-        let (future_garbage, held_garbage) = Default::default();
+        // The amount of garbage from before a restart is unknown. Unless the disk is full, it waits
+        // for an ordinary compaction, or for RocksDB's periodic one.
+        let unknown = Garbage::new(0, Bounds::from_range(VERSION_SPACE, &KeyRange::default()));
+        let max_commit_ts = storage.open_view().layers.summary.max_commit_ts;
         Self {
             storage,
-            future_garbage,
-            held_garbage,
-            garbage_count: 0,
+            future_garbage: vec![(max_commit_ts, unknown.clone())],
+            held_garbage: Vec::new(),
+            garbage: unknown,
+            has_postponed_deletions: false,
             emptied_flush_numbers: [0; 2],
         }
     }
 
-    /// Does no I/O once all flushed data has been collected.
+    /// Does no I/O once all data has been collected.
     pub fn run_pass(&mut self) {
         let storage = self.storage.clone();
+        storage.flush_expired_deletions();
         let mut state = storage.pause_flushes();
         let summary = storage.open_view().layers.summary;
         self.future_garbage.append(&mut state.future_garbage);
         let is_idle = self.future_garbage.is_empty()
             && self.held_garbage.is_empty()
-            && !self.has_much_garbage()
+            && !self.has_postponed_deletions
+            && !self.is_compaction_due()
             && self.emptied_flush_numbers == [summary.flush_number; 2];
         if state.is_closing || is_idle {
             return;
@@ -87,6 +92,7 @@ impl Collector {
         }
         drop(state);
 
+        self.has_postponed_deletions = false;
         let mut position = Some(Vec::new());
         while let Some(start) = position {
             position = self.remove_deletions(&start, point.history_ts);
@@ -100,31 +106,41 @@ impl Collector {
         self.compact_garbage(point.history_ts);
     }
 
-    fn has_much_garbage(&self) -> bool {
-        self.garbage_count > self.storage.database.estimate_version_count() / GARBAGE_DIVISOR
+    /// The count says nothing about sizes, so on a full disk any garbage is worth a compaction.
+    fn is_compaction_due(&self) -> bool {
+        let database = &self.storage.database;
+        let can_compact = |available_bytes| available_bytes > database.estimate_compaction_bytes();
+        self.garbage.version_count > database.estimate_version_count() / GARBAGE_DIVISOR
+            || (self.garbage.bounds.is_some()
+                && self.storage.full_disk_bytes.lock().is_some_and(can_compact))
     }
 
     fn compact_garbage(&mut self, history_ts: Timestamp) {
         let database = &self.storage.database;
         let span_ts = history_ts.max(database.filter_state.durable_span_points.get_max_ts());
-        for garbage in self.future_garbage.extract_if(.., |(timestamp, _)| *timestamp <= span_ts) {
-            self.garbage_count += if garbage.0 > history_ts { garbage.1 } else { 0 };
-            self.held_garbage.push(garbage);
+        for (timestamp, garbage) in self.future_garbage.extract_if(.., |it| it.0 <= span_ts) {
+            if timestamp > history_ts {
+                self.garbage.add(garbage.clone());
+            }
+            self.held_garbage.push((timestamp, garbage));
         }
-        let expired = self.held_garbage.extract_if(.., |(timestamp, _)| *timestamp <= history_ts);
-        self.garbage_count += expired.map(|(_, version_count)| version_count).sum::<u64>();
+        for (_, garbage) in self.held_garbage.extract_if(.., |it| it.0 <= history_ts) {
+            self.garbage.add(garbage);
+        }
         let dropped_count = &database.filter_state.dropped_count;
-        self.garbage_count = self.garbage_count.saturating_sub(dropped_count.swap(0, Relaxed));
-        if self.has_much_garbage() {
+        self.garbage.version_count =
+            self.garbage.version_count.saturating_sub(dropped_count.swap(0, Relaxed));
+        if self.is_compaction_due()
+            && let Some(bounds) = std::mem::take(&mut self.garbage).bounds
+        {
             // A running compaction filters by an older point, and a manual one skips its output.
             database.wait_for_running_compactions(RUNNING_COMPACTION_TIMEOUT);
-            database.compact_family(Family::Versions);
+            database.compact_versions(&bounds);
             database.compact_family(Family::Deletions);
             if span_ts > history_ts {
                 database.compact_family(Family::Changes);
             }
             dropped_count.store(0, Relaxed);
-            self.garbage_count = 0;
         }
     }
 
@@ -143,36 +159,40 @@ impl Collector {
         let mut buffers = self.storage.open_view().layers.buffers.clone();
         buffers.extend(state.retired_buffers.iter().filter_map(Weak::upgrade));
         let mut updater = database.start_updates();
+        let mut removed_keys = Vec::new();
         for _ in 0..DELETIONS_PER_BATCH {
             let Some((key, _)) = cursor.get_entry() else { break };
-            let version_key = get_deleted_version_key(key);
-            if let Some(count) = self.remove_history(version_key, &buffers, &mut updater) {
-                updater.delete_key(Family::Deletions, key);
-                self.garbage_count += count;
+            let bounds = Bounds::from_version(get_deleted_version_key(key));
+            match self.remove_history(&bounds, &buffers, &mut updater) {
+                Some(version_count) => {
+                    updater.delete_key(Family::Deletions, key);
+                    removed_keys.push(decode_user_key(&bounds.start).or_abort(cursor.directory));
+                    self.garbage.add(Garbage::new(version_count, bounds));
+                }
+                None => self.has_postponed_deletions = true,
             }
             cursor.iterator.next();
         }
-        updater.apply_batch();
+        self.storage.apply_removal(updater, removed_keys);
         cursor.get_entry().map(|(key, _)| key.to_vec())
     }
 
-    /// Removes a deletion together with its row's older versions, and returns their number. Returns
-    /// `None` if that must wait, because a read can still find one of them in `buffers`.
+    /// Removes the deletion at the start of `bounds` together with its row's older versions, and
+    /// returns their number. Returns `None` if that must wait, because a read can still find one of
+    /// them in `buffers`.
     fn remove_history(
         &self,
-        version_key: &[u8],
+        bounds: &Bounds,
         buffers: &[Arc<WriteBuffer>],
         updater: &mut Updater,
     ) -> Option<u64> {
-        let bounds =
-            Bounds { start: version_key.into(), end: get_row_end(get_row_prefix(version_key)) };
-        if buffers.iter().any(|buffer| buffer.find_first_key(&bounds).is_some()) {
+        if buffers.iter().any(|buffer| buffer.find_first_key(bounds).is_some()) {
             return None;
         }
         let mut cursor =
             self.storage.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
-        if cursor.get_entry().is_none_or(|(key, _)| key != version_key) {
+        if cursor.get_entry().is_none_or(|(key, _)| *key != *bounds.start) {
             // A filter or a range deletion has already removed it.
             return Some(0);
         }
@@ -182,7 +202,6 @@ impl Collector {
             version_count += 1;
             cursor.iterator.next();
         }
-        self.storage.row_cache.remove_row(&decode_user_key(version_key).or_abort(cursor.directory));
         Some(version_count)
     }
 }

@@ -23,8 +23,8 @@ use crate::cursor::Cursor;
 use crate::error::OrAbort;
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
-    VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key, get_commit_ts,
-    get_first_try_ms, get_row_prefix, is_deletion,
+    Bounds, VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key,
+    get_commit_ts, get_first_try_ms, get_row_prefix, is_deletion,
 };
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
@@ -59,6 +59,7 @@ pub struct Summary {
 
 pub struct Database {
     db: DB,
+    budget: MemoryBudget,
     pub filter_state: Arc<FilterState>,
 }
 
@@ -92,7 +93,7 @@ impl Database {
         });
         let db = DB::open_cf_descriptors(&options, directory, families)
             .map_err(|source| OpenError::RocksDb { path: path(), source })?;
-        let database = Self { db, filter_state };
+        let database = Self { db, budget, filter_state };
         let summary: Summary = database
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
             .map_or_else(Summary::default, |summary| summary.or_abort(directory));
@@ -220,6 +221,24 @@ impl Database {
     /// Rewrites the whole family through its filter. RocksDB reports an error at the next write.
     pub fn compact_family(&self, family: Family) {
         self.db.compact_range_cf(self.get_handle(family), None::<&[u8]>, None::<&[u8]>);
+    }
+
+    /// Rewrites the files that overlap `bounds`, as [`Self::compact_family`] does.
+    pub fn compact_versions(&self, bounds: &Bounds) {
+        self.db.compact_range(Some(&bounds.start), Some(&bounds.end));
+    }
+
+    /// Returns the free space that [`Self::compact_versions`] can need before it releases any.
+    pub fn estimate_compaction_bytes(&self) -> u64 {
+        let files = self.db.live_files().or_abort(self.get_directory());
+        let (mut first_level_bytes, mut other_bytes) = (0, 0);
+        for file in
+            files.iter().filter(|it| it.column_family_name == <&str>::from(Family::Versions))
+        {
+            *(if file.level == 0 { &mut first_level_bytes } else { &mut other_bytes }) +=
+                file.size as u64;
+        }
+        first_level_bytes + other_bytes.min(self.budget.get_max_compaction_bytes())
     }
 
     /// Gives up after `timeout`, since a busy database is always compacting.

@@ -1,7 +1,8 @@
 //! The export of a key range for a snapshot: retry records by bucket and key, then versions by key.
 //!
 //! The position is the first engine key not yet returned. It does not depend on which layer holds
-//! the data, so it stays valid across flushes and restarts.
+//! the data, so it stays valid across flushes and restarts. Behind a deletion of the same row, it
+//! is `AFTER_DELETION`, that deletion's timestamp, and the engine key.
 
 use std::iter;
 
@@ -25,6 +26,8 @@ use crate::format::{
 };
 use crate::pack::{PackReader, get_bucket};
 use crate::view::View;
+
+const AFTER_DELETION: u8 = b'd';
 
 type KeyedWrite = (EngineKey, CommittedWrite);
 
@@ -54,14 +57,24 @@ impl View<'_> {
             [RETRY_SPACE, rest @ ..] if rest.len() > TIMESTAMP_BYTES => {
                 export.add_retry_records(get_retry_rank(position));
             }
-            [VERSION_SPACE, ..] if decode_user_key(position).is_ok() => {}
+            [VERSION_SPACE, ..] if is_version_key(position) => {}
+            [AFTER_DELETION, rest @ ..] => {
+                let (timestamp, position) =
+                    rest.split_first_chunk().filter(|it| is_version_key(it.1))?;
+                export.add_versions(position, Some(Timestamp(u64::from_be_bytes(*timestamp))));
+                return Some(export.chunk);
+            }
             _ => return None,
         }
         if export.chunk.next_cursor.is_none() {
-            export.add_versions(position);
+            export.add_versions(position, None);
         }
         Some(export.chunk)
     }
+}
+
+fn is_version_key(key: &[u8]) -> bool {
+    key.first() == Some(&VERSION_SPACE) && decode_user_key(key).is_ok()
 }
 
 fn get_retry_rank(key: &[u8]) -> (u64, &[u8]) {
@@ -121,9 +134,19 @@ impl Export<'_> {
         (oldest_needed.commit_ts > get_commit_ts(position)).then(|| row_prefix.into())
     }
 
-    fn add_versions(&mut self, position: &[u8]) {
+    /// `deletion_ts` is that of the last deletion that was exported of the row at `position`.
+    fn add_versions(&mut self, position: &[u8], deletion_ts: Option<Timestamp>) {
         let (view, since) = (self.view, self.since);
         let mut complete_row = self.find_complete_row(position).unwrap_or_default();
+        let mut last_deletion =
+            deletion_ts.map(|it| append_timestamp(get_row_prefix(position), it));
+        if let Some(key) = last_deletion.as_ref().filter(|_| complete_row.is_empty()) {
+            match view.find_write(key) {
+                Some(deletion) => self.chunk.writes.push(deletion),
+                // The deletion has been collected, so the older versions are not needed either.
+                None => complete_row = get_row_prefix(key).into(),
+            }
+        }
         let mut bounds = Bounds::from_range(VERSION_SPACE, self.range);
         bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
         let mut cursor = view.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
@@ -140,8 +163,17 @@ impl Export<'_> {
             if *get_row_prefix(&key) == *complete_row {
                 continue;
             }
+            last_deletion.take_if(|deletion| get_row_prefix(deletion) != get_row_prefix(&key));
             if !self.reserve_item(&key, write.count_bytes()) {
+                if let Some(deletion) = last_deletion {
+                    let timestamp = get_commit_ts(&deletion).0.to_be_bytes();
+                    let position = [&[AFTER_DELETION][..], &timestamp, &key].concat();
+                    self.chunk.next_cursor = Some(position.into());
+                }
                 return;
+            }
+            if write.mutations[0].value().is_none() {
+                last_deletion = Some(key.clone());
             }
             if write.commit_ts <= self.point.history_ts {
                 complete_row = get_row_prefix(&key).into();

@@ -14,6 +14,7 @@ mod export;
 mod filter;
 mod first_entries;
 mod format;
+mod garbage;
 mod marker;
 mod options;
 mod pack;
@@ -29,6 +30,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rocksdb::ReadTier;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
@@ -51,7 +53,8 @@ pub struct RocksEngine {
     storage: Arc<Storage>,
     budget: MemoryBudget,
     flusher: BackgroundThread,
-    collector: BackgroundThread,
+    collector: Arc<Mutex<Collector>>,
+    collector_thread: BackgroundThread,
 }
 
 impl RocksEngine {
@@ -63,11 +66,17 @@ impl RocksEngine {
         let flushed_storage = storage.clone();
         let flush = move || flushed_storage.flush_buffer(budget.buffer_bytes);
         let flusher = BackgroundThread::spawn("engine-flush", flush).map_err(convert_error)?;
-        let mut collector = Collector::new(storage.clone());
-        let collect = move || collector.run_pass();
-        let collector =
+        let collector = Arc::new(Mutex::new(Collector::new(storage.clone())));
+        let shared_collector = collector.clone();
+        let collect = move || shared_collector.lock().run_pass();
+        let collector_thread =
             BackgroundThread::spawn("engine-collect", collect).map_err(convert_error)?;
-        Ok(Self { storage, budget, flusher, collector })
+        Ok(Self { storage, budget, flusher, collector, collector_thread })
+    }
+
+    /// Runs a pass of the collector on this thread. A rising collection point starts one by itself.
+    pub fn collect_garbage(&self) {
+        self.collector.lock().run_pass();
     }
 
     /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.
@@ -115,6 +124,12 @@ impl Engine for RocksEngine {
     fn write(&self, batch: WriteBatch) {
         self.storage.insert_batch(batch);
         self.limit_buffer(self.budget.max_buffer_bytes);
+    }
+
+    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+        let is_written = self.storage.insert_unless_collected(batch, history_ts);
+        self.limit_buffer(self.budget.max_buffer_bytes);
+        is_written
     }
 
     fn wait_for_capacity(&self) {
@@ -187,7 +202,7 @@ impl Engine for RocksEngine {
 
     fn raise_collection_point(&self, point: CollectionPoint) {
         if is_pass_due(self.storage.collection_point.raise_to(point), point) {
-            self.collector.request_run();
+            self.collector_thread.request_run();
         }
     }
 
@@ -199,6 +214,10 @@ impl Engine for RocksEngine {
     /// The next pass of the collector uses them.
     fn raise_span_points(&self, points: &SpanPoints) {
         self.storage.span_points.raise_to(points);
+    }
+
+    fn set_full_disk(&self, available_bytes: Option<u64>) {
+        *self.storage.full_disk_bytes.lock() = available_bytes;
     }
 
     fn has_data(&self, range: &KeyRange) -> bool {

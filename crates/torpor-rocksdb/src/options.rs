@@ -29,6 +29,15 @@ impl MemoryBudget {
             block_cache_bytes: memory_bytes / 4,
         }
     }
+
+    fn get_file_bytes(self) -> u64 {
+        self.buffer_bytes.clamp(2 * MIB, 64 * MIB) as u64
+    }
+
+    /// Returns RocksDB's default limit of one compaction's input outside level 0.
+    pub fn get_max_compaction_bytes(self) -> u64 {
+        25 * self.get_file_bytes()
+    }
 }
 
 pub fn build_database_options(budget: MemoryBudget) -> Options {
@@ -64,7 +73,7 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
     // A memtable holds one write buffer, which then becomes one file.
     options.set_write_buffer_size(budget.max_buffer_bytes.max(MIB));
     options.set_arena_block_size((budget.buffer_bytes / 64).clamp(4 << 10, MIB));
-    options.set_target_file_size_base(budget.buffer_bytes.clamp(2 * MIB, 64 * MIB) as u64);
+    options.set_target_file_size_base(budget.get_file_bytes());
     options.set_max_bytes_for_level_base(2 * budget.buffer_bytes.max(4 * MIB) as u64);
     if family == Family::Versions {
         // A get seeks within one row, so the filters hold rows and not versions.

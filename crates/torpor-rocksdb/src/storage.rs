@@ -2,19 +2,20 @@
 
 use std::path::Path;
 use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::Duration;
+use std::{iter, thread};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use torpor_proto::{KeyRange, Timestamp, cpu_cache};
+use torpor_proto::{Key, KeyRange, Timestamp, cpu_cache};
 use torpor_store::engine::WriteBatch;
 
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
-use crate::database::{Database, Family, Summary};
+use crate::database::{Database, Family, Summary, Updater};
 use crate::error::OrAbort;
 use crate::filter::AtomicCollectionPoint;
 use crate::format::{Bounds, RETRY_SPACE, VERSION_SPACE, decode_user_key};
+use crate::garbage::Garbage;
 use crate::marker::{Marker, write_marker};
 use crate::options::MemoryBudget;
 use crate::pack::{get_first_live_bucket, remove_entries};
@@ -31,6 +32,11 @@ pub struct Storage {
     pub database: Database,
     pub collection_point: AtomicCollectionPoint,
     pub span_points: SharedSpanPoints,
+    /// The available bytes of the disk, while that counts as full.
+    pub full_disk_bytes: Mutex<Option<u64>>,
+    /// Keeps the collection point from rising in [`Self::store_marker`], and so for the collector,
+    /// between the comparison and the insertion of [`Self::insert_unless_collected`].
+    point_lock: RwLock<()>,
     flush_state: Mutex<FlushState>,
     /// Serializes range deletions, since two can rewrite the same pack.
     deletion_lock: Mutex<()>,
@@ -46,8 +52,8 @@ pub struct Layers {
 /// No flush runs while this is locked.
 #[derive(Default)]
 pub struct FlushState {
-    /// For the collector: counts of versions that can be garbage once the point reaches a timestamp.
-    pub future_garbage: Vec<(Timestamp, u64)>,
+    /// For the collector: the versions that can be garbage once the point reaches a timestamp.
+    pub future_garbage: Vec<(Timestamp, Garbage)>,
     /// Flushed buffers that an open view may still read.
     pub retired_buffers: Vec<Weak<WriteBuffer>>,
     pub is_closing: bool,
@@ -68,6 +74,8 @@ impl Storage {
             database,
             collection_point,
             span_points,
+            full_disk_bytes: Mutex::default(),
+            point_lock: RwLock::default(),
             flush_state: Mutex::default(),
             deletion_lock: Mutex::default(),
         })
@@ -85,7 +93,12 @@ impl Storage {
 
     pub fn insert_batch(&self, mut batch: WriteBatch) {
         // The lock is held throughout, so a flush takes all of the batch or none of it.
-        self.layers.read().buffers[0].insert_batch(&mut batch);
+        let layers = self.layers.read();
+        layers.buffers[0].insert_batch(&mut batch);
+        // The collector removes no row of a buffer that is still referenced, so the row cache cannot
+        // receive a version after its removal.
+        let _referenced_layers = layers.clone();
+        drop(layers);
         for writes in batch.writes.chunks(cpu_cache::BATCH_LENGTH) {
             let mutations = writes.iter().flat_map(|write| &write.mutations);
             self.row_cache.prefetch_rows(mutations.map(|mutation| &mutation.key()[..]));
@@ -95,6 +108,33 @@ impl Storage {
                     self.row_cache.record_write(mutation, write.commit_ts, is_bulk);
                 }
             }
+        }
+    }
+
+    /// Inserts `batch` only if the collection point is at most `history_ts`, and returns whether it did.
+    pub fn insert_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+        let _point_guard = self.point_lock.read();
+        let is_current = self.collection_point.get_point().history_ts <= history_ts;
+        if is_current {
+            self.insert_batch(batch);
+        }
+        is_current
+    }
+
+    /// Applies updates that remove versions of `keys`, and only then evicts those from the row cache.
+    /// A concurrent read that has found a removed version got its permit before the eviction, which
+    /// therefore voids the permit or evicts the row.
+    pub fn apply_removal(&self, mut updater: Updater, keys: impl IntoIterator<Item = Key>) {
+        updater.apply_batch();
+        keys.into_iter().for_each(|key| self.row_cache.remove_row(&key));
+    }
+
+    /// Deletions are small, so they may never fill the buffer, and only flushed ones release space.
+    pub fn flush_expired_deletions(&self) {
+        let history_ts = self.collection_point.get_point().history_ts;
+        let min_deletion_ts = self.layers.read().buffers[0].get_min_deletion_ts();
+        if min_deletion_ts <= history_ts.max(self.span_points.get_max_ts()) {
+            self.flush_buffer(0);
         }
     }
 
@@ -119,7 +159,7 @@ impl Storage {
         self.database.store_buffer(&frozen, summary);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
         self.store_marker(&state);
-        state.future_garbage.push((summary.max_commit_ts, frozen.count_versions()));
+        state.future_garbage.push((summary.max_commit_ts, frozen.estimate_garbage()));
         state.retired_buffers.retain(|buffer| buffer.strong_count() > 0);
         state.retired_buffers.push(Arc::downgrade(&frozen));
         // Freeing a buffer takes milliseconds, so this thread should be the one that does it. Short
@@ -132,7 +172,10 @@ impl Storage {
     /// Makes the collection points durable, and then lets compactions use them.
     pub fn store_marker(&self, _: &MutexGuard<FlushState>) {
         let flush_number = self.layers.read().summary.flush_number;
-        let collection_point = self.collection_point.get_point();
+        let collection_point = {
+            let _point_guard = self.point_lock.write();
+            self.collection_point.get_point()
+        };
         let directory = self.database.get_directory();
         let span_points = self.span_points.get_points();
         let marker = Marker { flush_number, collection_point, span_points };
@@ -156,20 +199,23 @@ impl Storage {
                 (get_first_live_bucket(family, point), Bounds::from_range(space, range));
             remove_entries(&self.database, &mut updater, family, bucket, &bounds);
         }
-        let Bounds { start, end } = Bounds::from_range(VERSION_SPACE, range);
-        let mut cursor = self.database.open_cursor(Family::Versions, &start, &end);
+        let bounds = Bounds::from_range(VERSION_SPACE, range);
+        // The cursor still sees the versions after their removal.
+        let mut cursor = self.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
-        let mut version_count = 0;
-        while let Some((key, _)) = cursor.get_entry() {
-            self.row_cache.remove_row(&decode_user_key(key).or_abort(cursor.directory));
-            version_count += 1;
-            cursor.iterator.next();
+        if cursor.get_entry().is_none() {
+            return updater.apply_batch();
         }
         // The versions go last, so that a crash leaves no change index entry without its version.
-        if version_count > 0 {
-            updater.delete_range(Family::Versions, &start, &end);
-        }
-        updater.apply_batch();
-        self.pause_flushes().future_garbage.push((Timestamp::ZERO, version_count));
+        updater.delete_range(Family::Versions, &bounds.start, &bounds.end);
+        let mut garbage = Garbage::new(0, bounds);
+        let take_key = || {
+            let key = decode_user_key(cursor.get_entry()?.0).or_abort(cursor.directory);
+            garbage.version_count += 1;
+            cursor.iterator.next();
+            Some(key)
+        };
+        self.apply_removal(updater, iter::from_fn(take_key));
+        self.pause_flushes().future_garbage.push((Timestamp::ZERO, garbage));
     }
 }

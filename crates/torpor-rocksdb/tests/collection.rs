@@ -169,6 +169,91 @@ fn deleted_range_frees_the_disk() {
 }
 
 #[test]
+fn gets_during_a_range_deletion_leave_no_removed_row_in_the_cache() {
+    const REMOVED_ROW_COUNT: u64 = 20_000;
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    write_rows(&engine, 0..REMOVED_ROW_COUNT, 1, false);
+    thread::scope(|scope| {
+        let deletion = scope.spawn(|| engine.delete_range(&KeyRange::default()));
+        while !deletion.is_finished() {
+            engine.get(&format_key(0), Timestamp::MAX);
+        }
+    });
+    assert_eq!(engine.get(&format_key(0), Timestamp::MAX), None);
+}
+
+#[test]
+fn deletions_that_nothing_flushes_free_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_history(directory.path(), 1);
+    write_rows(&engine, 0..ROW_COUNT, 2, true);
+    wait_until_collected(&engine, directory.path(), 20_000);
+}
+
+/// Returns an engine whose first `ROW_COUNT` rows are 7% of its data, and which has no garbage.
+fn create_compacted_rows(directory: &Path) -> RocksEngine {
+    let engine = RocksEngine::open(directory, MEMORY_BYTES).unwrap();
+    write_rows(&engine, 0..14 * ROW_COUNT, 1, false);
+    engine.flush();
+    raise_point(&engine, 10);
+    engine.collect_garbage();
+    engine
+}
+
+#[test]
+fn full_disk_regains_the_space_of_a_small_share_of_the_rows() {
+    let delete_rows = |engine: &RocksEngine| write_rows(engine, 0..ROW_COUNT, 11, true);
+    let overwrite_rows = |engine: &RocksEngine| write_rows(engine, 0..ROW_COUNT, 11, false);
+    let delete_range =
+        |engine: &RocksEngine| engine.delete_range(&KeyRange::new("", format_key(ROW_COUNT)));
+    for create_garbage in [delete_rows, overwrite_rows, delete_range] {
+        for is_restarted in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut engine = create_compacted_rows(directory.path());
+            create_garbage(&engine);
+            engine.flush();
+            if is_restarted {
+                drop(engine);
+                engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+            }
+            engine.set_full_disk(Some(u64::MAX));
+            let mut row_count = 0;
+            engine.scan(&KeyRange::default(), Timestamp::MAX, false, &mut |_, version| {
+                row_count += u64::from(version.value.is_some());
+                true
+            });
+            wait_until_collected(&engine, directory.path(), row_count * VALUE_BYTES * 108 / 100);
+        }
+    }
+}
+
+#[test]
+fn full_disk_starts_no_compaction_that_exceeds_its_available_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_compacted_rows(directory.path());
+    write_rows(&engine, 0..ROW_COUNT, 11, true);
+    engine.set_full_disk(Some(VALUE_BYTES));
+    raise_point(&engine, 20);
+    engine.collect_garbage();
+    assert!(count_table_bytes(directory.path()) > 14 * ROW_COUNT * VALUE_BYTES);
+}
+
+#[test]
+fn conditional_write_is_refused_once_the_point_has_risen() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    raise_point(&engine, 3);
+    for (second, is_expected) in [(2, false), (3, true)] {
+        let put = Mutation::Put { key: format_key(0), value: "1".into() };
+        let write = CommittedWrite::new(to_timestamp(1), TxnHeader::default(), vec![put]);
+        let batch = WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() };
+        assert_eq!(engine.write_unless_collected(batch, to_timestamp(second)), is_expected);
+        assert_eq!(engine.has_data(&KeyRange::default()), is_expected);
+    }
+}
+
+#[test]
 fn export_omits_versions_that_the_point_passed_between_chunks() {
     let directory = tempfile::tempdir().unwrap();
     let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();

@@ -48,6 +48,7 @@ impl Store {
                     tracing::info!(?disk, "the disk has space again; accepting new data");
                 }
             }
+            self.engine.set_full_disk(is_full.then_some(disk.available_bytes));
             let is_space_low = !is_full && disk.available_bytes < LOW_SPACE_BYTES;
             thread::sleep(if is_space_low { LOW_SPACE_CHECK_INTERVAL } else { CHECK_INTERVAL });
         }

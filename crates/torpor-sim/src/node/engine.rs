@@ -24,12 +24,23 @@ pub(super) struct RecordingEngine {
     pub applied_writes: AppliedWrites,
 }
 
-impl Engine for RecordingEngine {
-    fn write(&self, batch: WriteBatch) {
+impl RecordingEngine {
+    fn record_writes(&self, batch: &WriteBatch) {
         let writes =
             batch.writes.iter().map(|write| (write.commit_ts, write.header.origin.clone()));
         self.applied_writes.lock().extend(writes);
+    }
+}
+
+impl Engine for RecordingEngine {
+    fn write(&self, batch: WriteBatch) {
+        self.record_writes(&batch);
         self.inner.write(batch);
+    }
+
+    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+        self.record_writes(&batch);
+        self.inner.write_unless_collected(batch, history_ts)
     }
 
     fn flush(&self) {

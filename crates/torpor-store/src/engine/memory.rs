@@ -207,8 +207,11 @@ impl Tables {
         for (key, history) in self.iterate_histories(&range) {
             let oldest_needed = find_version(history, self.collection_point.history_ts);
             let floor_ts = oldest_needed.map_or(since, |it| since.max(it.commit_ts.previous()));
+            let is_returned = |commit_ts| *key == start.0 && commit_ts > start.1;
+            let repeated_deletion = history.iter().find(|it| is_returned(*it.0) && it.1.is_none());
             for (&commit_ts, value) in history.range((Excluded(floor_ts), Unbounded)).rev() {
-                if *key == start.0 && commit_ts > start.1 {
+                let is_repeated = repeated_deletion.is_some_and(|it| *it.0 == commit_ts);
+                if is_returned(commit_ts) && !is_repeated {
                     continue;
                 }
                 if *remaining_bytes == 0 {
@@ -220,7 +223,9 @@ impl Tables {
                     None => Mutation::Delete { key: key.clone() },
                 };
                 let write = CommittedWrite::new(commit_ts, header, vec![mutation]);
-                *remaining_bytes = remaining_bytes.saturating_sub(write.count_bytes());
+                if !is_repeated {
+                    *remaining_bytes = remaining_bytes.saturating_sub(write.count_bytes());
+                }
                 writes.push(write);
             }
         }
@@ -263,6 +268,15 @@ fn find_version(
 impl Engine for MemoryEngine {
     fn write(&self, batch: WriteBatch) {
         self.state.write().add_update(Update::Write(batch));
+    }
+
+    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
+        let mut state = self.state.write();
+        let is_current = state.visible.collection_point.history_ts <= history_ts;
+        if is_current {
+            state.add_update(Update::Write(batch));
+        }
+        is_current
     }
 
     fn get_collection_point(&self) -> CollectionPoint {

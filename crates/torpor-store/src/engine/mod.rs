@@ -63,6 +63,10 @@ pub trait Engine: Send + Sync {
     /// crash keeps a region record only if it keeps everything written before or with it.
     fn write(&self, batch: WriteBatch);
 
+    /// Is [`Self::write`] if the collection point is at most `history_ts`, and returns whether it wrote.
+    /// Nothing is collected by a higher point between the comparison and the write.
+    fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool;
+
     /// Blocks while the write buffer is nearly full. A background writer calls it before each write,
     /// so that the remaining space keeps the workers' writes from blocking.
     fn wait_for_capacity(&self) {}
@@ -113,6 +117,9 @@ pub trait Engine: Send + Sync {
     /// `since`. Following `next_cursor` from an empty cursor returns all that were written before
     /// the first call, each key's newest version first, except versions that have a newer one at or
     /// below the collection point, and possibly the span points. A malformed cursor gives `None`.
+    ///
+    /// A chunk that continues a key's history repeats the last deletion that was returned for that key.
+    /// So recovery can write any chunk again after that deletion has been collected.
     fn export_chunk(
         &self,
         range: &KeyRange,
@@ -136,11 +143,16 @@ pub trait Engine: Send + Sync {
     /// durable as the collection point does.
     fn raise_span_points(&self, points: &SpanPoints);
 
+    /// Takes the available bytes of a disk that counts as full, or `None`. On a full disk the engine
+    /// releases the space of any collected data, however little, if that needs no more than those bytes.
+    fn set_full_disk(&self, _available_bytes: Option<u64>) {}
+
     /// Returns whether `range` holds any version or retry record that is not collected.
     fn has_data(&self, range: &KeyRange) -> bool;
 
-    /// Removes the versions, changes and retry records in `range`. Nothing reads or writes the range
-    /// until a later flush has returned.
+    /// Removes the versions, changes and retry records in `range`. Nothing writes the range, or reads
+    /// its changes, until a later flush has returned. A concurrent get can find any of the removed
+    /// versions, but has no effect on a later read.
     fn delete_range(&self, range: &KeyRange);
 
     /// Visits every region record, in ascending order of region ID.

@@ -14,9 +14,7 @@ pub(crate) struct Import {
     pub region: RegionId,
     pub id: QueryId,
     pub chunk: Box<DataChunk>,
-    /// This engine's point when the chunk was requested.
-    pub requested_point: CollectionPoint,
-    /// The point by which the sender filtered the chunk.
+    /// The point by which the sender filtered the chunk. It is at least the request's.
     pub collection_point: CollectionPoint,
     /// The chunk can also lack the overwritten versions at or below these.
     pub span_points: Option<SpanPoints>,
@@ -39,16 +37,12 @@ pub(crate) struct ImportedChunk {
 
 impl Import {
     pub fn run(self, engine: &dyn Engine) -> ImportResult {
-        let Self { region, id, mut chunk, requested_point, collection_point, span_points } = self;
+        let Self { region, id, mut chunk, collection_point, span_points } = self;
         let next_cursor = chunk.next_cursor.take();
         let item = LogItem::Import { region, chunk, collection_point };
         let log_item = codec::encode(&item);
         let LogItem::Import { chunk, .. } = item else { unreachable!("the item was just built") };
         engine.wait_for_capacity();
-        // This engine may have collected a deletion whose older version is in the chunk.
-        if engine.get_collection_point().history_ts > requested_point.history_ts {
-            return ImportResult { region, id, imported: None };
-        }
         engine.raise_collection_point(collection_point);
         let mut log_items = Vec::new();
         if let Some(points) = span_points {
@@ -56,7 +50,68 @@ impl Import {
             log_items.push(codec::encode(&LogItem::SpanPoints(points)));
         }
         log_items.push(log_item);
-        engine.write(WriteBatch::from_chunk(*chunk));
-        ImportResult { region, id, imported: Some(ImportedChunk { log_items, next_cursor }) }
+        // A higher point may have collected a deletion whose older version is in the chunk.
+        let is_written = engine
+            .write_unless_collected(WriteBatch::from_chunk(*chunk), collection_point.history_ts);
+        let imported = is_written.then_some(ImportedChunk { log_items, next_cursor });
+        ImportResult { region, id, imported }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
+    use torpor_proto::{KeyRange, Timestamp};
+
+    use super::*;
+    use crate::Recovery;
+    use crate::engine::MemoryEngine;
+
+    const PAST_DELETION: CollectionPoint =
+        CollectionPoint { history_ts: Timestamp(2), first_try_ms: 0 };
+
+    /// Returns the two chunks of a key that was written at timestamp 1, and deleted at timestamp 2.
+    fn export_deleted_key() -> [Import; 2] {
+        let source = MemoryEngine::new();
+        let put = Mutation::Put { key: "a".into(), value: "1".into() };
+        for (commit_ts, mutation) in [(1, put), (2, Mutation::Delete { key: "a".into() })] {
+            let write =
+                CommittedWrite::new(Timestamp(commit_ts), TxnHeader::default(), vec![mutation]);
+            source.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
+        }
+        let mut cursor = Some(Bytes::new());
+        std::array::from_fn(|_| {
+            let (range, position) = (KeyRange::default(), cursor.take().unwrap());
+            let chunk =
+                Box::new(source.export_chunk(&range, Timestamp::ZERO, &position, 1).unwrap());
+            cursor.clone_from(&chunk.next_cursor);
+            let (region, collection_point) = Default::default();
+            let id = QueryId { incarnation: 0, sequence: 0 };
+            Import { region, id, chunk, collection_point, span_points: None }
+        })
+    }
+
+    #[test]
+    fn chunk_that_the_collection_point_has_passed_is_not_written() {
+        let (engine, [first, second]) = (MemoryEngine::new(), export_deleted_key());
+        assert!(first.run(&engine).imported.is_some());
+        engine.raise_collection_point(PAST_DELETION);
+        assert!(second.run(&engine).imported.is_none());
+        assert!(!engine.has_data(&KeyRange::default()));
+    }
+
+    #[test]
+    fn chunk_that_is_replayed_after_a_collection_brings_back_no_deleted_key() {
+        let (engine, [first, second]) = (Arc::new(MemoryEngine::new()), export_deleted_key());
+        // A checkpoint removes the first chunk from the log.
+        first.run(&*engine);
+        let log_items = second.run(&*engine).imported.unwrap().log_items;
+        let items =
+            Vec::from_iter(log_items.iter().map(|it| codec::decode::<LogItem>(it).unwrap()));
+        engine.raise_collection_point(PAST_DELETION);
+        Recovery::new(engine.clone()).unwrap().replay(&codec::encode(&items)).unwrap();
+        assert_eq!(engine.get(b"a", Timestamp::MAX).and_then(|version| version.value), None);
     }
 }

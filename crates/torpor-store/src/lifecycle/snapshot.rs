@@ -132,7 +132,6 @@ struct BlockedOffer {
 struct ChunkRequest {
     id: QueryId,
     sent_at: MonotonicTime,
-    collection_point: CollectionPoint,
 }
 
 #[derive(Default)]
@@ -426,7 +425,7 @@ impl Worker {
                 (context.take_query_id(), context.engine.get_collection_point());
             let pull = context.pulls.pulls.get_mut(&region).expect("the pull was just found");
             let Pull { offer, since, cursor, request, .. } = pull;
-            *request = Some(ChunkRequest { id, sent_at: context.now, collection_point });
+            *request = Some(ChunkRequest { id, sent_at: context.now });
             context.pulls.in_flight_count += 1;
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
@@ -453,7 +452,9 @@ impl Worker {
     ) {
         let context = &mut self.context;
         let Some(pull) = context.pulls.pulls.get_mut(&region) else { return };
-        let Some(request) = pull.request.take_if(|request| request.id == id) else { return };
+        if pull.request.take_if(|request| request.id == id).is_none() {
+            return;
+        }
         context.pulls.in_flight_count -= 1;
         let Some(chunk) = chunk else { return self.abandon_pull(region) };
         // The sender may have collected a deletion, and this replica may hold the deleted version.
@@ -465,8 +466,7 @@ impl Worker {
         }
         pull.import = Some(id);
         context.pulls.in_flight_count += 1;
-        let requested_point = request.collection_point;
-        let import = Import { region, id, chunk, requested_point, collection_point, span_points };
+        let import = Import { region, id, chunk, collection_point, span_points };
         context.run_task(Job::Import(import));
     }
 

@@ -1,0 +1,68 @@
+//! Compares the engine with `MemoryEngine` under seeded writes, reads, deletions, flushes and crashes.
+
+mod comparison;
+mod generator;
+mod moves;
+
+use rand::Rng;
+use torpor_proto::{KeyRange, Timestamp};
+use torpor_rocksdb::RocksEngine;
+use torpor_store::engine::{Engine, MemoryEngine};
+
+use crate::comparison::{collect_region_records, compare_bulk_reads, compare_point_reads};
+use crate::generator::Generator;
+
+const MEMORY_BYTES: usize = 1 << 20;
+
+/// The environment variable `TORPOR_SEED_COUNT` replaces `default_count`.
+fn list_seeds(default_count: u64) -> impl Iterator<Item = u64> {
+    let seed_count =
+        std::env::var("TORPOR_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap());
+    (0..seed_count).inspect(|seed| println!("seed {seed}"))
+}
+
+fn run_seed(seed: u64) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut generator = Generator::new(seed, [1, 2, 3, 5][seed as usize % 4]);
+    let mut engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    let mut model = MemoryEngine::new();
+    let mut batches = Vec::new();
+    let (mut flushed_count, mut flushed_point) = (0, generator.point);
+    for _ in 0..300 {
+        let batch = generator.generate_batch(batches.len() + 1);
+        batch.write_to(&engine);
+        batch.write_to(&model);
+        batches.push(batch);
+        match generator.rng.random_range(0..100) {
+            0..5 => {
+                engine.flush();
+                (flushed_count, flushed_point) = (batches.len(), generator.point);
+            }
+            5..7 => {
+                drop(engine);
+                engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+                let kept_count = collect_region_records(&engine)
+                    .pop()
+                    .map_or(0, |(_, count)| usize::from_be_bytes(count.try_into().unwrap()));
+                assert!(kept_count >= flushed_count, "{kept_count} of {flushed_count} were kept");
+                let kept_point = engine.get_collection_point();
+                assert_eq!(kept_point.merge(flushed_point), kept_point);
+                batches.truncate(kept_count);
+                model = MemoryEngine::new();
+                batches.iter().for_each(|batch| batch.write_to(&model));
+            }
+            7..17 => compare_bulk_reads(&mut generator, &engine, &model),
+            17..25 if !seed.is_multiple_of(3) => generator.raise_point(33),
+            _ => {}
+        }
+        engine.raise_collection_point(generator.point);
+        model.raise_collection_point(generator.point);
+        compare_point_reads(&mut generator, &engine, &model);
+    }
+    assert_eq!(engine.export_chunk(&KeyRange::default(), Timestamp::ZERO, &"?".into(), 1), None);
+}
+
+#[test]
+fn engine_matches_model() {
+    list_seeds(16).for_each(run_seed);
+}

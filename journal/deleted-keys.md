@@ -1,0 +1,47 @@
+# Three ways for a deleted key to return
+
+## Problem
+
+Once a deletion is collected, nothing hides an older copy of its row. A check of the released binary found 36 of 300
+deleted keys alive after a region had moved away and back. A reading of `import.rs` found a second way, and the search
+for its root a third. The simulator cannot find the first two: its engine has no row cache, and its tasks are atomic.
+
+## The row cache
+
+`delete_range` evicted each row and then applied the range deletion, so a get in between cached the row again. The
+contract said that nothing reads the range, but the prefetch of a commit with an outdated route did.
+
+| Option | Verdict |
+| --- | --- |
+| Check the route before the prefetch | Fixes one caller, and keeps a contract that nothing enforces |
+| Refuse fills while a deletion runs | Needs shared state on the read path |
+| Clear the whole cache afterwards | Every move would empty it |
+| Apply first, and then evict through a cursor opened before | Chosen. It is the same work in another order, and the fill permits already void a read that overlaps an eviction |
+
+The collector had the same order, where it could only leave a deletion cached. Both now use one function.
+
+## A chunk and the collection point
+
+A snapshot sends a key's newest version first, so a deletion and the value below it can be in two chunks. The import
+compared the point and then wrote, and the collector could remove the deletion in between. `write_unless_collected` makes
+that one step. It compares with the point that filtered the chunk and not with the request's, which needs less state.
+
+That did not close the hole. Recovery replays a logged chunk whatever the point is. If a checkpoint had truncated the
+first chunk, and the deletion was collected before the crash, the second chunk brought the value back.
+
+| Option | Verdict |
+| --- | --- |
+| Skip a replayed chunk below the point | Loses rows that were never flushed |
+| Never end a chunk within a key | A hot key's history has no bound |
+| Send the oldest version first | An abandoned pull would leave values without their deletions |
+| Repeat the key's last deletion at the start of the next chunk | Chosen. Each chunk is safe by itself, for one more marker |
+
+The cursor carries the deletion's timestamp, since searching for it would be quadratic in a key's history. The comparison
+is still needed, for a delayed chunk that was read before the deletion committed.
+
+## The test
+
+`tests/model/moves.rs` moves regions between two real engines. With the old order of evictions it fails in its first
+0.2 s. Its first three versions passed without the repeated deletion: retry records filled most chunks, and steady commits
+overwrote a wrong row before the next comparison. With commits in bursts and a comparison after each move, seed 10 fails.
+The default seeds rely on a direct assertion about each exported chunk.
