@@ -46,6 +46,7 @@ pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
 pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
+pub use crate::options::compute_max_open_files;
 use crate::storage::Storage;
 
 /// Dropping it discards the write buffer, and so has the effect of a crash.

@@ -2,6 +2,7 @@
 //! measurements behind them.
 
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options, SliceTransform};
+use rustix::process::{Resource, getrlimit};
 
 use crate::database::Family;
 use crate::format::{TIMESTAMP_BYTES, get_row_prefix};
@@ -40,6 +41,11 @@ impl MemoryBudget {
     }
 }
 
+/// Returns how many table files stay open in a process that can open `descriptor_limit` files.
+pub fn compute_max_open_files(descriptor_limit: usize) -> usize {
+    (descriptor_limit / 4).min(4096)
+}
+
 pub fn build_database_options(budget: MemoryBudget) -> Options {
     let mut options = Options::default()
         .get_options_from_string("avoid_flush_during_shutdown=true")
@@ -53,7 +59,8 @@ pub fn build_database_options(budget: MemoryBudget) -> Options {
     // Otherwise a file reaches the disk all at once, and the log's syncs queue behind it.
     options.set_bytes_per_sync(MIB as u64);
     options.set_max_file_opening_threads(1);
-    options.set_max_open_files(4096);
+    let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+    options.set_max_open_files(compute_max_open_files(descriptor_limit) as i32);
     options.set_manifest_preallocation_size(64 << 10);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);

@@ -1,54 +1,93 @@
-//! Accepts the connections of the gRPC and HTTP listeners, and runs their TLS handshakes.
+//! Accepts the connections of the gRPC and HTTP listeners up to a limit, and runs their handshakes.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::connect_info::Connected;
 use axum::serve::{IncomingStream, Listener};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use torpor_tls::{Connection, Credentials, Service, is_tls_error};
+use torpor_tls::{Connection, Service, is_tls_error};
 
 use crate::access::Caller;
-use crate::metrics::{Metric, Metrics};
+use crate::connection::{AcceptedConnection, ConnectionCounter};
+use crate::metrics::Metric;
 use crate::process::Process;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further connections wait in the kernel's accept queue.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Acceptor {
     listener: TcpListener,
     service: Service,
-    credentials: Option<Credentials>,
-    metrics: Arc<Metrics>,
+    process: Arc<Process>,
+    /// The HTTP connections, or the gRPC connections that are being refused.
+    auxiliary_connections: ConnectionCounter,
+    refusal_logged_at: Option<Instant>,
     /// Concurrent, so that a silent client delays no other.
-    handshakes: JoinSet<io::Result<Connection>>,
+    handshakes: JoinSet<io::Result<AcceptedConnection>>,
 }
 
 impl Acceptor {
-    pub fn new(listener: TcpListener, service: Service, process: &Process) -> Self {
-        let (credentials, metrics) = (process.credentials.clone(), process.metrics.clone());
-        Self { listener, service, credentials, metrics, handshakes: JoinSet::new() }
+    pub fn new(listener: TcpListener, service: Service, process: &Arc<Process>) -> Self {
+        Self {
+            listener,
+            service,
+            process: process.clone(),
+            auxiliary_connections: ConnectionCounter::default(),
+            refusal_logged_at: None,
+            handshakes: JoinSet::new(),
+        }
     }
 
-    pub async fn accept_connection(&mut self) -> Connection {
+    /// Closes `socket` at once if no descriptor is left for it.
+    fn start_handshake(&mut self, socket: TcpStream) {
+        let (service, clients) = (self.service, &self.process.client_connections);
+        let is_grpc = service == Service::Grpc;
+        let is_refused = is_grpc && clients.count_connections() >= self.process.get_client_limit();
+        let counter = if is_grpc && !is_refused {
+            Some(clients.clone())
+        } else {
+            let limit = self.process.descriptors.get_auxiliary_limit();
+            let counter = &self.auxiliary_connections;
+            (counter.count_connections() < limit).then(|| counter.clone())
+        };
+        if is_refused || counter.is_none() {
+            self.report_refusal();
+        }
+        let Some(counter) = counter else { return };
+        let credentials = self.process.credentials.clone();
+        self.handshakes.spawn(async move {
+            let start = Connection::start_server(socket, service, credentials.as_ref());
+            let connection = tokio::time::timeout(HANDSHAKE_TIMEOUT, start).await??;
+            Ok(AcceptedConnection::new(connection, counter, is_refused))
+        });
+    }
+
+    fn report_refusal(&mut self) {
+        self.process.metrics.add(Metric::ConnectionsRefused, 1);
+        if self.refusal_logged_at.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
+            self.refusal_logged_at = Some(Instant::now());
+            let service = self.service;
+            tracing::warn!(?service, "connections are refused; raise the limit on open files");
+        }
+    }
+
+    pub async fn accept_connection(&mut self) -> AcceptedConnection {
         loop {
             let has_capacity = self.handshakes.len() < MAX_PENDING_HANDSHAKES;
             tokio::select! {
                 // `Listener::accept` backs off after an error such as a lack of file descriptors.
                 (socket, _) = Listener::accept(&mut self.listener), if has_capacity => {
-                    let (service, credentials) = (self.service, self.credentials.clone());
-                    self.handshakes.spawn(async move {
-                        let start = Connection::start_server(socket, service, credentials.as_ref());
-                        tokio::time::timeout(HANDSHAKE_TIMEOUT, start).await?
-                    });
+                    self.start_handshake(socket);
                 }
                 Some(Ok(result)) = self.handshakes.join_next() => match result {
                     Ok(connection) => return connection,
                     Err(error) => {
-                        self.metrics.add(Metric::TlsRefusals, is_tls_error(&error).into());
+                        self.process.metrics.add(Metric::TlsRefusals, is_tls_error(&error).into());
                         tracing::debug!(service = ?self.service, %error, "a TLS handshake failed");
                     }
                 },
@@ -58,10 +97,10 @@ impl Acceptor {
 }
 
 impl Listener for Acceptor {
-    type Io = Connection;
+    type Io = AcceptedConnection;
     type Addr = ();
 
-    async fn accept(&mut self) -> (Connection, ()) {
+    async fn accept(&mut self) -> (AcceptedConnection, ()) {
         (self.accept_connection().await, ())
     }
 
@@ -72,6 +111,6 @@ impl Listener for Acceptor {
 
 impl Connected<IncomingStream<'_, Acceptor>> for Caller {
     fn connect_info(stream: IncomingStream<'_, Acceptor>) -> Self {
-        Self(stream.io().get_peer())
+        Self(tonic::transport::server::Connected::connect_info(stream.io()))
     }
 }

@@ -14,6 +14,7 @@ use torpor_tls::Service;
 use crate::acceptor::Acceptor;
 use crate::access::Caller;
 use crate::access::paths::authorize_http;
+use crate::metrics::Gauge;
 use crate::process::Process;
 use crate::status_page;
 
@@ -33,7 +34,11 @@ async fn get_metrics(State(process): State<Arc<Process>>) -> Response {
     let mut samples = process.metrics.collect_samples();
     let core = process.get_core().ok();
     samples.extend(core.iter().flat_map(|core| core.collect_samples()));
-    let gauges = core.map(|core| core.collect_gauges()).unwrap_or_default();
+    let mut gauges = core.map(|core| core.collect_gauges()).unwrap_or_default();
+    let (count, limit) =
+        (process.client_connections.count_connections(), process.get_client_limit());
+    gauges.push(Gauge("client_connections", "Open gRPC connections.", count as f64));
+    gauges.push(Gauge("client_connection_limit", "The most gRPC connections.", limit as f64));
     match process.metrics.encode_samples(
         samples,
         gauges,

@@ -38,6 +38,8 @@ pub enum Metric {
     PeerConnectionsOpened,
     /// Incoming connections refused for a certificate, or for not speaking TLS.
     TlsRefusals,
+    /// Incoming connections refused to keep file descriptors in reserve.
+    ConnectionsRefused,
     /// Syncs of the write-ahead log.
     LogSyncs,
     /// Microseconds spent in syncs of the write-ahead log.

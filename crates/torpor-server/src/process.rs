@@ -17,7 +17,9 @@ use torpor_proto::placement::{NodeAddresses, NodeRole};
 use torpor_tls::Credentials;
 
 use crate::bootstrap::disaster::RecoveryState;
+use crate::connection::ConnectionCounter;
 use crate::data_directory::{DataDirectory, Identity};
+use crate::descriptors::DescriptorBudget;
 use crate::listeners::Listeners;
 use crate::metrics::Metrics;
 use crate::node::{Core, Node};
@@ -61,6 +63,8 @@ pub struct Process {
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
+    pub descriptors: DescriptorBudget,
+    pub client_connections: ConnectionCounter,
     pub health: HealthReporter,
     /// The public gRPC services of a store that serves.
     pub public_routes: OnceLock<Routes>,
@@ -125,6 +129,8 @@ impl Process {
         role: NodeRole,
         peer_runtime: &Handle,
     ) -> Result<(Arc<Self>, std::net::TcpListener)> {
+        let descriptors = DescriptorBudget::from_process_limit();
+        descriptors.check_limit()?;
         let (path, zone) = (&options.data_directory, &options.zone);
         ensure!(
             (1..=MAX_ZONE_BYTES).contains(&zone.len()),
@@ -147,6 +153,8 @@ impl Process {
             data_directory,
             addresses: listeners.addresses,
             credentials: options.credentials.clone(),
+            descriptors,
+            client_connections: ConnectionCounter::default(),
             health: HealthReporter::new(),
             public_routes: OnceLock::new(),
             identity_changed: Notify::new(),
@@ -178,6 +186,12 @@ impl Process {
             self.identity_changed.notify_one();
         }
         Ok(updated)
+    }
+
+    /// Returns the most gRPC connections that this node serves at once.
+    pub fn get_client_limit(&self) -> usize {
+        let node_count = self.node.get().map_or(0, |node| node.topology.count_nodes());
+        self.descriptors.get_client_limit(node_count)
     }
 
     pub fn enter_phase(&self, phase: StartupPhase) {

@@ -18,6 +18,10 @@ impl TopologyCache {
         self.topology.borrow().clone()
     }
 
+    pub fn count_nodes(&self) -> usize {
+        self.topology.borrow().nodes.len()
+    }
+
     pub fn find_peer_address(&self, node: NodeId) -> Option<String> {
         self.topology.borrow().find_node(node).map(|info| info.addresses.peer.clone())
     }

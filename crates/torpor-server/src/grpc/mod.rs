@@ -3,11 +3,14 @@
 mod direct;
 mod reply_queue;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use futures::channel::mpsc;
 use tokio::net::TcpListener;
 use tonic::Status;
 use tonic::service::Routes;
@@ -15,7 +18,9 @@ use tonic::transport::Server;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_health::server::HealthService;
 use torpor_api::direct::direct_server::DirectServer;
+use torpor_api::error::to_status;
 use torpor_api::{FILE_DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
+use torpor_proto::Error;
 use torpor_proto::placement::NodeRole;
 use torpor_tls::Service;
 use tower::ServiceExt;
@@ -24,6 +29,7 @@ use self::direct::DirectService;
 pub use self::reply_queue::ReplyQueue;
 use crate::acceptor::Acceptor;
 use crate::access::paths::authorize_grpc;
+use crate::connection::AcceptedConnection;
 use crate::process::Process;
 
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -42,6 +48,8 @@ pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow:
     let direct = DirectServer::new(DirectService::new(process.clone()))
         .max_decoding_message_size(MAX_MESSAGE_BYTES);
     let acceptor = Acceptor::new(listener, Service::Grpc, &process);
+    let (refused_sender, refused_connections) = mpsc::unbounded();
+    let refusal_server = refuse_calls(refused_connections, process.clone());
     let router = Routes::new(direct)
         .add_service(HealthServer::new(HealthService::from_health_reporter(process.health.clone())))
         .add_service(configure_reflection().build_v1()?)
@@ -50,10 +58,21 @@ pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow:
         .fallback(move |request| call_public_service(process.clone(), request))
         .layer(axum::middleware::from_fn(authorize_grpc));
 
-    let connections = futures::stream::unfold(acceptor, async |mut acceptor| {
-        Some((std::io::Result::Ok(acceptor.accept_connection().await), acceptor))
+    let state = (acceptor, refused_sender);
+    let connections = futures::stream::unfold(state, async |(mut acceptor, refused_sender)| {
+        loop {
+            match acceptor.accept_connection().await {
+                // The acceptor's limit bounds the channel.
+                connection if connection.is_refused => {
+                    refused_sender.unbounded_send(connection).ok()?
+                }
+                connection => {
+                    return Some((io::Result::Ok(connection), (acceptor, refused_sender)));
+                }
+            }
+        }
     });
-    Server::builder()
+    let server = Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
@@ -62,9 +81,26 @@ pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow:
         .http2_max_pending_accept_reset_streams(Some(MAX_STREAMS_PER_CONNECTION as usize))
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .add_routes(router.into())
-        .serve_with_incoming(connections)
-        .await?;
+        .serve_with_incoming(connections);
+    tokio::try_join!(server, refusal_server)?;
     Ok(())
+}
+
+/// Tells the clients above the connection limit why they are not served.
+async fn refuse_calls(
+    connections: mpsc::UnboundedReceiver<AcceptedConnection>,
+    process: Arc<Process>,
+) -> Result<(), tonic::transport::Error> {
+    let router = axum::Router::new().fallback(async move || -> Response {
+        let message = format!(
+            "the node has reached its limit of {} client connections; close idle clients, or raise \
+             the node's limit on open files",
+            process.get_client_limit()
+        );
+        to_status(Error::Overloaded(message)).into_http()
+    });
+    let connections = connections.map(io::Result::Ok);
+    Server::builder().add_routes(router.into()).serve_with_incoming(connections).await
 }
 
 /// The public services exist only once the store serves. Until then a call gets the reason.

@@ -20,6 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 use tokio::time::{MissedTickBehavior, timeout, timeout_at};
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::PlacementRequest;
@@ -38,6 +39,7 @@ pub use self::link::Link;
 use self::stream::ByteStream;
 use crate::clock;
 use crate::data_directory::Membership;
+use crate::descriptors::DescriptorBudget;
 use crate::metrics::{Metric, Metrics};
 use crate::topology::TopologyCache;
 
@@ -164,11 +166,23 @@ impl Transport {
         self.calls.complete_call(id, reply);
     }
 
+    /// Bounds the unfinished handshakes. The oldest is dropped, so idle sockets block no peer.
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        let limit = DescriptorBudget::from_process_limit().get_auxiliary_limit();
+        let mut handshakes = Vec::<JoinHandle<()>>::new();
         loop {
             match listener.accept().await {
                 Ok((socket, address)) => {
-                    self.runtime.spawn(self.clone().admit_connection(socket, address.to_string()));
+                    handshakes.retain(|handshake| !handshake.is_finished());
+                    if handshakes.len() >= limit {
+                        self.metrics.add(Metric::ConnectionsRefused, 1);
+                        let oldest = handshakes.remove(0);
+                        oldest.abort();
+                        // Its socket is closed once the task has ended.
+                        let _ = oldest.await;
+                    }
+                    let handshake = self.clone().admit_connection(socket, address.to_string());
+                    handshakes.push(self.runtime.spawn(handshake));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer connection");

@@ -27,6 +27,8 @@ pub struct TestNode {
     pub base_port: u16,
     pub data_directory: PathBuf,
     pub extra_arguments: Vec<String>,
+    /// The hard limit on open files at the next start.
+    pub descriptor_limit: Option<usize>,
     process: Option<Child>,
 }
 
@@ -37,6 +39,10 @@ impl TestNode {
 
     pub fn start(&mut self) {
         let mut command = Command::new(BINARY);
+        if let Some(limit) = self.descriptor_limit {
+            command = Command::new("sh");
+            command.args(["-c", &format!("ulimit -n {limit} && exec \"$0\" \"$@\""), BINARY]);
+        }
         command.args([self.role, "--zone", self.zone, "--memory", "64MB", "--data-dir"]);
         command.arg(&self.data_directory).args(&self.extra_arguments);
         for (offset, flag) in (0..).zip(["--listen", "--peer-listen", "--http-listen"]) {
@@ -113,6 +119,7 @@ impl TestCluster {
             base_port: ports.get_base_port() + (slot * PORTS_PER_NODE) as u16,
             data_directory: directory.path().join(format!("node-{slot}")),
             extra_arguments: Vec::new(),
+            descriptor_limit: None,
             process: None,
         };
         let nodes = (0..SLOT_COUNT).map(create_node).collect();
