@@ -50,6 +50,38 @@ groups:
         annotations:
           summary: "{{ $value }} regions have fewer than three live voters."
           runbook: docs/runbook.md#store-down
+      - alert: TorporRegionsWithoutMajority
+        expr: max by (job) (torpor_regions_without_majority and torpor_placement_leader == 1) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} regions have fewer than two live voters, and serve nothing."
+          runbook: docs/runbook.md#zone-down
+      - alert: TorporRequestsFailing
+        expr: sum by (job) (rate(torpor_request_failures_total{code=~"unavailable|outcome_unknown"}[2m])) > 0.1 * sum by (job) (rate(torpor_request_duration_seconds_count[2m])) + 1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} tries a second fail; run torpor status."
+          runbook: docs/runbook.md#slow-requests
+      - alert: TorporConnectionsNearLimit
+        expr: torpor_client_connections > 0.9 * torpor_client_connection_limit or rate(torpor_connections_refused_total[5m]) > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} refuses connections, or soon will."
+          runbook: docs/runbook.md#refused-connections
+      - alert: TorporClockOffset
+        expr: max by (job) (torpor_clock_offset_seconds and torpor_placement_leader == 1) > 5
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A placement member's clock is {{ $value }} s from the timestamps; run torpor status."
+          runbook: docs/runbook.md#wrong-clock
       - alert: TorporDiskFilling
         expr: torpor_disk_used_ratio > 0.85
         for: 10m

@@ -108,3 +108,29 @@ tests:
         eval_time: 45m
         exp_samples:
           - {labels: '{alertname="TorporCertificateExpiring"}', value: 1}
+  - name: every node answers scrapes, and every request is refused
+    interval: 1m
+    input_series:
+      - {series: 'torpor_placement_leader{job="torpor", instance="p1"}', values: 1x60}
+      - {series: 'torpor_regions_without_majority{job="torpor", instance="p1"}', values: 9x60}
+      - {series: 'torpor_request_failures_total{job="torpor", instance="s1", code="unavailable"}', values: 0+6000x60}
+      - {series: 'torpor_request_duration_seconds_count{job="torpor", instance="s1", kind="commit"}', values: 500x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="TorporRegionsWithoutMajority"}', value: 1}
+          - {labels: '{alertname="TorporRequestsFailing"}', value: 1}
+  - name: a clock is wrong, and an application leaks connections
+    interval: 1m
+    input_series:
+      - {series: 'torpor_placement_leader{job="torpor", instance="p1"}', values: 1x60}
+      - {series: 'torpor_clock_offset_seconds{job="torpor", instance="p1"}', values: 7200x60}
+      - {series: 'torpor_client_connections{job="torpor", instance="s1"}', values: 500x60}
+      - {series: 'torpor_client_connection_limit{job="torpor", instance="s1"}', values: 540x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="TorporClockOffset"}', value: 1}
+          - {labels: '{alertname="TorporConnectionsNearLimit"}', value: 1}

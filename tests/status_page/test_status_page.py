@@ -89,4 +89,36 @@ def test_page_names_the_region_without_a_majority(cluster, page):
         cluster.run_cluster_command("kill", name)
     expect(page.locator("#notice")).to_contain_text("a majority of its replicas is unreachable")
     expect(page.locator("#verdict")).to_have_text("Unconfirmed")
-    expect(page.locator("#zones .red")).to_have_count(2)
+    expect(page.locator("#zones .badge.red")).to_have_count(2)
+    expect(page.locator("#lag-figures .red")).to_have_count(1)
+    expect(page.locator("#region-figures")).to_contain_text("0hibernated")
+    expect(page.locator("#region-figures")).to_contain_text("4without a majority")
+    expect(page.locator("#key-map div:not(.unknown, .awake, .hot)")).to_have_count(0)
+
+    command = [BINARY, "put", "a", "1", "--timeout=120s"]
+    with subprocess.Popen(command, env=cluster.environment) as writer:
+        try:
+            expect(page.locator("#throughput-figures .red")).not_to_have_text("0")
+            expect(page.locator("#throughput-figures .orange")).to_have_text("0")
+        finally:
+            writer.kill()
+
+
+def test_verdict_is_withdrawn_before_the_request_to_a_frozen_node_times_out(cluster, page):
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+    cluster.run_cluster_command("pause", "store-1")
+    expect(page.locator("#notice")).to_contain_text("its answer is overdue")
+    expect(page.locator("#verdict")).to_have_text("No data")
+    cluster.run_cluster_command("resume", "store-1")
+    expect(page.locator("#verdict")).to_have_text("Healthy")
+
+
+def test_failed_feed_degrades_the_verdict_and_unloaded_feeds_are_unknown(cluster, page):
+    cluster.run_command("feed", "create", "billing", "--max-hold=1s")
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("#notice")).to_contain_text("failed shards of named feeds: 1")
+    expect(page.locator("#verdict")).to_have_text("Degraded")
+    for name in ["placement-2", "placement-3"]:
+        cluster.run_cluster_command("kill", name)
+    expect(page.locator("#feeds")).to_contain_text("Unknown")

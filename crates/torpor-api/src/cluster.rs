@@ -2,17 +2,20 @@
 
 use torpor_proto::placement::{NodeRole, NodeStatus};
 use torpor_proto::region::{ReplicaMove, ReplicaStatus};
-use torpor_routing::{BlockingRegion, ClusterOverview, RegionInfo};
+use torpor_routing::{BlockingRegion, ClusterOverview, Problem, RegionInfo};
 
 use crate::v1;
 
 impl From<ClusterOverview> for v1::GetStatusResponse {
     fn from(overview: ClusterOverview) -> Self {
+        let (health, problems) = (overview.get_health().into(), overview.list_problems());
         let (confirmed, status) = (overview.is_confirmed(), overview.status);
         let (stores, members): (Vec<_>, Vec<_>) =
             status.nodes.into_iter().partition(|node| node.info.role == NodeRole::Store);
         Self {
             confirmed,
+            health,
+            problems: problems.into_iter().map(Into::into).collect(),
             blocking_region: overview.blocking_region.map(Into::into),
             cluster_id: status.cluster.0,
             stores: stores.into_iter().map(v1::Node::from).collect(),
@@ -23,8 +26,16 @@ impl From<ClusterOverview> for v1::GetStatusResponse {
                 hibernated: status.regions.hibernated,
                 active: status.regions.active,
                 under_replicated: status.regions.under_replicated,
+                without_majority: status.regions.without_majority,
+                leaderless: status.regions.leaderless,
             }),
         }
+    }
+}
+
+impl From<Problem> for v1::Problem {
+    fn from(Problem { code, message }: Problem) -> Self {
+        Self { code: code.into(), message }
     }
 }
 

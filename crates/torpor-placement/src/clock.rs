@@ -53,6 +53,12 @@ pub(crate) struct PeerSample {
     pub sync_latency: Duration,
 }
 
+impl PeerSample {
+    pub fn estimate_unix_ms(&self, clock: &Clock) -> u64 {
+        self.unix_ms.saturating_add((clock.monotonic - self.received_at).as_millis() as u64)
+    }
+}
+
 /// The latest sample of each other member.
 #[derive(Default)]
 pub(crate) struct PeerSamples {
@@ -90,9 +96,7 @@ impl PeerSamples {
     /// is ignored, so the estimate is never ahead. Of only two clocks the lower one counts, because
     /// a timestamp that is too high cannot be taken back.
     pub fn get_median_unix_ms(&self, clock: &Clock) -> u64 {
-        let mut estimates = self.list_voter_samples().map(|peer| {
-            peer.unix_ms.saturating_add((clock.monotonic - peer.received_at).as_millis() as u64)
-        });
+        let mut estimates = self.list_voter_samples().map(|peer| peer.estimate_unix_ms(clock));
         match (estimates.next(), estimates.next()) {
             (Some(first), Some(second)) => {
                 clock.unix_ms.clamp(first.min(second), first.max(second))

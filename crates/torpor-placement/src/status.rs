@@ -1,11 +1,12 @@
-//! Which nodes a member hears, and the region counts that it derives from their reports.
+//! Which nodes a member hears, and its summaries of the regions and the feeds.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::check::Health;
-use torpor_proto::placement::{CollectionPoint, RegionCounts, StoreReport};
-use torpor_proto::{MonotonicTime, NodeId};
+use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
+use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::clock::{Clock, PeerSamples};
 use crate::directory::Directory;
@@ -87,21 +88,38 @@ impl<'a> Liveness<'a> {
     }
 
     pub fn count_regions(self, directory: &Directory) -> RegionCounts {
-        let total = directory.count_regions();
-        let (mut leader_count, mut awake_count) = (0, 0);
         let live_stores = directory.list_stores().map(|it| it.info.id).filter(|id| self.is_up(*id));
-        for report in live_stores.filter_map(|store| self.get_latest_report(store)) {
-            leader_count += report.leader_count;
-            awake_count += report.awake_leader_count;
-        }
-        // The reports differ in age, so two stores can both count a region whose leader has moved.
-        let active = awake_count.min(total);
-        let totals = &directory.regions.totals;
+        let reports = live_stores.filter_map(|store| self.get_latest_report(store));
+        let counts = RegionCounts::from_reports(directory.count_regions(), reports);
+        let count_below = |voter_count| {
+            directory.regions.totals.count_regions(|copyset| {
+                copyset.iter().filter(|store| self.is_up(**store)).count() < voter_count
+            })
+        };
+        let without_majority = count_below(2);
         RegionCounts {
-            total,
-            active,
-            hibernated: leader_count.min(total).saturating_sub(active),
-            under_replicated: totals.count_regions(|it| !it.iter().all(|store| self.is_up(*store))),
+            // A hibernated leader stays hibernated when it loses both followers, but serves nothing.
+            hibernated: counts.hibernated.min(counts.total.saturating_sub(without_majority)),
+            under_replicated: count_below(3),
+            without_majority,
+            ..counts
         }
     }
+}
+
+pub(crate) fn summarize_feeds<'a>(
+    feeds: impl Iterator<Item = &'a NamedFeed>,
+    current_ts: Timestamp,
+) -> FeedSummary {
+    let mut summary = FeedSummary::default();
+    for shard in feeds.flat_map(|feed| &feed.shards) {
+        if shard.failed_ts.is_some() {
+            summary.failed_shard_count += 1;
+        } else {
+            let acknowledged_ms = shard.acknowledged.timestamp.physical_ms();
+            summary.lag_ms =
+                summary.lag_ms.max(current_ts.physical_ms().saturating_sub(acknowledged_ms));
+        }
+    }
+    summary
 }

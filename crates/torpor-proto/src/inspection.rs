@@ -35,6 +35,8 @@ pub enum Inspection {
 pub struct StoreActivity {
     /// For each kind of request, the count in each latency bucket since the store started.
     pub latency_counts: Vec<Vec<u64>>,
+    /// The tries that are in no bucket, because they were refused or committed nothing.
+    pub failure_count: u64,
     /// A bounded number of the awake leaders, starting with those that are being written.
     pub awake_leaders: Vec<AwakeLeader>,
 }

@@ -12,6 +12,8 @@ pub const MAX_SKIPPED_ORIGINS: usize = 64;
 pub const MAX_READ_KEYS: usize = 10_000;
 /// A read stops after the row that takes its response past this size.
 pub const MAX_READ_BYTES: usize = 2 << 20;
+/// The promised bound on the resolved lag.
+pub const MAX_RESOLVED_LAG_MS: u64 = 3000;
 
 pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Error> {
     if actual > limit {

@@ -281,6 +281,9 @@ pub struct ClusterStatus {
     pub placement_leader: Option<NodeId>,
     pub nodes: Vec<NodeStatus>,
     pub regions: RegionCounts,
+    pub feeds: FeedSummary,
+    /// By how much each live member's wall clock is ahead of the timestamps. Empty without a leader.
+    pub clock_offsets_ms: Vec<(NodeId, i64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -312,4 +315,32 @@ pub struct RegionCounts {
     pub hibernated: u64,
     /// Regions with fewer than three voters on live stores.
     pub under_replicated: u64,
+    /// Regions with fewer than two voters on live stores.
+    pub without_majority: u64,
+    /// Regions that no live store reports as led. The reports are up to a second old, so a region
+    /// that has just split or changed its leader can count too.
+    pub leaderless: u64,
+}
+
+impl RegionCounts {
+    /// Derives the counts that the `reports` of the live stores determine.
+    pub fn from_reports(total: u64, reports: impl Iterator<Item = StoreReport>) -> Self {
+        let (mut leader_count, mut awake_count) = (0, 0);
+        for report in reports {
+            leader_count += report.leader_count;
+            awake_count += report.awake_leader_count;
+        }
+        // The reports differ in age, so two stores can both count a region whose leader has moved.
+        let (led_count, active) = (leader_count.min(total), awake_count.min(total));
+        let (hibernated, leaderless) = (led_count.saturating_sub(active), total - led_count);
+        Self { total, active, hibernated, leaderless, ..Self::default() }
+    }
+}
+
+/// The state of all named feeds together. It holds no name and no key, so every role may see it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedSummary {
+    pub failed_shard_count: u64,
+    /// The age of the oldest acknowledgement among the shards that have not failed.
+    pub lag_ms: u64,
 }

@@ -1,12 +1,13 @@
-//! The latency histograms. Their labels are resolved once, so an observation takes no lock.
+//! The latency histograms and the counts of failed requests. A success takes no lock.
 
 use std::time::Duration;
 
 use prometheus::core::{Collector, Metric};
 use prometheus::proto::MetricFamily;
-use prometheus::{Histogram, HistogramOpts, HistogramVec};
+use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounterVec, Opts};
 use strum::IntoEnumIterator;
-use torpor_proto::request::RegionOperation;
+use torpor_proto::request::{RegionOperation, Reply, Response};
+use torpor_proto::txn::Outcome;
 
 /// The upper bounds of the buckets, in seconds. They include the goals of 10 and 25 ms.
 pub const BUCKET_BOUNDS: [f64; 16] = [
@@ -38,6 +39,7 @@ impl RequestKind {
 pub struct Latencies {
     request_family: HistogramVec,
     requests: Vec<Histogram>,
+    failures: IntCounterVec,
     log_syncs: Histogram,
 }
 
@@ -45,7 +47,7 @@ impl Default for Latencies {
     fn default() -> Self {
         let create_options =
             |name, help| HistogramOpts::new(name, help).buckets(BUCKET_BOUNDS.into());
-        let help = "Time from a request's arrival at the store to its reply.";
+        let help = "Time from a successful request's arrival at the store to its reply.";
         let options = create_options("torpor_request_duration_seconds", help);
         let request_family = HistogramVec::new(options, &["kind"]).expect("the names are valid");
         let requests = RequestKind::iter()
@@ -54,13 +56,38 @@ impl Default for Latencies {
         let help = "Time to write and sync one batch of the write-ahead log.";
         let options = create_options("torpor_log_sync_duration_seconds", help);
         let log_syncs = Histogram::with_opts(options).expect("the name is valid");
-        Self { request_family, requests, log_syncs }
+        let help = "Tries that were refused, failed, or committed nothing.";
+        let options = Opts::new("torpor_request_failures_total", help);
+        let failures = IntCounterVec::new(options, &["code"]).expect("the names are valid");
+        // A series that starts above zero would hide its first increase from `rate`.
+        for code in ["unavailable", "overloaded", "outcome_unknown", "disk_full", "conflict"] {
+            failures.with_label_values(&[code]);
+        }
+        Self { request_family, requests, failures, log_syncs }
     }
 }
 
 impl Latencies {
-    pub fn record_request(&self, kind: RequestKind, duration: Duration) {
-        self.requests[kind as usize].observe(duration.as_secs_f64());
+    /// Only a success enters the histogram: fast refusals would pass for throughput and low latency.
+    pub fn record_request(&self, kind: RequestKind, duration: Duration, reply: &Reply) {
+        match reply {
+            Err(error) => self.record_failure(&error.get_code().to_string()),
+            Ok(Response::Outcome(Outcome::Conflict)) => self.record_failure("conflict"),
+            Ok(Response::Outcome(Outcome::ConditionFailed { .. })) => {
+                self.record_failure("condition_failed")
+            }
+            Ok(_) => self.requests[kind as usize].observe(duration.as_secs_f64()),
+        }
+    }
+
+    pub fn record_failure(&self, code: &str) {
+        self.failures.with_label_values(&[code]).inc();
+    }
+
+    pub fn count_failures(&self) -> u64 {
+        let families = self.failures.collect();
+        let series = families.iter().flat_map(|family| family.get_metric());
+        series.map(|metric| metric.get_counter().get_value() as u64).sum()
     }
 
     pub fn record_log_sync(&self, duration: Duration) {
@@ -68,7 +95,7 @@ impl Latencies {
     }
 
     pub fn collect_families(&self) -> Vec<MetricFamily> {
-        [self.request_family.collect(), self.log_syncs.collect()].concat()
+        [self.request_family.collect(), self.failures.collect(), self.log_syncs.collect()].concat()
     }
 
     /// Returns for each [`RequestKind`] the cumulative count of each bucket, and then the total.
@@ -96,13 +123,37 @@ pub fn estimate_quantile(counts: &[u64], fraction: f64) -> Option<f64> {
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::{Error, RegionId, Timestamp};
+
     use super::*;
+
+    const COMMITTED: Reply = Ok(Response::Outcome(Outcome::Committed(Timestamp(1))));
+
+    #[test]
+    fn refusals_and_conflicts_are_not_throughput() {
+        let latencies = Latencies::default();
+        let replies = [
+            COMMITTED,
+            Err(Error::NotLeader { region: RegionId(1), leader: None }),
+            Ok(Response::Outcome(Outcome::Conflict)),
+            Ok(Response::Outcome(Outcome::ConditionFailed { condition_index: 0, actual: None })),
+        ];
+        for reply in &replies {
+            latencies.record_request(RequestKind::Commit, Duration::ZERO, reply);
+        }
+        assert_eq!(latencies.count_requests()[RequestKind::Commit as usize].last(), Some(&1));
+        assert_eq!(latencies.count_failures(), 3);
+    }
 
     #[test]
     fn quantiles_are_interpolated_and_capped() {
         let latencies = Latencies::default();
         for duration_ms in [7, 7, 7, 60_000] {
-            latencies.record_request(RequestKind::Commit, Duration::from_millis(duration_ms));
+            latencies.record_request(
+                RequestKind::Commit,
+                Duration::from_millis(duration_ms),
+                &COMMITTED,
+            );
         }
         let counts = latencies.count_requests();
         assert_eq!(estimate_quantile(&counts[RequestKind::Read as usize], 0.5), None);

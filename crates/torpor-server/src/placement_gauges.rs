@@ -1,20 +1,16 @@
 //! The gauges of a placement member. Each member has its own view of the whole cluster.
 
 use torpor_placement::Member;
-use torpor_proto::placement::NodeRole;
+use torpor_proto::placement::{FeedSummary, NodeRole};
 
-use crate::clock;
 use crate::metrics::Gauge;
 
 pub fn collect_gauges(member: &Member) -> Vec<Gauge> {
     let status = member.get_status();
     let stores = status.nodes.iter().filter(|node| node.info.role == NodeRole::Store);
     let (store_count, down_count) = (stores.clone().count(), stores.filter(|it| !it.is_up).count());
-    let shards = Vec::from_iter(member.list_feeds().flat_map(|feed| &feed.shards));
-    let failed_count = shards.iter().filter(|shard| shard.failed_ts.is_some()).count();
-    let holding_shards = shards.iter().filter(|shard| shard.failed_ts.is_none());
-    let oldest_ts = holding_shards.map(|shard| shard.acknowledged.timestamp).min();
-    let lag_ms = oldest_ts.map_or(0, |ts| clock::get_unix_ms().saturating_sub(ts.physical_ms()));
+    let FeedSummary { failed_shard_count: failed_count, lag_ms } = status.feeds;
+    let offsets_ms = status.clock_offsets_ms.iter().map(|(_, offset_ms)| offset_ms.unsigned_abs());
     let regions = status.regions;
     vec![
         Gauge("placement_leader", "1 if this member leads.", member.is_leader().into()),
@@ -27,6 +23,21 @@ pub fn collect_gauges(member: &Member) -> Vec<Gauge> {
             "regions_under_replicated",
             "Regions with a voter down.",
             regions.under_replicated as f64,
+        ),
+        Gauge(
+            "regions_without_majority",
+            "Regions with two voters down.",
+            regions.without_majority as f64,
+        ),
+        Gauge(
+            "regions_leaderless",
+            "Regions without a reported leader.",
+            regions.leaderless as f64,
+        ),
+        Gauge(
+            "clock_offset_seconds",
+            "Largest distance between a member's clock and the timestamps.",
+            offsets_ms.max().unwrap_or(0) as f64 / 1000.0,
         ),
         Gauge("feed_lag_seconds", "Age of the oldest acknowledgement.", lag_ms as f64 / 1000.0),
         Gauge(

@@ -7,7 +7,7 @@ use torpor_proto::placement::{
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
 use torpor_proto::request::Response;
-use torpor_proto::{Error, NodeId};
+use torpor_proto::{Error, NodeId, Timestamp};
 
 use super::Member;
 use crate::batcher::Requester;
@@ -15,7 +15,7 @@ use crate::counters::Counter;
 use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
-use crate::status::Liveness;
+use crate::status::{Liveness, summarize_feeds};
 
 impl Member {
     /// Returns the nodes that this member knows of, which can be stale.
@@ -155,11 +155,24 @@ impl Member {
             is_up: liveness.is_up(node.id),
             report: liveness.get_latest_report(node.id),
         });
+        let current_ts = self.estimate_current_ts();
+        let live_peers = self.peer_samples.voters.into_iter().filter(|peer| liveness.is_up(*peer));
+        let clocks = live_peers
+            .filter_map(|peer| {
+                Some((peer, self.peer_samples.get(peer)?.estimate_unix_ms(&self.clock)))
+            })
+            .chain([(self.config.id, self.clock.unix_ms)])
+            // Without a leader, timestamps do not advance.
+            .filter(|_| self.get_leader().is_some() && current_ts != Timestamp::ZERO);
+        let get_offset_ms =
+            |unix_ms: u64| unix_ms.wrapping_sub(current_ts.physical_ms()).cast_signed();
         ClusterStatus {
             cluster: self.config.cluster,
             placement_leader: self.get_leader(),
             nodes: nodes.collect(),
             regions: liveness.count_regions(directory),
+            feeds: summarize_feeds(self.list_feeds(), current_ts),
+            clock_offsets_ms: clocks.map(|(id, unix_ms)| (id, get_offset_ms(unix_ms))).collect(),
         }
     }
 }

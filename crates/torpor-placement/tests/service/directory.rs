@@ -229,7 +229,7 @@ fn status_shows_silent_nodes_as_down_also_without_a_leader() {
     assert!(status.placement_leader.is_some() && status.nodes.iter().all(|node| node.is_up));
     assert_eq!(
         status.regions,
-        RegionCounts { total: 600, active: 60, hibernated: 540, under_replicated: 0 }
+        RegionCounts { total: 600, active: 60, hibernated: 540, ..RegionCounts::default() }
     );
 
     cluster.isolate_member(MEMBER);
@@ -238,6 +238,13 @@ fn status_shows_silent_nodes_as_down_also_without_a_leader() {
     assert_eq!((status.placement_leader, down.collect()), (None, vec![1, 3, 4]));
     assert_eq!(
         status.regions,
-        RegionCounts { total: 600, active: 50, hibernated: 450, under_replicated: 300 }
+        RegionCounts {
+            total: 600,
+            active: 50,
+            hibernated: 450,
+            under_replicated: 300,
+            without_majority: 0,
+            leaderless: 100
+        }
     );
 }

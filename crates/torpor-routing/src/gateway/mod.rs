@@ -58,7 +58,7 @@ pub trait Host: Network {
     }
 
     /// Reports how long a transaction that this store coordinated took.
-    fn record_coordination(&self, _duration: Duration) {}
+    fn record_coordination(&self, _duration: Duration, _reply: &Reply) {}
 
     /// Runs `future` in the background, until it ends or the store stops.
     fn spawn(&self, future: BoxFuture<'static, ()>);
@@ -134,8 +134,9 @@ impl<H: Host> Gateway<H> {
             Request::Region(request) => router.get_network().call_worker(request).boxed(),
             Request::Coordinate(txn) => {
                 let (network, start) = (router.get_network(), router.get_network().now());
-                let record =
-                    move |_: &Reply| network.host.record_coordination(network.now() - start);
+                let record = move |reply: &Reply| {
+                    network.host.record_coordination(network.now() - start, reply)
+                };
                 self.coordinate_txn(*txn).inspect(record).boxed()
             }
             Request::Inspect(inspection) => self.get_host().inspect_store(inspection).boxed(),

@@ -46,7 +46,9 @@ impl ClusterOverview {
                 ResolvedBlocker::NoMajority | ResolvedBlocker::TimestampService
             )
         };
-        self.status.placement_leader.is_some() && !self.blocking_region.iter().any(is_stalled)
+        self.status.placement_leader.is_some()
+            && self.status.regions.without_majority == 0
+            && !self.blocking_region.iter().any(is_stalled)
     }
 }
 
@@ -114,16 +116,17 @@ impl<N: Network> Router<N> {
         });
         let nodes = join_all(calls).await;
         let reports = nodes.iter().filter_map(|node| node.report);
-        let active =
-            reports.clone().map(|report| report.awake_leader_count).reduce(|a, b| a + b)?;
-        let leader_count: u64 = reports.map(|report| report.leader_count).sum();
-        let regions = RegionCounts {
-            total: topology.region_count.max(leader_count),
-            active,
-            hibernated: leader_count.saturating_sub(active),
-            under_replicated: 0,
-        };
-        Some(ClusterStatus { cluster: topology.cluster, placement_leader: None, nodes, regions })
+        let leader_count =
+            reports.clone().map(|report| report.leader_count).reduce(|a, b| a + b)?;
+        let regions = RegionCounts::from_reports(topology.region_count.max(leader_count), reports);
+        Some(ClusterStatus {
+            cluster: topology.cluster,
+            placement_leader: None,
+            nodes,
+            regions,
+            feeds: Default::default(),
+            clock_offsets_ms: Vec::new(),
+        })
     }
 
     /// Returns `None` if another replica is current: a consumer follows the most advanced one.

@@ -18,8 +18,10 @@ const MAX_INTERVAL_MS: u64 = 10_000;
 pub struct Sample {
     time_ms: u64,
     lag_ms: Option<u64>,
-    reads_per_s: f64,
-    commits_per_s: f64,
+    /// The rates are `None` if no store has answered twice in a row.
+    reads_per_s: Option<f64>,
+    commits_per_s: Option<f64>,
+    failures_per_s: Option<f64>,
     read_p99_ms: Option<f64>,
     commit_p99_ms: Option<f64>,
 }
@@ -29,6 +31,7 @@ pub struct ActivityHistory {
     samples: VecDeque<Sample>,
     previous_time_ms: u64,
     previous_counts: FxHashMap<NodeId, Vec<Vec<u64>>>,
+    previous_failure_counts: FxHashMap<NodeId, u64>,
     previous_indexes: FxHashMap<RegionId, LogIndex>,
 }
 
@@ -48,7 +51,13 @@ impl ActivityHistory {
             time_ms.saturating_sub(std::mem::replace(&mut self.previous_time_ms, time_ms));
         let compute_rate = |count: u64| 1000.0 * count as f64 / interval_ms.max(1) as f64;
         let (mut counts, mut leaders) = (FxHashMap::default(), FxHashMap::default());
-        for (store, StoreActivity { latency_counts, awake_leaders }) in activities {
+        let previous_failure_counts = std::mem::take(&mut self.previous_failure_counts);
+        let mut failure_increase = None;
+        for (store, StoreActivity { latency_counts, failure_count, awake_leaders }) in activities {
+            self.previous_failure_counts.insert(store, failure_count);
+            if let Some(previous_count) = previous_failure_counts.get(&store) {
+                *failure_increase.get_or_insert(0) += failure_count.saturating_sub(*previous_count);
+            }
             counts.insert(store, latency_counts);
             leaders.extend(awake_leaders.into_iter().map(|leader| (leader.region, leader)));
         }
@@ -63,8 +72,9 @@ impl ActivityHistory {
             self.samples.push_back(Sample {
                 time_ms,
                 lag_ms: reports.map(|report| report.resolved_lag_ms).max(),
-                reads_per_s: compute_rate(reads[BUCKET_BOUNDS.len()]),
-                commits_per_s: compute_rate(commits[BUCKET_BOUNDS.len()]),
+                reads_per_s: failure_increase.and(reads.last().copied()).map(compute_rate),
+                commits_per_s: failure_increase.and(commits.last().copied()).map(compute_rate),
+                failures_per_s: failure_increase.map(compute_rate),
                 read_p99_ms: estimate_p99_ms(&reads),
                 commit_p99_ms: estimate_p99_ms(&commits),
             });

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use torpor_proto::KeyRange;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeStatus;
-use torpor_routing::ClusterOverview;
+use torpor_routing::{ClusterOverview, MAX_FEED_LAG_MS};
 
 const MAX_SHOWN_KEY_BYTES: usize = 96;
 
@@ -26,9 +26,13 @@ pub fn describe_cluster(overview: &ClusterOverview) -> Value {
             "blocker": region.blocker.to_string(),
         })
     });
+    let problems = (overview.list_problems().into_iter())
+        .map(|problem| json!({ "code": problem.code, "message": problem.message }));
     json!({
         "id": status.cluster.to_string(),
         "confirmed": overview.is_confirmed(),
+        "health": overview.get_health(),
+        "problems": Vec::from_iter(problems),
         "placement_leader": status.placement_leader.map(|leader| leader.0),
         "regions": status.regions,
         "blocking_region": blocking_region,
@@ -51,14 +55,16 @@ fn describe_node(node: &NodeStatus) -> Value {
     })
 }
 
-pub fn describe_feed(feed: &NamedFeed, unix_ms: u64) -> Value {
+pub fn describe_feed(feed: &NamedFeed, cluster_ms: u64) -> Value {
     let oldest_ts = feed.shards.iter().map(|shard| shard.acknowledged.timestamp).min();
+    let lag_ms = oldest_ts.map(|timestamp| cluster_ms.saturating_sub(timestamp.physical_ms()));
     json!({
         "name": feed.name,
         "ranges": Vec::from_iter(feed.definition.ranges.iter().take(1).map(describe_range)),
         "range_count": feed.definition.ranges.len(),
         "shards": feed.shards.len(),
         "failed_shards": feed.shards.iter().filter(|shard| shard.failed_ts.is_some()).count(),
-        "lag_ms": oldest_ts.map(|timestamp| unix_ms.saturating_sub(timestamp.physical_ms())),
+        "lag_ms": lag_ms,
+        "is_late": lag_ms > Some(MAX_FEED_LAG_MS),
     })
 }

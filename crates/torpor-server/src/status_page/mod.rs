@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::{join_all, join3};
 use tokio::sync::Mutex;
 use torpor_proto::inspection::{Inspection, RegionSpan, StoreActivity};
-use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
 use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, NodeId, request};
 use torpor_routing::Router;
@@ -45,9 +45,8 @@ struct PageState {
     router: Option<Router<PeerNetwork>>,
     cached_reply: Option<(Instant, Result<Bytes, Error>)>,
     history: ActivityHistory,
-    /// These two are kept while the placement service is down.
+    /// Kept while the placement service is down.
     spans: Vec<RegionSpan>,
-    feeds: Vec<NamedFeed>,
 }
 
 pub fn create_routes(process: Arc<Process>) -> axum::Router<Arc<Process>> {
@@ -111,18 +110,23 @@ impl PageState {
         if let Ok(PlacementResponse::RegionSpans(spans)) = spans {
             self.spans = spans;
         }
-        if let Ok(feeds) = feeds {
-            self.feeds = feeds;
-        }
-        let unix_ms = clock::get_unix_ms();
-        let leaders = self.history.add_sample(unix_ms, &overview.status, activities);
+        let live_stores = overview.status.nodes.iter().filter(|it| it.is_up && it.report.is_some());
+        let silent_store_count = live_stores.count() - activities.len();
+        let cluster_ms = clock::get_cluster_ms();
+        let feeds = feeds.ok().map(|feeds| {
+            Vec::from_iter(feeds.iter().map(|feed| document::describe_feed(feed, cluster_ms)))
+        });
+        let time_ms = clock::get_time().0 / 1000;
+        let leaders = self.history.add_sample(time_ms, &overview.status, activities);
         let document = serde_json::json!({
-            "time_ms": unix_ms,
+            "time_ms": time_ms,
+            "max_lag_ms": MAX_RESOLVED_LAG_MS,
+            "silent_stores": silent_store_count,
             "served_by": node.membership.node.0,
             "cluster": document::describe_cluster(&overview),
             "history": self.history.list_samples(),
             "key_map": key_map::describe_key_map(&self.spans, leaders),
-            "feeds": Vec::from_iter(self.feeds.iter().map(|it| document::describe_feed(it, unix_ms))),
+            "feeds": feeds,
         });
         Ok(document.to_string().into())
     }

@@ -99,6 +99,7 @@ impl Store {
     /// Counts a refusal, and returns its error.
     pub fn report_overload(&self) -> Error {
         self.node.metrics.add(Metric::QueueFullRefusals, 1);
+        self.node.metrics.latencies.record_failure("overloaded");
         Error::Overloaded(format!("the request queue of store {} is full", self.config.store))
     }
 }

@@ -118,8 +118,12 @@ impl Host for StoreHost {
         self.0.inspect(inspection).await
     }
 
-    fn record_coordination(&self, duration: Duration) {
-        self.0.node.metrics.latencies.record_request(RequestKind::CrossRegionCommit, duration);
+    fn record_coordination(&self, duration: Duration, reply: &Reply) {
+        self.0.node.metrics.latencies.record_request(
+            RequestKind::CrossRegionCommit,
+            duration,
+            reply,
+        );
     }
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {

@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 use torpor_proto::check::Health;
 use torpor_proto::inspection::{Inspection, StoreActivity};
 use torpor_proto::inventory::Inventory;
+use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::{Error, NodeId};
@@ -23,8 +24,6 @@ const MAX_AWAKE_LEADERS: usize = 8192;
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// Elections are summarized once they end, or after this many intervals.
 const MAX_ELECTION_INTERVALS: u32 = 10;
-/// The promised bound on the resolved lag.
-const LATE_LAG_MS: u64 = 3000;
 
 impl Store {
     pub fn collect_gauges(&self) -> Vec<Gauge> {
@@ -87,7 +86,10 @@ impl Store {
                 let awake_leaders =
                     self.query_workers(move |it| it.list_awake_leaders(limit)).await?;
                 let latency_counts = self.node.metrics.latencies.count_requests();
-                Response::Activity(StoreActivity { latency_counts, awake_leaders }.into())
+                let failure_count = self.node.metrics.latencies.count_failures();
+                Response::Activity(
+                    StoreActivity { latency_counts, failure_count, awake_leaders }.into(),
+                )
             }
             Inspection::LocateKey(key) => {
                 let descriptors = self.query_workers(move |worker| {
@@ -141,7 +143,7 @@ impl Store {
                 [Counter::Elections, Counter::StepDowns].map(|it| self.sum_counter(it));
             log.log_elections((won, lost), report.leader_count);
             let (lag_ms, replica) = (report.resolved_lag_ms, report.slowest_replica);
-            match (std::mem::replace(&mut log.is_late, lag_ms > LATE_LAG_MS), replica) {
+            match (std::mem::replace(&mut log.is_late, lag_ms > MAX_RESOLVED_LAG_MS), replica) {
                 (false, Some(replica)) if log.is_late => {
                     let blocker = replica.blocker.map(tracing::field::display);
                     let region = replica.region.0;

@@ -97,7 +97,7 @@ impl Store {
         for task in tasks {
             match task.run(&*self.engine) {
                 TaskOutput::Reply { token, reply } => {
-                    outbox.add_reply(self.finish_request(worker_index, token), reply);
+                    outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
                 }
                 TaskOutput::Send { to, message } => add_message(&mut outbox, to, message),
                 TaskOutput::ToWorker(result) => {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
-use torpor_proto::request::{RegionOperation, RegionRequest};
+use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
 use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
 use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
@@ -125,10 +125,14 @@ impl WorkerHandle {
 
 impl Store {
     /// Records the request's latency, and returns where its reply goes.
-    pub fn finish_request(&self, worker_index: usize, token: Token) -> ReplyTarget {
+    pub fn finish_request(&self, worker_index: usize, token: Token, reply: &Reply) -> ReplyTarget {
         let pending = self.workers[worker_index].targets.lock().remove_waiter(token.0);
         if let Some((kind, received_at)) = pending.arrival {
-            self.node.metrics.latencies.record_request(kind, clock::get_time() - received_at);
+            self.node.metrics.latencies.record_request(
+                kind,
+                clock::get_time() - received_at,
+                reply,
+            );
         }
         pending.target
     }
@@ -235,7 +239,7 @@ impl WorkerDriver {
             match action {
                 WorkerAction::Send { to, message } => add_message(&mut self.outbox, to, message),
                 WorkerAction::Reply { token, reply } => {
-                    self.outbox.add_reply(store.finish_request(self.index, token), reply);
+                    self.outbox.add_reply(store.finish_request(self.index, token, &reply), reply);
                 }
                 WorkerAction::ToControl(message) => {
                     self.control_inputs.push(ControlInput::FromWorker(message));
@@ -248,7 +252,8 @@ impl WorkerDriver {
                 WorkerAction::RunTask(task) => match task.refuse() {
                     Ok((token, reply)) => {
                         store.node.metrics.add(Metric::QueueFullRefusals, 1);
-                        self.outbox.add_reply(store.finish_request(self.index, token), reply);
+                        self.outbox
+                            .add_reply(store.finish_request(self.index, token, &reply), reply);
                     }
                     Err(task) => tasks.push(*task),
                 },

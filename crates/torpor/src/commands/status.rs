@@ -52,12 +52,19 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
         .add("total", counts.total)
         .add("hibernated", counts.hibernated)
         .add("active", counts.active)
-        .add("under_replicated", count_under_replicated(status));
+        .add("leaderless", counts.leaderless)
+        .add("under_replicated", find_directory_count(status, counts.under_replicated))
+        .add("without_majority", find_directory_count(status, counts.without_majority));
+    let problems = status.problems.iter().map(|problem| {
+        JsonObject::default().add("code", &*problem.code).add("message", &*problem.message)
+    });
     let object = JsonObject::default()
         .add("cluster_id", status.cluster_id.to_string())
         .add_list("stores", stores)
         .add_list("placement", members)
         .add_object("regions", regions)
+        .add("health", &*status.health)
+        .add_list("problems", problems)
         .add("confirmed", status.confirmed);
     let Some(region) = &status.blocking_region else {
         return object.add("blocking_region", None::<u64>);
@@ -71,10 +78,27 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
     object.add_object("blocking_region", region)
 }
 
-/// Only a placement member knows the count.
-fn count_under_replicated(status: &v1::GetStatusResponse) -> Option<u64> {
-    let has_member = status.placement_members.iter().any(|member| member.up);
-    status.regions.filter(|_| has_member).map(|counts| counts.under_replicated)
+/// Returns `count`, which only a placement member knows, if one has answered.
+fn find_directory_count(status: &v1::GetStatusResponse, count: u64) -> Option<u64> {
+    status.placement_members.iter().any(|member| member.up).then_some(count)
+}
+
+fn describe_regions(status: &v1::GetStatusResponse) -> String {
+    let counts @ v1::RegionCounts { total, hibernated, active, .. } =
+        status.regions.unwrap_or_default();
+    let under_replicated = find_directory_count(status, counts.under_replicated)
+        .map_or("unknown".into(), |count| count.to_string());
+    let mut text = format!(
+        "{total} total, {hibernated} hibernated, {active} active, {under_replicated} under-replicated"
+    );
+    for (count, label) in
+        [(counts.leaderless, "leaderless"), (counts.without_majority, "without a majority")]
+    {
+        if count > 0 {
+            text += &format!(", {count} {label}");
+        }
+    }
+    text
 }
 
 fn describe_blocking_region(region: &v1::BlockingRegion) -> String {
@@ -115,15 +139,14 @@ fn format_text(status: &v1::GetStatusResponse) -> String {
         )
     });
     let header = ["ID", "ROLE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LAG"];
-    let v1::RegionCounts { total, hibernated, active, .. } = status.regions.unwrap_or_default();
-    let under_replicated =
-        count_under_replicated(status).map_or("unknown".into(), |it| it.to_string());
+    let (regions, health) = (describe_regions(status), &status.health);
+    let problems = String::from_iter(status.problems.iter().flat_map(|it| ["\n  ", &it.message]));
     // Nobody reports on a region whose three stores are down.
     let down_count = status.stores.iter().filter(|store| !store.up).count();
     let no_region = if down_count < 3 { "nothing" } else { "no region on a live store" };
     format!(
-        "Cluster {}{}\nRegions: {total} total, {hibernated} hibernated, {active} active, \
-         {under_replicated} under-replicated\nResolved timestamp held back by: {}\n\n{}",
+        "Cluster {}{}\nHealth: {health}{problems}\nRegions: {regions}\n\
+         Resolved timestamp held back by: {}\n\n{}",
         status.cluster_id,
         if status.confirmed { "" } else { UNCONFIRMED_NOTE },
         status.blocking_region.as_ref().map_or(no_region.into(), describe_blocking_region),

@@ -116,10 +116,23 @@ async fn hibernated_region_without_a_majority_is_named_until_it_recovers() {
     })
     .await;
 
+    // No live store is left to report a late region.
+    cluster.local.kill_node("store-1").await.unwrap();
+    wait_until("a member shows the loss of every store", async || {
+        let status = &fetch_document(&cluster, "placement-1").await["cluster"];
+        status["regions"]["leaderless"] == 4
+            && status["problems"][0]["code"] == "no_majority"
+            && status["health"] == "unconfirmed"
+    })
+    .await;
+
+    cluster.local.start_node("store-1").unwrap();
     cluster.local.start_node("store-2").unwrap();
     wait_until("no region is late", async || {
         let status = cluster.run_json_object("status").await;
-        status["confirmed"] == true && status["blocking_region"].is_null()
+        status["confirmed"] == true
+            && status["health"] == "degraded"
+            && status["blocking_region"].is_null()
     })
     .await;
 }

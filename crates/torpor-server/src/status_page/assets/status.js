@@ -2,6 +2,9 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
+// A verdict other than "Unconfirmed" is withdrawn when it is this old. Without a majority, answers take longer.
+const VERDICT_LIFETIME_MS = 2500;
+const VERDICTS = { healthy: ["Healthy", "green"], degraded: ["Degraded", "orange"], unconfirmed: ["Unconfirmed", "red"] };
 const MIN_PLOT_SECONDS = 30;
 const MAX_SAMPLE_GAP_MS = 10000;
 const BLOCKERS = {
@@ -91,13 +94,18 @@ function drawPlot(name, { history, time_ms: nowMs }, formatValue, seriesList) {
   }
   plot.replaceChildren(...shapes);
   const figures = seriesList.map(([field, label, color]) => {
-    const value = history.at(-1)?.[field];
+    // The first answer after a pause adds no sample.
+    const value = history.find((sample) => sample.time_ms === nowMs)?.[field];
     return createFigure(value == null ? "–" : formatValue(value), label, color);
   });
   getElement(`${name}-figures`).replaceChildren(...figures);
 }
 
-function drawKeyMap({ regions }, { cells, busiest, hot_entries_per_s: hotRate }) {
+function drawKeyMap({ cluster, key_map: { cells, busiest, hot_entries_per_s: hotRate }, silent_stores: silentCount }) {
+  const { regions, health } = cluster;
+  // Stores locate only their awake leaders. The other regions are hibernated only if every region has a leader.
+  const isComplete = !silentCount && (health === "healthy" || (health === "degraded" && !regions.leaderless));
+  const createFault = (count, label) => (count ? createFigure(formatCount(count), label, "red") : "");
   const hotCount = cells.reduce((sum, cell) => sum + cell.hot, 0);
   getElement("map-scale").textContent =
     `${formatCount(regions.total)} regions in key order, up to ${formatCount(cells[0]?.regions ?? 1)} per cell`;
@@ -105,38 +113,42 @@ function drawKeyMap({ regions }, { cells, busiest, hot_entries_per_s: hotRate })
     createFigure(formatCount(hotCount), `hot (${hotRate}+ entries/s)`, "orange"),
     createFigure(formatCount(Math.max(0, regions.active - hotCount)), "awake", "blue"),
     createFigure(formatCount(regions.hibernated), "hibernated", ""),
-    regions.under_replicated ? createFigure(formatCount(regions.under_replicated), "under-replicated", "red") : "",
+    createFault(regions.leaderless, "leaderless"),
+    createFault(regions.without_majority, "without a majority"),
+    createFault(regions.under_replicated, "under-replicated"),
   );
   const keyMap = getElement("key-map");
   while (keyMap.children.length > cells.length) keyMap.lastChild.remove();
   cells.forEach((cell, index) => {
     const element = keyMap.children[index] ?? keyMap.appendChild(createElement("div", ""));
-    element.className = cell.hot ? "hot" : cell.awake ? "awake" : "";
+    element.className = cell.hot ? "hot" : cell.awake ? "awake" : isComplete ? "" : "unknown";
     // A cell is brighter the more of its regions are awake.
     element.style.opacity = cell.awake && !cell.hot ? 0.45 + (0.55 * cell.awake) / cell.regions : 1;
     element.onpointerenter = () =>
       getElement("cell-details").replaceChildren(
         createElement("code", "", formatRange({ start: cell.start, end: cells[index + 1]?.start })),
         ` regions: ${formatCount(cell.regions)}, hot: ${cell.hot}, awake: ${cell.awake - cell.hot}`,
+        isComplete ? "" : ", state of the others unknown",
       );
   });
   const rows = busiest.map(({ start, region, entries_per_s: rate }) =>
     [createElement("code", "", start || "first key"), region, formatCount(rate)]);
-  fillTable(getElement("busiest"), ["Start key", "Region", "Rate"], rows, "No region is awake.");
+  fillTable(getElement("busiest"), ["Start key", "Region", "Rate"], rows, silentCount ? "Unknown." : "No region is awake.");
 }
 
-function describeNode(node, placementLeader) {
+function describeNode(node, placementLeader, maxLagMs) {
   const color = { up: "green", down: "red" }[node.state] ?? "orange";
   const name = createElement("span", "", `${node.role} ${node.id}`);
   name.title = node.address;
   const state = node.id === placementLeader && node.state === "up" ? "leader" : node.state;
+  const lag = createElement("span", node.lag_ms > maxLagMs ? "red" : "", formatDuration(node.lag_ms));
   const figures = node.role === "store" && node.state !== "down"
-    ? [...[node.replicas, node.leaders].map(formatCount), formatDuration(node.lag_ms)]
+    ? [...[node.replicas, node.leaders].map(formatCount), lag]
     : ["", "", ""];
   return [name, createBadge(state.replaceAll("_", " "), color), ...figures];
 }
 
-function drawZones({ nodes, placement_leader: placementLeader }) {
+function drawZones({ nodes, placement_leader: placementLeader }, maxLagMs) {
   const container = getElement("zones");
   const zones = [...new Set(nodes.map((node) => node.zone))].sort();
   while (container.children.length > zones.length) container.lastChild.remove();
@@ -145,7 +157,7 @@ function drawZones({ nodes, placement_leader: placementLeader }) {
     const section = container.children[index] ?? container.appendChild(createElement("section", ""));
     const zoneNodes = nodes.filter((node) => node.zone === zone);
     zoneNodes.sort((left, right) => (left.state === "up") - (right.state === "up") || left.id - right.id);
-    const rows = zoneNodes.map((node) => describeNode(node, placementLeader));
+    const rows = zoneNodes.map((node) => describeNode(node, placementLeader, maxLagMs));
     const upCount = zoneNodes.filter((node) => node.state !== "down").length;
     section.replaceChildren(
       createElement("h2", "", zone, createElement("span", "muted", `${upCount} of ${zoneNodes.length} nodes up`)),
@@ -155,18 +167,20 @@ function drawZones({ nodes, placement_leader: placementLeader }) {
 }
 
 function drawFeeds(feeds) {
-  const rows = feeds.map((feed) => {
+  const rows = (feeds ?? []).map((feed) => {
+    const state = feed.is_late ? ["late", "orange"] : ["active", "green"];
     const keys = feed.range_count ? formatRange(feed.ranges[0]) : "all keys";
     return [
       feed.name,
       createElement("code", "", feed.range_count > 1 ? `${keys} and ${feed.range_count - 1} more` : keys),
       feed.shards,
       formatDuration(feed.lag_ms),
-      feed.failed_shards ? createBadge(`${feed.failed_shards} failed`, "red") : createBadge("active", "green"),
+      feed.failed_shards ? createBadge(`${feed.failed_shards} failed`, "red") : createBadge(...state),
     ];
   });
   const header = ["Name", "Keys", "Shards", "Age of the oldest acknowledgement", "State"];
-  fillTable(getElement("feeds"), header, rows, "None. Create one with torpor feed create NAME.");
+  const emptyText = feeds ? "None. Create one with torpor feed create NAME." : "Unknown: the placement service did not answer.";
+  fillTable(getElement("feeds"), header, rows, emptyText);
 }
 
 function showVerdict(text, color, notice) {
@@ -174,36 +188,54 @@ function showVerdict(text, color, notice) {
   Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
 }
 
-function drawVerdict({ confirmed, blocking_region: blocking, nodes }) {
+function drawVerdict({ cluster: { health, problems, blocking_region: blocking }, silent_stores: silentCount }) {
+  const describeProblem = ({ code, message }) => code === "region_blocked"
+    ? `region ${blocking.region} ${formatRange(blocking.range)} holds the resolved timestamp back: ${BLOCKERS[blocking.blocker]}`
+    : message;
   const notice = [
-    blocking && `Region ${blocking.region} ${formatRange(blocking.range)} holds the resolved timestamp back: ${BLOCKERS[blocking.blocker]}.`,
-    !confirmed && "This is the nodes' last known state. No majority has confirmed it.",
-  ].filter(Boolean).join(" ");
-  if (!confirmed) showVerdict("Unconfirmed", "red", notice);
-  else if (blocking || nodes.some((node) => node.state !== "up")) showVerdict("Degraded", "orange", notice);
-  else showVerdict("Healthy", "green", notice);
+    ...problems.map(describeProblem),
+    silentCount && `stores that did not answer, and are missing from the rates: ${silentCount}`,
+    health === "unconfirmed" && "This is the nodes' last known state. No majority has confirmed it.",
+  ].filter(Boolean).join("\n");
+  showVerdict(...VERDICTS[health], notice);
+}
+
+function showMissingData(reason) {
+  showVerdict("No data", "red", `This node gives no status: ${reason}`);
+  document.body.classList.add("stale");
 }
 
 function drawPage(status) {
   getElement("identity").textContent = `Cluster ${status.cluster.id} · served by node ${status.served_by}`;
-  drawVerdict(status.cluster);
-  drawPlot("lag", status, formatDuration, [["lag_ms", "", "green"]]);
-  drawPlot("throughput", status, compactFormat.format, [["reads_per_s", "reads", "blue"], ["commits_per_s", "commits", "orange"]]);
+  drawVerdict(status);
+  // A region without a live replica is late too, although no store reports it.
+  const isLate = status.history.at(-1)?.lag_ms > status.max_lag_ms || status.cluster.health === "unconfirmed";
+  drawPlot("lag", status, formatDuration, [["lag_ms", "", isLate ? "red" : "green"]]);
+  drawPlot("throughput", status, compactFormat.format, [
+    ["reads_per_s", "reads", "blue"],
+    ["commits_per_s", "commits", "orange"],
+    ["failures_per_s", "failed", status.history.some((sample) => sample.failures_per_s) ? "red" : "muted"],
+  ]);
   drawPlot("latency", status, formatDuration, [["read_p99_ms", "reads", "blue"], ["commit_p99_ms", "commits", "orange"]]);
-  drawKeyMap(status.cluster, status.key_map);
-  drawZones(status.cluster);
+  drawKeyMap(status);
+  drawZones(status.cluster, status.max_lag_ms);
   drawFeeds(status.feeds);
 }
+
+let expiryTimer;
 
 async function refreshPage() {
   try {
     const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(await response.text());
-    drawPage(await response.json());
+    const status = await response.json();
+    drawPage(status);
     document.body.classList.remove("stale");
+    clearTimeout(expiryTimer);
+    if (status.cluster.confirmed) expiryTimer = setTimeout(showMissingData, VERDICT_LIFETIME_MS, "its answer is overdue");
   } catch (error) {
-    showVerdict("No data", "red", `This node gives no status: ${error.message}`);
-    document.body.classList.add("stale");
+    clearTimeout(expiryTimer);
+    showMissingData(error.message);
   }
 }
 
