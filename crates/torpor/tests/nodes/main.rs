@@ -1,7 +1,7 @@
 //! Tests of `torpor placement`, `torpor store` and `torpor init` as real processes on loopback.
 
-mod copies;
 mod connection_limits;
+mod copies;
 mod direct_stream;
 mod disk_full;
 mod faults;
