@@ -38,7 +38,7 @@ impl Replica {
         }
         if awake.pipeline.is_none() {
             awake.pipeline = Some(Box::new(Pipeline::new(&self.state, applied.index, context.now)));
-            context.campaigns.finish_campaign(region, context.now);
+
             context.needs_extra_round = true;
             self.query_inherited_locks(context);
         }

@@ -108,6 +108,8 @@ impl Replica {
     fn win_election(&mut self, context: &mut Context) {
         context.counters.increment(Counter::Elections);
         context.campaigns.cancel(self.get_region_id());
+        // The first commit can wait for a follower's snapshot, which must not delay other campaigns.
+        context.campaigns.finish_campaign(self.get_region_id(), context.now);
         context.needs_extra_round = true;
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
         // The preferred leader may have lost the region to a fault that the checks do not show.
