@@ -1,7 +1,7 @@
 //! Conversions of writes and their outcomes.
 
 use torpor_proto::limits::check_key;
-use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet, TxnIdentity};
 use torpor_proto::{Error, KeyRange, Timestamp, TxnId};
 use torpor_routing::CommitRequest;
 
@@ -47,22 +47,22 @@ impl TryFrom<v1::CommitRequest> for CommitRequest {
             mutations: mutations.collect::<Result<_, _>>()?,
             conditions: conditions.collect::<Result<_, _>>()?,
             read_set: parse_read_set(request.read_set.unwrap_or_default())?,
-            id: identity.map(|(id, _)| id),
-            first_try_ms: identity.map(|(_, first_try_ms)| first_try_ms),
+            id: identity.map(|it| it.id),
+            first_try_ms: identity.map(|it| it.first_try_ms),
             origin: request.origin,
             partition_key: Some(request.partition_key).filter(|key| !key.is_empty()),
         })
     }
 }
 
-fn parse_identity(identity: v1::TxnIdentity) -> Result<(TxnId, u64), Error> {
+pub fn parse_identity(identity: v1::TxnIdentity) -> Result<TxnIdentity, Error> {
     let id = identity.id[..].try_into().map_err(|_| {
         invalid_argument(format!("identity.id has {} bytes; it must have 16", identity.id.len()))
     })?;
     if identity.first_try_ms == 0 {
         return Err(invalid_argument("identity.first_try_ms is 0; it must be the Unix time in ms"));
     }
-    Ok((TxnId(id), identity.first_try_ms))
+    Ok(TxnIdentity { first_try_ms: identity.first_try_ms, id: TxnId(id) })
 }
 
 /// Protobuf decodes a kind from a later release as no kind. Skipping it would commit only a part of

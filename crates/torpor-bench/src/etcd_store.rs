@@ -9,10 +9,10 @@ use tonic::transport::Channel;
 use tonic_prost::ProstCodec;
 use torpor_client::ClientConfig;
 use torpor_proto::read::Row;
-use torpor_proto::txn::{CommittedWrite, Mutation, ReadSet};
+use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
-use crate::store::{Cluster, FeedItem, Locality, ReadResult, Scan, Store};
+use crate::store::{Cluster, FeedItem, Locality, Modify, ReadResult, Scan, Store};
 use crate::unary_store::{connect_channel, convert_status};
 
 /// The fields of etcd's v3 API that this driver uses.
@@ -197,7 +197,7 @@ impl Store for EtcdStore {
         Ok(ReadResult { data, locality: Locality::Unknown })
     }
 
-    async fn get_snapshot(&self, _keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error> {
+    async fn update(&self, _keys: &[Key], _modify: impl Modify) -> Result<Timestamp, Error> {
         refuse_operation()
     }
 
@@ -205,7 +205,7 @@ impl Store for EtcdStore {
         refuse_operation()
     }
 
-    async fn commit(&self, mutations: Vec<Mutation>, _: ReadSet) -> Result<Timestamp, Error> {
+    async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
         let convert_mutation = |mutation| match mutation {
             Mutation::Put { key, value } => Ok(messages::PutRequest { key, value }),
             Mutation::Delete { .. } => refuse_operation(),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use torpor_proto::txn::{Mutation, ReadSet};
+use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, Timestamp};
 
 use crate::check::INITIAL_BALANCE;
@@ -121,7 +121,7 @@ impl<S: Store> Shard<S> {
             Error::OutcomeUnknown(_) | Error::Unavailable(_) => kind == PreloadKind::ColdRows,
             error => is_overload(error),
         };
-        let commit = async || self.clients[0].commit(mutations.clone(), ReadSet::default()).await;
+        let commit = async || self.clients[0].commit(mutations.clone()).await;
         let commit_ts = self.retry_call(is_repeatable, commit).await?;
         for (target, checksum) in hot_rows {
             checker.record_committed(target, commit_ts, checksum);

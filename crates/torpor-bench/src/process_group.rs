@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use torpor_proto::limits::MAX_VALUE_BYTES;
-use torpor_proto::txn::{Mutation, ReadSet};
+use torpor_proto::txn::Mutation;
 
 use crate::key_space::KeySpace;
 use crate::store::Store;
@@ -59,7 +59,7 @@ impl ProcessGroup {
                 key: self.key_space.build_coordination_key(&name),
                 value: Bytes::copy_from_slice(chunk),
             };
-            let result = client.commit(vec![mutation], ReadSet::default()).await;
+            let result = client.commit(vec![mutation]).await;
             result.with_context(|| format!("cannot record stage \"{stage}\" of the run"))?;
         }
         Ok(())

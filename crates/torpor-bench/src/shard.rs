@@ -6,23 +6,19 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::Rng;
+
 use rand::rngs::SmallRng;
 use smallvec::SmallVec;
-use torpor_proto::txn::{Mutation, ReadSet};
-use torpor_proto::{Error, ErrorCode, Key, KeyRange};
+use torpor_proto::read::Row;
+use torpor_proto::txn::Mutation;
+use torpor_proto::{Error, ErrorCode, Key};
 
-use crate::check::{Checker, WriteOutcome, WriteSet};
+use crate::check::{Checker, PendingWrite, WriteOutcome, WriteSet};
 use crate::generator::{Generator, Operation};
 use crate::key_space::{KeySpace, RowIndex, Target};
 use crate::measurements::Recorder;
 use crate::store::{Locality, Scan, Store};
 use crate::value::{Header, ValueEncoder, WriteId};
-
-/// A conflict is retried as the client library's transactions do it. Without a backoff, the retries
-/// of one contended row would load its store more than the whole workload does.
-const MIN_CONFLICT_BACKOFF: Duration = Duration::from_millis(2);
-const MAX_CONFLICT_BACKOFF: Duration = Duration::from_millis(128);
 
 /// What the threads of one process share.
 pub struct RunContext {
@@ -31,7 +27,7 @@ pub struct RunContext {
     pub generator: Generator,
     pub encoder: ValueEncoder,
     pub scan_limit: u32,
-    /// A transaction is not repeated after this time, from its scheduled time.
+    /// The timeout of one call.
     pub timeout: Duration,
     /// Ends an open-loop load before its duration.
     pub is_load_stopped: AtomicBool,
@@ -46,13 +42,6 @@ pub struct Shard<S> {
     pub operation_rng: RefCell<SmallRng>,
     pub value_rng: RefCell<SmallRng>,
     pub last_write: Cell<WriteId>,
-}
-
-/// A key that a transaction writes. `header.write` is set at the commit.
-struct Write {
-    target: Target,
-    key: Key,
-    header: Header,
 }
 
 impl<S: Store> Shard<S> {
@@ -71,9 +60,7 @@ impl<S: Store> Shard<S> {
                 self.get_cold_row(client, rank, index).await.map(Some)
             }
             Operation::ScanEvents(row) => Box::pin(self.scan_events(client, row)).await.map(Some),
-            _ => Box::pin(self.run_transaction(client, operation, scheduled_time))
-                .await
-                .map(|()| None),
+            _ => Box::pin(self.run_transaction(client, operation)).await.map(|()| None),
         };
         let latency = scheduled_time.elapsed();
         let mut recorder = self.recorder.lock();
@@ -114,102 +101,85 @@ impl<S: Store> Shard<S> {
         Ok(result.locality)
     }
 
-    async fn run_transaction(
-        &self,
-        client: &S,
-        operation: Operation,
-        scheduled_time: Instant,
-    ) -> Result<(), Error> {
-        let mut backoff_limit = MIN_CONFLICT_BACKOFF;
-        loop {
-            match self.try_transaction(client, operation).await {
-                Err(Error::Conflict) if scheduled_time.elapsed() < self.context.timeout => {
-                    self.recorder.lock().counts.conflicts += 1;
-                    let factor = self.value_rng.borrow_mut().random_range(0.5..1.0);
-                    tokio::time::sleep(backoff_limit.mul_f64(factor)).await;
-                    backoff_limit = (2 * backoff_limit).min(MAX_CONFLICT_BACKOFF);
-                }
-                result => return result,
-            }
-        }
-    }
-
-    async fn try_transaction(&self, client: &S, operation: Operation) -> Result<(), Error> {
-        let mut writes = SmallVec::<[Write; 3]>::new();
-        let mut add_write = |target| {
-            let key = self.context.key_space.build_key(target);
-            writes.push(Write { target, key, header: Header::default() });
-        };
-        let mut read_set = ReadSet::default();
-        match operation {
-            Operation::Put(row) => add_write(Target::Row(row)),
+    async fn run_transaction(&self, client: &S, operation: Operation) -> Result<(), Error> {
+        let RunContext { key_space, checker, .. } = &*self.context;
+        // The transaction reads its first rows, and adds one of `amounts` to the balance of each.
+        let (targets, amounts): (&[_], &[_]) = match operation {
+            Operation::Put(row) => (&[Target::Row(row)], &[]),
             Operation::AppendEvent(row) => {
-                add_write(Target::Row(row));
-                add_write(Target::Event(row, self.context.checker.allocate_event(row)));
+                (&[Target::Row(row), Target::Event(row, checker.allocate_event(row))], &[])
             }
-            Operation::ReadModifyWrite(row) => {
-                add_write(Target::Row(row));
-                read_set = self.read_predecessors(client, &mut writes).await?;
-            }
+            Operation::ReadModifyWrite(row) => (&[Target::Row(row)], &[0]),
             Operation::Transfer { shipment, source, destination, amount } => {
-                [source, destination, shipment].map(Target::Row).into_iter().for_each(add_write);
-                read_set = self.read_predecessors(client, &mut writes[..2]).await?;
-                writes[0].header.balance -= amount;
-                writes[1].header.balance += amount;
+                (&[source, destination, shipment].map(Target::Row), &[-amount, amount])
             }
             Operation::Get(_) | Operation::GetCold { .. } | Operation::ScanEvents(_) => {
                 unreachable!("{operation:?} is not a transaction")
             }
-        }
-        self.commit(client, writes, read_set).await
-    }
-
-    /// Reads the rows of `writes` in one snapshot, and copies their checksums and balances.
-    async fn read_predecessors(&self, client: &S, writes: &mut [Write]) -> Result<ReadSet, Error> {
-        let checker = &self.context.checker;
-        let (keys, floors): (SmallVec<[_; 2]>, SmallVec<[_; 2]>) = writes
-            .iter()
-            .map(|write| (write.key.clone(), checker.begin_read(write.target.get_row())))
-            .unzip();
-        let (rows, read_ts) = client.get_snapshot(&keys).await?;
-        for ((write, floor), row) in writes.iter_mut().zip(&floors).zip(&rows) {
-            if let Some((header, checksum)) = checker.check_get(floor, &write.key, row.as_ref()) {
-                write.header = Header { predecessor: checksum, ..header };
-            }
-        }
-        Ok(ReadSet { read_ts, spans: keys.iter().map(|key| KeyRange::from_key(key)).collect() })
-    }
-
-    async fn commit(
-        &self,
-        client: &S,
-        writes: SmallVec<[Write; 3]>,
-        read_set: ReadSet,
-    ) -> Result<(), Error> {
-        let RunContext { checker, encoder, .. } = &*self.context;
-        self.last_write.update(|id| WriteId { sequence: id.sequence + 1, ..id });
-        let id = self.last_write.get();
-        let (mutations, write_set): (Vec<Mutation>, WriteSet) = writes
-            .into_iter()
-            .map(|Write { target, key, header }| {
-                let header = Header { write: id, ..header };
-                let (value, checksum) =
-                    encoder.encode(&key, &header, &mut self.value_rng.borrow_mut());
-                (Mutation::Put { key, value }, (target, checksum))
-            })
-            .unzip();
-        let pending_write = checker.begin_write(id, write_set).ok_or_else(|| {
-            Error::Overloaded(
-                "the load generator has too many writes that the feed has not delivered".into(),
+        };
+        let keys = SmallVec::<[_; 3]>::from_iter(targets.iter().map(|it| key_space.build_key(*it)));
+        let begin_reads = || {
+            SmallVec::<[_; 2]>::from_iter(
+                targets[..amounts.len()].iter().map(|it| checker.begin_read(it.get_row())),
             )
-        })?;
-        let result = client.commit(mutations, read_set).await;
+        };
+        let (mut floors, mut pending_write) = (begin_reads(), None);
+        let mut modify = |rows: Vec<Option<Row>>| {
+            if let Some(conflicted_write) = pending_write.take() {
+                checker.finish_write(conflicted_write, WriteOutcome::Failed);
+                self.recorder.lock().counts.conflicts += 1;
+            }
+            let mut headers = [Header::default(); 3];
+            for (index, row) in rows.iter().enumerate() {
+                if let Some((header, checksum)) =
+                    checker.check_get(&floors[index], &keys[index], row.as_ref())
+                {
+                    headers[index] = Header { predecessor: checksum, ..header };
+                }
+                headers[index].balance += amounts[index];
+            }
+            floors = begin_reads();
+            let (mutations, write) = self.begin_write(targets, &keys, headers)?;
+            pending_write = Some(write);
+            Ok(mutations)
+        };
+        let result = match amounts.len() {
+            0 => client.commit(modify(Vec::new())?).await,
+            read_count => Box::pin(client.update(&keys[..read_count], modify)).await,
+        };
         let outcome = match result.as_ref().map_err(Error::get_code) {
             Ok(commit_ts) => WriteOutcome::Committed(*commit_ts),
             Err(ErrorCode::OutcomeUnknown | ErrorCode::Unavailable) => WriteOutcome::Unknown,
             Err(_) => WriteOutcome::Failed,
         };
-        checker.finish_write(pending_write, outcome);
+        pending_write.into_iter().for_each(|write| checker.finish_write(write, outcome));
         result.map(drop)
+    }
+
+    /// Encodes the values of one commit, and tells the checker about it.
+    fn begin_write(
+        &self,
+        targets: &[Target],
+        keys: &[Key],
+        headers: [Header; 3],
+    ) -> Result<(Vec<Mutation>, PendingWrite), Error> {
+        let RunContext { checker, encoder, .. } = &*self.context;
+        self.last_write.update(|id| WriteId { sequence: id.sequence + 1, ..id });
+        let id = self.last_write.get();
+        let (mutations, write_set): (Vec<Mutation>, WriteSet) =
+            (targets.iter().zip(keys).zip(headers))
+                .map(|((&target, key), header)| {
+                    let header = Header { write: id, ..header };
+                    let (value, checksum) =
+                        encoder.encode(key, &header, &mut self.value_rng.borrow_mut());
+                    (Mutation::Put { key: key.clone(), value }, (target, checksum))
+                })
+                .unzip();
+        let pending_write = checker.begin_write(id, write_set).ok_or_else(|| {
+            Error::Overloaded(
+                "the load generator has too many writes that the feed has not delivered".into(),
+            )
+        })?;
+        Ok((mutations, pending_write))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::Stream;
 use torpor_proto::read::Row;
-use torpor_proto::txn::{CommittedWrite, Mutation, ReadSet};
+use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
 /// A cluster, and how to reach it.
@@ -47,9 +47,13 @@ pub enum FeedItem {
     Resolved(Timestamp),
 }
 
+pub trait Modify: FnMut(Vec<Option<Row>>) -> Result<Vec<Mutation>, Error> {}
+
+impl<F: FnMut(Vec<Option<Row>>) -> Result<Vec<Mutation>, Error>> Modify for F {}
+
 /// One client. It stays on the thread that connected it, and each call includes its own retries.
 ///
-/// A workload of plain puts and gets never calls `get_snapshot` or `scan`.
+/// A workload of plain puts and gets never calls `update` or `scan`.
 #[expect(async_fn_in_trait, reason = "the futures stay on one thread, so they need not be Send")]
 pub trait Store: Sized + 'static {
     type Config: Clone + Send + 'static;
@@ -64,16 +68,16 @@ pub trait Store: Sized + 'static {
     /// A fresh read at the nearest replica.
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error>;
 
-    /// Reads `keys` in one fresh snapshot, and returns the rows in that order and its timestamp.
-    async fn get_snapshot(&self, keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error>;
+    /// Reads `keys` in one fresh snapshot, and commits what `modify` makes of their rows. It calls
+    /// `modify` again only after a conflict. The errors are those of `commit`.
+    async fn update(&self, keys: &[Key], modify: impl Modify) -> Result<Timestamp, Error>;
 
     /// Returns fewer rows than the limit only if the range has no more.
     async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error>;
 
     /// After `OutcomeUnknown` or `Unavailable` the transaction can still take effect. After any
     /// other error it never does.
-    async fn commit(&self, mutations: Vec<Mutation>, read_set: ReadSet)
-    -> Result<Timestamp, Error>;
+    async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error>;
 
     /// Returns a timestamp at or above every commit so far, and below every later one.
     async fn get_timestamp(&self) -> Result<Timestamp, Error>;

@@ -9,11 +9,11 @@ use futures::{Stream, TryStreamExt};
 use torpor_client::{Client, ClientConfig};
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::read::Row;
-use torpor_proto::txn::{Mutation, Outcome, ReadSet};
+use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
-use torpor_routing::{CommitRequest, FeedEvent, FeedOptions, FeedStart, Freshness, ReadOptions};
+use torpor_routing::{FeedEvent, FeedOptions, FeedStart, Freshness, ReadOptions};
 
-use crate::store::{Cluster, FeedItem, Locality, ReadResult, Scan, Store};
+use crate::store::{Cluster, FeedItem, Locality, Modify, ReadResult, Scan, Store};
 
 pub struct TorporStore {
     client: Client,
@@ -94,10 +94,17 @@ impl Store for TorporStore {
         Ok(ReadResult { data: result.row, locality: self.get_locality(result.store) })
     }
 
-    async fn get_snapshot(&self, keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error> {
-        let options = ReadOptions { freshness: Freshness::FreshSnapshot, store: None };
-        let snapshot = self.client.get_router().get_many(keys, options, self.timeout).await?;
-        Ok((snapshot.results.into_iter().map(|result| result.row).collect(), snapshot.read_ts))
+    async fn update(&self, keys: &[Key], mut modify: impl Modify) -> Result<Timestamp, Error> {
+        let run = self.client.transact(async |txn| {
+            for mutation in modify(txn.get_stored_rows(keys).await?)? {
+                match mutation {
+                    Mutation::Put { key, value } => txn.put(key, value),
+                    Mutation::Delete { key } => txn.delete(key),
+                }
+            }
+            Ok::<_, Error>(())
+        });
+        Ok(run.await?.1)
     }
 
     async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error> {
@@ -121,16 +128,8 @@ impl Store for TorporStore {
         Ok(result)
     }
 
-    async fn commit(
-        &self,
-        mutations: Vec<Mutation>,
-        read_set: ReadSet,
-    ) -> Result<Timestamp, Error> {
-        let request = CommitRequest { mutations, read_set, ..CommitRequest::default() };
-        match self.client.get_router().commit(request, self.timeout).await? {
-            Outcome::Committed(commit_ts) => Ok(commit_ts),
-            Outcome::Conflict | Outcome::ConditionFailed { .. } => Err(Error::Conflict),
-        }
+    async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
+        self.client.write(mutations).await
     }
 
     async fn get_timestamp(&self) -> Result<Timestamp, Error> {

@@ -13,12 +13,12 @@ use torpor_client::ClientConfig;
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::placement::NodeRole;
 use torpor_proto::read::Row;
-use torpor_proto::txn::{Mutation, ReadSet};
+use torpor_proto::txn::Mutation;
 use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp};
 use torpor_tls::{Credentials, create_grpc_connector};
 
 use crate::TorporStore;
-use crate::store::{FeedItem, Locality, ReadResult, Scan, Store};
+use crate::store::{FeedItem, Locality, Modify, ReadResult, Scan, Store};
 
 pub struct UnaryStore {
     stub: TorporClient<Channel>,
@@ -45,6 +45,7 @@ pub(crate) async fn connect_channel(
 pub(crate) fn convert_status(status: Status) -> Error {
     match status.code() {
         Code::Aborted => Error::Conflict,
+        Code::ResourceExhausted => Error::Overloaded(status.message().into()),
         _ => Error::Unavailable(status.to_string()),
     }
 }
@@ -59,6 +60,18 @@ fn convert_mutation(mutation: Mutation) -> v1::Mutation {
         Mutation::Delete { key } => mutation::Kind::Delete(mutation::Delete { key }),
     };
     v1::Mutation { kind: Some(kind) }
+}
+
+impl UnaryStore {
+    async fn send_commit(
+        &self,
+        mutations: Vec<Mutation>,
+        mut request: v1::CommitRequest,
+    ) -> Result<Timestamp, Error> {
+        request.mutations = mutations.into_iter().map(convert_mutation).collect();
+        let response = self.stub.clone().commit(request).await.map_err(convert_status)?;
+        Ok(Timestamp(response.into_inner().commit_ts))
+    }
 }
 
 impl Store for UnaryStore {
@@ -84,31 +97,36 @@ impl Store for UnaryStore {
         Ok(ReadResult { data: convert_row(row), locality })
     }
 
-    async fn commit(
-        &self,
-        mutations: Vec<Mutation>,
-        read_set: ReadSet,
-    ) -> Result<Timestamp, Error> {
-        let (read_ts, ranges) =
-            (read_set.read_ts.0, Vec::from_iter(read_set.spans.into_iter().map(Into::into)));
-        let request = v1::CommitRequest {
-            mutations: mutations.into_iter().map(convert_mutation).collect(),
-            read_set: (!ranges.is_empty()).then(|| v1::ReadSet {
-                read_ts,
-                keys: Vec::new(),
-                ranges,
-            }),
-            ..v1::CommitRequest::default()
-        };
-        let response = self.stub.clone().commit(request).await.map_err(convert_status)?;
-        Ok(Timestamp(response.into_inner().commit_ts))
+    async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
+        self.send_commit(mutations, v1::CommitRequest::default()).await
     }
 
-    async fn get_snapshot(&self, keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error> {
-        let request = v1::MultiGetRequest { keys: keys.to_vec(), options: None };
-        let response =
-            self.stub.clone().multi_get(request).await.map_err(convert_status)?.into_inner();
-        Ok((response.rows.into_iter().map(convert_row).collect(), Timestamp(response.read_ts)))
+    /// Follows `docs/api.md`: after a conflict, the read reserves its keys.
+    async fn update(&self, keys: &[Key], mut modify: impl Modify) -> Result<Timestamp, Error> {
+        let mut identity = None;
+        loop {
+            let request = v1::MultiGetRequest {
+                keys: keys.to_vec(),
+                options: None,
+                reserve_for: identity.clone(),
+            };
+            let v1::MultiGetResponse { rows, read_ts } =
+                self.stub.clone().multi_get(request).await.map_err(convert_status)?.into_inner();
+            let mutations = modify(rows.into_iter().map(convert_row).collect())?;
+            let read_set = Some(v1::ReadSet { read_ts, keys: keys.to_vec(), ranges: Vec::new() });
+            match self
+                .send_commit(
+                    mutations,
+                    v1::CommitRequest { read_set, identity, ..Default::default() },
+                )
+                .await
+            {
+                Err(Error::Conflict) => {}
+                result => return result,
+            }
+            let id = rand::random::<[u8; 16]>().to_vec().into();
+            identity = Some(v1::TxnIdentity { id, first_try_ms: Timestamp(read_ts).physical_ms() });
+        }
     }
 
     async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error> {

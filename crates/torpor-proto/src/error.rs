@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, RegionId};
+use crate::keys::escape_bytes;
+use crate::{Key, NodeId, RegionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
@@ -43,10 +44,16 @@ pub enum Error {
     /// The request was refused before it had any effect.
     #[error("{0}")]
     PermissionDenied(String),
-    /// The request has waited for a lock, with no effect, and should be sent again at once. The reply
-    /// keeps the caller from taking the wait for a silent node.
-    #[error("another transaction holds a lock on a requested key in region {0}")]
-    Locked(RegionId),
+    /// An older transaction uses a requested key. The request had no effect, and may wait for that key
+    /// once its transaction holds no other.
+    #[error("an older transaction uses a requested key in region {0}")]
+    Busy(RegionId),
+    /// The request was refused before it had any effect.
+    #[error(
+        "key \"{}\" has more transactions waiting than it can commit in time; write it less often, or spread its writes over several keys",
+        escape_bytes(.0)
+    )]
+    Contended(Key),
 }
 
 /// The stable code of an [`Error`], as users see it.
@@ -71,11 +78,10 @@ impl Error {
         match self {
             Self::Conflict => ErrorCode::Conflict,
             Self::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
-            Self::Unavailable(_)
-            | Self::NotLeader { .. }
-            | Self::StaleRoute(_)
-            | Self::Locked(_) => ErrorCode::Unavailable,
-            Self::Overloaded(_) => ErrorCode::Overloaded,
+            Self::Unavailable(_) | Self::NotLeader { .. } | Self::StaleRoute(_) | Self::Busy(_) => {
+                ErrorCode::Unavailable
+            }
+            Self::Overloaded(_) | Self::Contended(_) => ErrorCode::Overloaded,
             Self::DiskFull(_) => ErrorCode::DiskFull,
             Self::Fenced(_) => ErrorCode::Fenced,
             Self::PermissionDenied(_) => ErrorCode::PermissionDenied,

@@ -1,5 +1,7 @@
 //! What a store tells an operator about itself. No answer needs a majority or the placement service.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::region::ResolvedBlocker;
@@ -53,4 +55,16 @@ pub struct AwakeLeader {
 pub struct RegionSpan {
     pub start_key: Key,
     pub region_count: u64,
+}
+
+/// The most keys in a list of [`ContendedKey`].
+pub const MAX_CONTENDED_KEYS: usize = 10;
+pub const CONTENTION_WINDOW: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContendedKey {
+    pub key: Key,
+    /// The requests that found the key in use or overwritten, in the last one to two
+    /// [`CONTENTION_WINDOW`]s.
+    pub conflict_count: u64,
 }

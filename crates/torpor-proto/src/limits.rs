@@ -1,5 +1,7 @@
 //! The limits on user input.
 
+use std::time::Duration;
+
 use crate::{Error, KeyRange};
 
 pub const MAX_KEY_BYTES: usize = 4 << 10;
@@ -14,6 +16,9 @@ pub const MAX_READ_KEYS: usize = 10_000;
 pub const MAX_READ_BYTES: usize = 2 << 20;
 /// The promised bound on the resolved lag.
 pub const MAX_RESOLVED_LAG_MS: u64 = 3000;
+
+/// The longest time that a request waits at a leader for a key.
+pub const MAX_LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Error> {
     if actual > limit {

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use crate::feed::Shard;
 use crate::limits::{MAX_READ_KEYS, check_key, check_limit, check_range};
+use crate::txn::TxnIdentity;
 use crate::{Error, Key, KeyRange, NodeId, Timestamp, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,18 @@ pub enum ReadTarget {
         /// Selects rows by the transaction that wrote their visible version.
         shard: Shard,
     },
+}
+
+/// Reserves keys in the leader's memory, so that other writers wait for `owner`, and then reads them.
+/// Validation still decides the commit, so losing a reservation is safe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReserveRequest {
+    pub owner: TxnIdentity,
+    /// Strictly ascending.
+    pub keys: SmallVec<[Key; 1]>,
+    /// The snapshot of the owner's reservations in other regions, if it has any. The read uses it
+    /// unless one of `keys` has been written since, and otherwise a fresh one.
+    pub snapshot_ts: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The requests that a routing client, or another node's gateway, sends to a node.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -9,17 +10,19 @@ use crate::disaster::Survivor;
 use crate::feed::{FeedFrame, FeedPoll};
 use crate::inspection::{Inspection, SlowestReplica, StoreActivity};
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
-use crate::read::{ReadRequest, ReadResponse};
+use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
-use crate::txn::{AttemptId, LockRequest, LockResponse, Outcome, OutcomeRequest, Txn};
-use crate::{Epoch, Error, NodeId, RegionId, Timestamp};
+use crate::txn::{
+    AttemptId, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest, Txn,
+};
+use crate::{Epoch, Error, NodeId, RegionId, Timestamp, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// For the worker that owns the region.
     Region(RegionRequest),
     /// Commits a transaction that spans regions. Gives `Response::Outcome`.
-    Coordinate(Box<Txn>),
+    Coordinate(Box<CoordinateRequest>),
     /// Gives `Response::Feed`.
     PollFeed(Box<FeedPoll>),
     /// Gives a timestamp that is issued after the request was sent.
@@ -34,6 +37,20 @@ pub enum Request {
     },
     /// For a store, which answers from its own state.
     Inspect(Inspection),
+    /// A store answers `Response::Done` at once. It tells a slow request from a silent store.
+    Ping,
+}
+
+impl Request {
+    /// Tells the receiver how much longer the caller waits.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
+        match self {
+            Self::Region(request) => request.timeout_ms = timeout_ms,
+            Self::Coordinate(request) => request.timeout_ms = timeout_ms,
+            _ => {}
+        }
+    }
 }
 
 /// Refuses a nested `Forward` before it descends, or deep nesting would overflow the stack.
@@ -53,6 +70,14 @@ fn deserialize_forwarded<'de, D: Deserializer<'de>>(source: D) -> Result<Box<Req
 pub struct RegionRequest {
     pub region: RegionId,
     pub operation: RegionOperation,
+    /// How much longer the caller waits.
+    pub timeout_ms: u32,
+}
+
+impl RegionRequest {
+    pub fn new(region: RegionId, operation: RegionOperation) -> Self {
+        Self { region, operation, timeout_ms: u32::MAX }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +86,10 @@ pub enum RegionOperation {
     Read(ReadRequest),
     /// At the leader, for a transaction within the region. Gives `Response::Outcome`.
     Commit(Box<Txn>),
+    /// At the leader. Gives `Response::Read`.
+    Reserve(Box<ReserveRequest>),
+    /// At the leader: ends this transaction's reservation. Gives `Response::Done`.
+    Release(TxnId),
     /// At any replica, without waking it. Gives `Response::Replica`.
     GetReplicaStatus,
     /// From a coordinator to the leader. Gives `Response::Lock`.
@@ -68,7 +97,7 @@ pub enum RegionOperation {
     /// From a coordinator to the leader: turns the attempt's lock into versions at `commit_ts`, or
     /// removes it. Gives `Response::Done` once that is in the log, also if there is no such lock.
     /// Gives `StaleRoute` if the range has changed since `epoch`: a split divides the lock.
-    Resolve { attempt: AttemptId, epoch: Epoch, commit_ts: Option<Timestamp> },
+    Resolve { txn: TxnId, attempt: AttemptId, epoch: Epoch, commit_ts: Option<Timestamp> },
     /// From a coordinator to the leader of the anchor key: makes a failed outcome final, unless
     /// another attempt has recorded one. It waits while another attempt holds the anchor key. Gives
     /// `Response::Outcome` with the final outcome.

@@ -99,6 +99,13 @@ pub struct TxnHeader {
     pub partition_hash: u32,
 }
 
+/// Names a transaction. Of two that contend for a key, the smaller is older and has priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TxnIdentity {
+    pub first_try_ms: u64,
+    pub id: TxnId,
+}
+
 /// A whole transaction, or its part in one region. A retry sends it unchanged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
@@ -112,6 +119,10 @@ pub struct Txn {
 }
 
 impl Txn {
+    pub fn get_identity(&self) -> TxnIdentity {
+        TxnIdentity { first_try_ms: self.first_try_ms, id: self.header.id }
+    }
+
     /// Returns the key beside which the retry record is kept: the smallest written key or, without
     /// mutations, the key of the first condition. A valid whole transaction has one.
     pub fn get_anchor_key(&self) -> Option<&Key> {
@@ -238,6 +249,20 @@ impl CommittedWrite {
     }
 }
 
+/// Asks a store to commit a transaction across regions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinateRequest {
+    pub txn: Txn,
+    /// How much longer the caller waits.
+    pub timeout_ms: u32,
+}
+
+impl From<Txn> for Box<CoordinateRequest> {
+    fn from(txn: Txn) -> Self {
+        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX })
+    }
+}
+
 /// One try of a coordinator to commit a transaction across regions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
@@ -260,6 +285,8 @@ pub struct LockRequest {
     pub anchor_key: Option<Key>,
     /// Of the whole transaction.
     pub content_hash: ContentHash,
+    /// The transaction may hold keys in other regions, so the request joins no queue.
+    pub holds_other_keys: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

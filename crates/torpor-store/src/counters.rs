@@ -63,10 +63,14 @@ pub enum Counter {
     Commits,
     /// Locks proposed.
     Locks,
-    /// Requests that waited for a lock.
+    /// Requests that found a key in use by another transaction.
     LockWaits,
-    /// Abort decisions requested for an older transaction.
-    Wounds,
+    /// Requests whose transaction had to release its other keys before it could wait.
+    LockRestarts,
+    /// Requests refused because their key had more waiters than it could serve in time.
+    ContentionRefusals,
+    /// Reservations of keys granted.
+    Reservations,
     /// Abort decisions requested for an abandoned lock.
     LockTimeouts,
     /// Locks whose minimum commit timestamp was raised.

@@ -80,7 +80,7 @@ pub(crate) enum ControlEvent {
 }
 
 /// What a worker needs a decision for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Asker {
     Read(ReadId),
     Leader(RegionId),

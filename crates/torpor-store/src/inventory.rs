@@ -43,7 +43,10 @@ pub(crate) fn add_replica(
                 newest_ts = newest_ts.max(write.commit_ts)
             }
             Command::Record(record) => newest_ts = newest_ts.max(record.recorded_ts),
-            Command::Push { min_commit_ts, .. } => newest_ts = newest_ts.max(min_commit_ts),
+            Command::Push(pushes) => {
+                newest_ts = pushes.iter().map(|push| push.1).fold(newest_ts, Timestamp::max)
+            }
+            Command::SinglePush { min_commit_ts, .. } => newest_ts = newest_ts.max(min_commit_ts),
             Command::Lock(lock) => locks.push(lock),
             Command::Resolve { attempt, commit_ts } => {
                 locks.retain(|lock| lock.attempt != attempt);

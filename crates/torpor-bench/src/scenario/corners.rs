@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Serialize;
-use torpor_proto::txn::{Mutation, ReadSet};
-use torpor_proto::{Error, Key, KeyRange, Value};
+use torpor_proto::txn::Mutation;
+use torpor_proto::{Key, KeyRange, Value};
 
 use super::ClusterShape;
 use super::temporary_cluster::TemporaryCluster;
@@ -52,7 +52,7 @@ fn create_put(key: Key, value_bytes: usize) -> Mutation {
 }
 
 async fn write(store: &impl Store, mutations: Vec<Mutation>) -> Result<()> {
-    store.commit(mutations, ReadSet::default()).await?;
+    store.commit(mutations).await?;
     Ok(())
 }
 
@@ -194,18 +194,10 @@ async fn transfer(store: &impl Store, number: usize) -> Result<()> {
     let first = number % ACCOUNT_COUNT;
     let second = (first + 1 + number / ACCOUNT_COUNT % (ACCOUNT_COUNT - 1)) % ACCOUNT_COUNT;
     let keys = [first.min(second), first.max(second)].map(|index| format_key(index, "account"));
-    loop {
-        let (_, read_ts) = store.get_snapshot(&keys).await?;
-        let read_set =
-            ReadSet { read_ts, spans: keys.iter().map(|key| KeyRange::from_key(key)).collect() };
-        match store
-            .commit(keys.iter().map(|key| create_put(key.clone(), 8)).collect(), read_set)
-            .await
-        {
-            Err(Error::Conflict) => {}
-            result => return Ok(result.map(drop)?),
-        }
-    }
+    store
+        .update(&keys, |_| Ok(keys.iter().map(|key| create_put(key.clone(), 8)).collect()))
+        .await?;
+    Ok(())
 }
 
 async fn write_scan_data(store: &impl Store) -> Result<()> {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use torpor_bench::store::{FeedItem, Locality, ReadResult, Scan, Store};
+use torpor_bench::store::{FeedItem, Locality, Modify, ReadResult, Scan, Store};
 use torpor_proto::read::Row;
 use torpor_proto::txn::{CommittedWrite, Mutation, ReadSet, TxnHeader};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
@@ -61,45 +61,8 @@ impl State {
 
 pub struct MemoryStore(Arc<Mutex<State>>);
 
-impl Store for MemoryStore {
-    type Config = Arc<Mutex<State>>;
-
-    async fn connect(state: &Self::Config, _zone: &str) -> Result<Self, Error> {
-        Ok(Self(state.clone()))
-    }
-
-    async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {
-        tokio::task::yield_now().await;
-        let state = self.0.lock();
-        let versions = state.versions.get(&key).map_or(&[][..], Vec::as_slice);
-        let row = if state.fault == Fault::StaleGets { versions.first() } else { versions.last() };
-        Ok(ReadResult { data: row.cloned(), locality: Locality::Local })
-    }
-
-    async fn get_snapshot(&self, keys: &[Key]) -> Result<(Vec<Option<Row>>, Timestamp), Error> {
-        let mut state = self.0.lock();
-        Ok((
-            keys.iter().map(|key| state.get_newest(key).cloned()).collect(),
-            state.issue_timestamp(),
-        ))
-    }
-
-    async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error> {
-        let (state, read_ts) = (self.0.lock(), scan.read_ts.unwrap_or(Timestamp::MAX));
-        let keys = state.versions.range(scan.range.start..scan.range.end);
-        let rows = keys
-            .filter_map(|(_, versions)| versions.iter().rfind(|row| row.commit_ts <= read_ts))
-            .cloned();
-        let row_limit = scan.row_limit as usize;
-        let data = if scan.is_reverse {
-            rows.rev().take(row_limit).collect()
-        } else {
-            rows.take(row_limit).collect()
-        };
-        Ok(ReadResult { data, locality: Locality::Local })
-    }
-
-    async fn commit(
+impl MemoryStore {
+    async fn validate_and_commit(
         &self,
         mutations: Vec<Mutation>,
         read_set: ReadSet,
@@ -128,6 +91,58 @@ impl Store for MemoryStore {
             Fault::AppliedRefusals => Err(Error::Overloaded("injected".into())),
             _ => Ok(commit_ts),
         }
+    }
+}
+
+impl Store for MemoryStore {
+    type Config = Arc<Mutex<State>>;
+
+    async fn connect(state: &Self::Config, _zone: &str) -> Result<Self, Error> {
+        Ok(Self(state.clone()))
+    }
+
+    async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {
+        tokio::task::yield_now().await;
+        let state = self.0.lock();
+        let versions = state.versions.get(&key).map_or(&[][..], Vec::as_slice);
+        let row = if state.fault == Fault::StaleGets { versions.first() } else { versions.last() };
+        Ok(ReadResult { data: row.cloned(), locality: Locality::Local })
+    }
+
+    async fn update(&self, keys: &[Key], mut modify: impl Modify) -> Result<Timestamp, Error> {
+        loop {
+            let (rows, read_ts) = {
+                let mut state = self.0.lock();
+                (
+                    keys.iter().map(|key| state.get_newest(key).cloned()).collect(),
+                    state.issue_timestamp(),
+                )
+            };
+            let spans = keys.iter().map(|key| KeyRange::from_key(key)).collect();
+            match self.validate_and_commit(modify(rows)?, ReadSet { read_ts, spans }).await {
+                Err(Error::Conflict) => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn scan(&self, scan: Scan) -> Result<ReadResult<Vec<Row>>, Error> {
+        let (state, read_ts) = (self.0.lock(), scan.read_ts.unwrap_or(Timestamp::MAX));
+        let keys = state.versions.range(scan.range.start..scan.range.end);
+        let rows = keys
+            .filter_map(|(_, versions)| versions.iter().rfind(|row| row.commit_ts <= read_ts))
+            .cloned();
+        let row_limit = scan.row_limit as usize;
+        let data = if scan.is_reverse {
+            rows.rev().take(row_limit).collect()
+        } else {
+            rows.take(row_limit).collect()
+        };
+        Ok(ReadResult { data, locality: Locality::Local })
+    }
+
+    async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
+        self.validate_and_commit(mutations, ReadSet::default()).await
     }
 
     async fn get_timestamp(&self) -> Result<Timestamp, Error> {

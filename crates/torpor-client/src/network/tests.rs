@@ -133,7 +133,7 @@ async fn first_transaction_is_dated_by_the_cluster_time() {
 async fn unanswered_call_ends_at_its_deadline() {
     let node = MockNode::start().await;
     let network = node.connect().await;
-    let held_request = Request::Coordinate(Box::default());
+    let held_request = Request::Coordinate(crate::Txn::default().into());
     let (timeout, start_time) = (Duration::from_millis(400), Instant::now());
     assert_eq!(call_node(&network, held_request, timeout).await, Err(CallError::NoReply));
     assert!(start_time.elapsed() >= timeout - Duration::from_millis(1));

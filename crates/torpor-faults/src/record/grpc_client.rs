@@ -66,7 +66,8 @@ impl GrpcCall<'_> {
             }
             Target::MultiGet(keys) => {
                 let keys = keys.iter().map(|key| encode_text(key)).collect();
-                let request = self.build_request(v1::MultiGetRequest { keys, options });
+                let request =
+                    self.build_request(v1::MultiGetRequest { keys, options, reserve_for: None });
                 let response = self.stub.multi_get(request).await?.into_inner();
                 self.add_rows(&mut result, &response.rows, response.read_ts);
             }

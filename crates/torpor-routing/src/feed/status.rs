@@ -107,7 +107,7 @@ impl<N: Network> Router<N> {
         let mut timestamps = Vec::from_iter(feed.shards.iter().map(|shard| shard.retained_ts));
         timestamps.sort_unstable();
         let operation = RegionOperation::MeasureHistory(timestamps.clone());
-        let request = Request::Region(RegionRequest { region: RegionId(0), operation });
+        let request = Request::Region(RegionRequest::new(RegionId(0), operation));
         let topology = self.get_topology();
         let stores = topology.nodes.iter().filter(|node| node.role == NodeRole::Store);
         let calls =

@@ -3,6 +3,9 @@
 //! Only this coordinator can ask to commit its attempt. So it may release the locks freely until it
 //! has asked, and afterwards only by the decision. A coordinator may stop at any point: the leaders
 //! then finish or abort the attempt by themselves.
+//!
+//! The first attempt locks all parts in parallel. If an older transaction uses one of them, the attempt
+//! releases everything. The next one waits for that part alone, so it holds up no other key.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,9 +15,10 @@ use futures::{FutureExt, StreamExt, stream};
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{
-    AttemptId, ContentHash, LockRequest, LockResponse, Outcome, OutcomeRequest, RetryKey, Txn,
+    AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
+    RetryKey, Txn,
 };
-use torpor_proto::{Error, MonotonicTime, Timestamp};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 use super::parts::{Part, split_txn};
 use super::{Gateway, Host};
@@ -22,10 +26,8 @@ use crate::network::expect_response;
 use crate::route_page::{Position, Route};
 use crate::router::{Retry, Target};
 
-/// No attempt starts after this time. The client then retries.
-const COORDINATION_TIMEOUT: Duration = Duration::from_secs(8);
-/// A little above the age at which leaders abort a lock, so a lock can outwait an abandoned one.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// No lock is waited for after this time, nor after the caller's timeout.
+const COORDINATION_TIMEOUT: Duration = Duration::from_secs(4);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a coordinator asks for its decision, and how long it then resolves a commit's locks.
 /// Both are long because the decision record is kept until the coordinator finalizes it.
@@ -33,11 +35,11 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
 const MAX_PARALLEL_PARTS: usize = 256;
-const WOUNDED: &str = "a conflicting transaction aborted the attempt";
 
 impl<H: Host> Gateway<H> {
     /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
-    pub(super) async fn coordinate_txn(&self, txn: Txn) -> Reply {
+    pub(super) async fn coordinate_txn(&self, request: CoordinateRequest) -> Reply {
+        let CoordinateRequest { txn, timeout_ms } = request;
         txn.validate()?;
         let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
         let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
@@ -46,15 +48,17 @@ impl<H: Host> Gateway<H> {
             self.shared.registry.lock().register_caller((key.clone(), content_hash), txn_bytes)?;
         if is_new {
             let gateway = self.clone();
-            let deadline = self.get_host().now() + COORDINATION_TIMEOUT;
+            let timeout = COORDINATION_TIMEOUT.min(Duration::from_millis(timeout_ms.into()));
+            let deadline = self.get_host().now() + timeout;
             let coordination = async move {
-                let may_have_committed = false;
+                let (contended_region, may_have_committed) = (None, false);
                 Coordinator {
                     gateway: &gateway,
                     txn,
                     key,
                     content_hash,
                     deadline,
+                    contended_region,
                     may_have_committed,
                 }
                 .run_attempts()
@@ -101,6 +105,8 @@ struct Coordinator<'a, H> {
     key: RetryKey,
     content_hash: ContentHash,
     deadline: MonotonicTime,
+    /// Where the previous attempt met an older transaction.
+    contended_region: Option<RegionId>,
     /// Whether an attempt expired after a request to commit it that had no answer.
     may_have_committed: bool,
 }
@@ -110,8 +116,12 @@ impl<H: Host> Coordinator<'_, H> {
         let mut retry = Retry::new(self.deadline);
         let error = loop {
             let Err(error) = self.run_attempt().await else { return };
-            if !error.is_retryable() {
-                break error;
+            match error {
+                Error::Contended(_) => break error,
+                _ if !error.is_retryable() => break error,
+                // The first wait is in that region's queue, so it needs no backoff.
+                Error::Busy(region) if self.contended_region.replace(region).is_none() => continue,
+                _ => {}
             }
             retry.record_error(None, error);
             if let Err(error) = self.gateway.get_router().back_off(&mut retry).await {
@@ -171,13 +181,32 @@ impl<H: Host> Coordinator<'_, H> {
     }
 
     /// Returns `None` if every part is locked. Keeps in `parts` those that may hold a lock.
-    ///
-    /// An error ends the attempt at once, because its other locks may be what blocks the region. A
-    /// refusal waits for the other parts, one of which may fail a condition with a lower index.
     async fn lock_parts(&self, attempt: AttemptId, parts: &mut Vec<Part>) -> Option<Verdict> {
-        let deadline = self.gateway.get_host().now() + LOCK_TIMEOUT;
+        let mut unlocked_parts = std::mem::take(parts);
+        let is_contended = |part: &Part| Some(part.route.region) == self.contended_region;
+        if let Some(index) = unlocked_parts.iter().position(is_contended) {
+            parts.push(unlocked_parts.remove(index));
+            if let Some(verdict) = self.lock_in_parallel(attempt, parts, false).await {
+                return Some(verdict);
+            }
+        }
+        let verdict = self.lock_in_parallel(attempt, &mut unlocked_parts, true).await;
+        parts.append(&mut unlocked_parts);
+        verdict
+    }
+
+    /// An error ends the attempt at once, because its other locks may be what blocks the region. A
+    /// failed condition waits for the other parts, one of which may fail one with a lower index.
+    async fn lock_in_parallel(
+        &self,
+        attempt: AttemptId,
+        parts: &mut Vec<Part>,
+        holds_other_keys: bool,
+    ) -> Option<Verdict> {
         let mut results = stream::iter(0..parts.len())
-            .map(|i| self.lock_part(attempt, &parts[i], deadline).map(move |result| (i, result)))
+            .map(|i| {
+                self.lock_part(attempt, &parts[i], holds_other_keys).map(move |result| (i, result))
+            })
             .buffer_unordered(MAX_PARALLEL_PARTS);
         let (mut verdict, mut refusals) = (None, Vec::new());
         let (mut unlocked_indexes, mut answer_count) = (BTreeSet::new(), 0);
@@ -195,7 +224,12 @@ impl<H: Host> Coordinator<'_, H> {
                     unlocked_indexes.insert(index);
                     verdict = Some(Verdict::Finished(outcome));
                 }
-                Err(error) => verdict = Some(Verdict::Abandoned(error)),
+                Err(error) => {
+                    unlocked_indexes.extend(
+                        matches!(error, Error::Busy(_) | Error::Contended(_)).then_some(index),
+                    );
+                    verdict = Some(Verdict::Abandoned(error));
+                }
             }
         }
         drop(results);
@@ -232,7 +266,7 @@ impl<H: Host> Coordinator<'_, H> {
         &self,
         attempt: AttemptId,
         part: &Part,
-        deadline: MonotonicTime,
+        holds_other_keys: bool,
     ) -> Result<LockResponse, Error> {
         let anchor_key = Some(&self.key.anchor_key).filter(|key| part.range.contains(key));
         let build_operation = || {
@@ -244,31 +278,16 @@ impl<H: Host> Coordinator<'_, H> {
                     part: part.txn.clone(),
                     content_hash: self.content_hash,
                     anchor_key,
+                    holds_other_keys,
                 }
                 .into(),
             )
         };
-        let mut retry = Retry::new(deadline);
-        retry.holds_locks = true;
-        let mut route = part.route;
-        loop {
-            match self.call_leader(&part.range.start, route, &mut retry, build_operation).await {
-                Err(Error::Locked(_)) => {}
-                reply => return expect_response!(reply?, Response::Lock),
-            }
-            // A leader wounds an attempt without telling its coordinator. If the attempt kept its
-            // turn here, it would take the lock only to release it.
-            let query = DecisionRequest { attempt, intent: DecisionIntent::Query };
-            if let Some(Decision::Aborted) = self.gateway.get_host().decide(query).await {
-                return Err(Error::Unavailable(WOUNDED.into()));
-            }
-            let position = Position::At(&part.range.start);
-            let (cached_route, _) =
-                self.gateway.get_router().locate_region(position, deadline).await?;
-            if cached_route.region == route.region {
-                route = cached_route;
-            }
-        }
+        let mut retry = Retry::new(self.deadline);
+        retry.holds_keys = holds_other_keys;
+        let reply =
+            self.call_leader(&part.range.start, part.route, &mut retry, build_operation).await;
+        expect_response!(reply?, Response::Lock)
     }
 
     async fn decide_commit(&mut self, attempt: AttemptId) -> Verdict {
@@ -285,7 +304,7 @@ impl<H: Host> Coordinator<'_, H> {
                     }
                     return Verdict::Committed(commit_ts);
                 }
-                Some(Decision::Aborted) => WOUNDED,
+                Some(Decision::Aborted) => "the attempt held a lock for too long",
                 Some(Decision::Expired) => {
                     // If an unanswered request committed the attempt, all of its locks have been
                     // resolved. Then the release finds none, and the next attempt finds the record.
@@ -335,8 +354,12 @@ impl<H: Host> Coordinator<'_, H> {
                 for current in split_txn(self.gateway.get_router(), &part.txn, deadline).await? {
                     let (key, route) = (&current.range.start, current.route);
                     if !resolved_routes.contains(&(route.region, route.epoch)) {
-                        let build_operation =
-                            || RegionOperation::Resolve { attempt, epoch: route.epoch, commit_ts };
+                        let build_operation = || RegionOperation::Resolve {
+                            txn: self.key.id,
+                            attempt,
+                            epoch: route.epoch,
+                            commit_ts,
+                        };
                         self.call_leader(key, route, &mut retry, build_operation).await?;
                         resolved_routes.insert((route.region, route.epoch));
                     }
@@ -374,9 +397,7 @@ impl<H: Host> Coordinator<'_, H> {
         retry: &mut Retry,
         build_operation: impl Fn() -> RegionOperation,
     ) -> Reply {
-        let build_request = || {
-            Request::Region(RegionRequest { region: route.region, operation: build_operation() })
-        };
+        let build_request = || Request::Region(RegionRequest::new(route.region, build_operation()));
         self.gateway
             .get_router()
             .call_region(key, route, Target::Leader, retry, build_request)
@@ -387,6 +408,7 @@ impl<H: Host> Coordinator<'_, H> {
         let result = result.map_err(|error| match error {
             // These two promise nothing about the transaction's effect.
             Error::Unavailable(_) | Error::OutcomeUnknown(_) => error,
+            Error::Contended(_) if !self.may_have_committed => error,
             error if error.is_retryable() => Error::Unavailable(error.to_string()),
             error if self.may_have_committed => Error::OutcomeUnknown(format!(
                 "transaction {} may or may not have committed: {error}",

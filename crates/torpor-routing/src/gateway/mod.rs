@@ -132,14 +132,15 @@ impl<H: Host> Gateway<H> {
         let router = self.get_router();
         match request {
             Request::Region(request) => router.get_network().call_worker(request).boxed(),
-            Request::Coordinate(txn) => {
+            Request::Coordinate(request) => {
                 let (network, start) = (router.get_network(), router.get_network().now());
                 let record = move |reply: &Reply| {
                     network.host.record_coordination(network.now() - start, reply)
                 };
-                self.coordinate_txn(*txn).inspect(record).boxed()
+                self.coordinate_txn(*request).inspect(record).boxed()
             }
             Request::Inspect(inspection) => self.get_host().inspect_store(inspection).boxed(),
+            Request::Ping => async { Ok(Response::Done) }.boxed(),
             Request::PollFeed(poll) => self.poll_workers(*poll).boxed(),
             Request::GetTimestamp => {
                 async { self.fetch_timestamp().await.map(Response::Timestamp) }.boxed()

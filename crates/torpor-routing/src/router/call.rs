@@ -1,13 +1,15 @@
 //! Sends one request until a node serves it or the deadline passes.
 
+use std::pin::pin;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
-use super::health::{Path, SILENCE_TIMEOUT};
+use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
 use super::{Retry, Router};
 use crate::route_page::{Position, Route};
 use crate::{CallError, Network};
@@ -19,8 +21,9 @@ const MAX_SHARED_BACKOFF: Duration = Duration::from_secs(1);
 /// While this many requests retry after a node's `Overloaded`, new ones for it fail without a try.
 /// Otherwise a sustained overload would queue in this router until the requests time out.
 const MAX_REFUSED_REQUESTS: u32 = 256;
-/// A slow coordinator gets this many tries in a row, since a second one would contend with it.
-const MAX_COORDINATOR_TRIES: u32 = 3;
+/// A store answers a region's request sooner than this, also after a wait for a key. So a request is
+/// sent again to a store that is not silent only if it or its reply was lost.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Which replica of a region should get a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,27 +91,15 @@ impl<N: Network> Router<N> {
                 TryResult::Refused(Error::StaleRoute(_)) => {
                     return self.invalidate_route(key, route, retry).await;
                 }
-                TryResult::Refused(error @ Error::Overloaded(_)) if retry.holds_locks => {
+                TryResult::Refused(error @ (Error::Overloaded(_) | Error::Busy(_)))
+                    if retry.holds_keys =>
+                {
                     return Err(error);
-                }
-                TryResult::Refused(error @ Error::Locked(_)) => {
-                    if path.node != route.stores[0] && route.set_leader(path.node) {
-                        self.shared.routes.write().set_leader(key, route.region, path.node);
-                    }
-                    retry.start_pass();
-                    if retry.holds_locks {
-                        return Err(error);
-                    }
                 }
                 TryResult::Refused(Error::Overloaded(_)) => {
                     refusal_guard.get_or_insert_with(|| CountGuard::increment(refused_count));
                     self.back_off(retry).await?;
                     if target != Target::Nearest {
-                        retry.start_pass();
-                    }
-                }
-                TryResult::Unanswered { is_node_slow: true } if target == Target::Coordinator => {
-                    if (1..MAX_COORDINATOR_TRIES).contains(&retry.count_timeouts(path)) {
                         retry.start_pass();
                     }
                 }
@@ -216,12 +207,24 @@ impl<N: Network> Router<N> {
         &self,
         path: Path,
         send_time: MonotonicTime,
-        request: Request,
+        mut request: Request,
         retry: &mut Retry,
     ) -> TryResult {
         let health = self.shared.nodes.get_health(path.node);
-        let try_deadline = send_time + retry.scale_timeout(path, health.get_try_timeout());
-        let result = self.call_path(path, request, try_deadline.min(retry.deadline)).await;
+        let silence_timeout = retry.scale_timeout(path, health.get_silence_timeout());
+        let try_deadline = send_time + silence_timeout;
+        request.set_timeout(retry.deadline - send_time);
+        let result = if matches!(request, Request::Region(_) | Request::Coordinate(_)) {
+            let call = self.call_path(path, request, retry.deadline.min(send_time + LOSS_TIMEOUT));
+            match select(pin!(call), pin!(self.wait_for_silence(path, send_time, silence_timeout)))
+                .await
+            {
+                Either::Left((result, _)) => result,
+                Either::Right(_) => Err(CallError::NoReply),
+            }
+        } else {
+            self.call_path(path, request, try_deadline.min(retry.deadline)).await
+        };
         let now = self.get_network().now();
         let call_error = match result {
             Ok(reply) => return self.handle_reply(path, reply, send_time, now, retry),
@@ -250,6 +253,37 @@ impl<N: Network> Router<N> {
         TryResult::Unanswered { is_node_slow }
     }
 
+    /// Returns once nothing has arrived on `path` for `timeout`, not even the answer to a ping. The
+    /// calls that wait on one path share their pings.
+    async fn wait_for_silence(
+        &self,
+        path: Path,
+        mut silence_start: MonotonicTime,
+        timeout: Duration,
+    ) {
+        let (network, health) = (self.get_network(), self.shared.nodes.get_health(path.node));
+        let breaker = health.get_breaker(path);
+        loop {
+            network.sleep_until(silence_start + PING_DELAY).await;
+            if breaker.get_reply_time() <= silence_start {
+                // Counted from now, so that a pause of this process is not blamed on the node.
+                let ping_time = network.now();
+                let deadline = ping_time + (timeout - PING_DELAY);
+                if !breaker.claim_ping(ping_time) {
+                    network.sleep_until(deadline).await;
+                } else if let Ok(Ok(_)) =
+                    Box::pin(self.call_path(path, Request::Ping, deadline)).await
+                {
+                    health.record_reply(path, ping_time, network.now());
+                }
+            }
+            if breaker.get_reply_time() <= silence_start {
+                return;
+            }
+            silence_start = breaker.get_reply_time();
+        }
+    }
+
     fn handle_reply(
         &self,
         path: Path,
@@ -263,12 +297,12 @@ impl<N: Network> Router<N> {
         // A proxy also answers `Unavailable` when it cannot reach the node.
         if is_unavailable && path.proxy.is_some() {
             nodes.get_health(path.node).record_failure(path, send_time, now);
-        } else if matches!(reply, Err(Error::Locked(_))) && path.proxy.is_none() {
-            nodes.get_health(path.node).record_contact(now);
         } else {
             nodes.get_health(path.node).record_reply(path, send_time, now);
         }
         match reply {
+            // Sending it again would only add to the key's excess.
+            Err(Error::Contended(_)) => TryResult::Final(reply),
             Err(error) if error.is_retryable() => {
                 retry.may_have_effect |= is_unavailable;
                 retry.exclude_node(path.node);

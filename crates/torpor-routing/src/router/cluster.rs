@@ -235,7 +235,7 @@ impl<N: Network> Router<N> {
     /// a proxy or a relay.
     pub(crate) async fn probe_store(&self, store: NodeId, deadline: MonotonicTime) -> bool {
         let operation = RegionOperation::GetReplicaStatus;
-        let request = Request::Region(RegionRequest { region: RegionId(0), operation });
+        let request = Request::Region(RegionRequest::new(RegionId(0), operation));
         let (network, health) = (self.get_network(), self.shared.nodes.get_health(store));
         let send_time = network.now();
         let is_answered = network.call(store, request, deadline).await.is_ok();
@@ -277,9 +277,8 @@ impl<N: Network> Router<N> {
         store: NodeId,
         deadline: MonotonicTime,
     ) -> Result<ReplicaStatus, Error> {
-        let build_request = || {
-            Request::Region(RegionRequest { region, operation: RegionOperation::GetReplicaStatus })
-        };
+        let build_request =
+            || Request::Region(RegionRequest::new(region, RegionOperation::GetReplicaStatus));
         let response =
             self.call_any_node(&[store], &mut Retry::new(deadline), build_request).await?;
         expect_response!(response, Response::Replica).map(|status| *status)

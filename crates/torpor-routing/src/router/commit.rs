@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::txn::{Condition, Mutation, Outcome, ReadSet, Txn, TxnHeader};
+use torpor_proto::txn::{Condition, Mutation, Outcome, ReadSet, Txn, TxnHeader, TxnIdentity};
 use torpor_proto::{Error, Key, TxnId};
 
 use super::{Retry, Router, Target};
@@ -37,9 +37,15 @@ impl<N: Network> Router<N> {
         self.commit_txn(&self.prepare_txn(request)?, timeout).await
     }
 
+    /// Returns the identity of a transaction whose first try is now.
+    pub fn create_identity(&self) -> TxnIdentity {
+        let network = self.get_network();
+        let bits = u128::from(network.get_random()) << 64 | u128::from(network.get_random());
+        TxnIdentity { first_try_ms: network.get_cluster_ms(), id: TxnId(bits.to_be_bytes()) }
+    }
+
     /// Normalizes and validates `request`, and gives it its ID.
     pub fn prepare_txn(&self, request: CommitRequest) -> Result<Txn, Error> {
-        let network = self.get_network();
         let CommitRequest { mut mutations, conditions, read_set, origin, .. } = request;
         if !mutations.is_sorted_by(|left, right| left.key() < right.key()) {
             // The sort is stable and `dedup_by` keeps the first element, which was written last.
@@ -47,14 +53,12 @@ impl<N: Network> Router<N> {
             mutations.sort_by(|left, right| left.key().cmp(right.key()));
             mutations.dedup_by(|left, right| left.key() == right.key());
         }
-        let id = request.id.unwrap_or_else(|| {
-            let bits = u128::from(network.get_random()) << 64 | u128::from(network.get_random());
-            TxnId(bits.to_be_bytes())
-        });
+        let identity = self.create_identity();
+        let id = request.id.unwrap_or(identity.id);
         let partition_key = request.partition_key.as_ref().or(mutations.first().map(Mutation::key));
         let partition_hash = partition_key.map_or(0, |key| crc32fast::hash(key));
         let header = TxnHeader { id, origin, partition_hash };
-        let first_try_ms = request.first_try_ms.unwrap_or_else(|| network.get_cluster_ms());
+        let first_try_ms = request.first_try_ms.unwrap_or(identity.first_try_ms);
         let txn = Txn { header, first_try_ms, conditions, read_set, mutations };
         txn.validate()?;
         Ok(txn)
@@ -91,12 +95,12 @@ impl<N: Network> Router<N> {
             let (route, is_one_region) =
                 self.inspect_region(Position::At(anchor_key), retry.deadline, inspect).await?;
             let build_request = || {
-                let txn = Box::new(txn.clone());
+                let txn = txn.clone();
                 if !is_one_region {
-                    return Request::Coordinate(txn);
+                    return Request::Coordinate(txn.into());
                 }
-                let operation = RegionOperation::Commit(txn);
-                Request::Region(RegionRequest { region: route.region, operation })
+                let operation = RegionOperation::Commit(txn.into());
+                Request::Region(RegionRequest::new(route.region, operation))
             };
             let target = if is_one_region { Target::Leader } else { Target::Coordinator };
             match self.call_region(anchor_key, route, target, retry, build_request).await {

@@ -137,7 +137,7 @@ impl<N: Network> Router<N> {
             return Ok(LostRegion { id, range, survivor: Err("no replica survives".into()) });
         };
         let (store, operation) = (voter.store, RegionOperation::DescribeSurvivor);
-        let request = Request::Region(RegionRequest { region: id, operation });
+        let request = Request::Region(RegionRequest::new(id, operation));
         let reply = self.get_network().call(store, request, self.compute_deadline(timeout)).await;
         let reply = reply.map_err(|_| {
             Error::Unavailable(format!(

@@ -8,7 +8,9 @@ use torpor_proto::{MonotonicTime, NodeId};
 
 /// A node that leaves a call unanswered for this long, and answers no other, is suspected.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
-const MAX_TRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The silence after which a waiting call pings its node. It leaves as long for the answer.
+pub(super) const PING_DELAY: Duration = Duration::from_millis(125);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// One request in this interval probes a suspected path, although it has an alternative.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Latencies are recorded in these units, so that a fast reply writes no shared memory.
@@ -22,6 +24,11 @@ pub(crate) struct Path {
     pub proxy: Option<NodeId>,
 }
 
+fn claim_interval(claim_time: &AtomicU64, now: MonotonicTime, interval: Duration) -> bool {
+    let claim = |time| (now - MonotonicTime(time) >= interval).then_some(now.0);
+    claim_time.fetch_update(Relaxed, Relaxed, claim).is_ok()
+}
+
 /// A circuit breaker for one path.
 #[derive(Default)]
 pub(super) struct Breaker {
@@ -30,6 +37,8 @@ pub(super) struct Breaker {
     probe_time: AtomicU64,
     /// When the first failed call of the current suspicion was sent.
     outage_start_time: AtomicU64,
+    reply_time: AtomicU64,
+    ping_time: AtomicU64,
 }
 
 impl Breaker {
@@ -39,8 +48,16 @@ impl Breaker {
 
     /// Admits every call on a healthy path, and one call in each `interval` on a suspected one.
     pub fn admit_call(&self, now: MonotonicTime, interval: Duration) -> bool {
-        let claim_probe = |time| (now - MonotonicTime(time) >= interval).then_some(now.0);
-        !self.is_suspected() || self.probe_time.fetch_update(Relaxed, Relaxed, claim_probe).is_ok()
+        !self.is_suspected() || claim_interval(&self.probe_time, now, interval)
+    }
+
+    /// Returns whether the caller should send a ping, because no other call has just sent one.
+    pub fn claim_ping(&self, now: MonotonicTime) -> bool {
+        claim_interval(&self.ping_time, now, PING_DELAY)
+    }
+
+    pub fn get_reply_time(&self) -> MonotonicTime {
+        MonotonicTime(self.reply_time.load(Relaxed))
     }
 
     /// Returns for how long the path has been suspected.
@@ -49,7 +66,10 @@ impl Breaker {
         if self.is_suspected() { now - start_time } else { Duration::ZERO }
     }
 
-    fn record_success(&self) {
+    fn record_success(&self, now: MonotonicTime) {
+        if now - self.get_reply_time() >= LATENCY_UNIT || self.get_reply_time().0 == 0 {
+            self.reply_time.store(now.0, Relaxed);
+        }
         if self.is_suspected() {
             self.is_suspected.store(false, Relaxed);
         }
@@ -72,42 +92,44 @@ pub(super) struct NodeHealth {
     pub refused_request_count: AtomicU32,
     /// The proxy of the latest forwarded call if that was answered, or else 0.
     proxy: AtomicU32,
-    reply_time: AtomicU64,
-    /// Eight times the moving average of the latency, in `LATENCY_UNIT`.
+    /// Eight times the moving average of the silence before a reply, in `LATENCY_UNIT`.
     latency_sum: AtomicU32,
 }
 
 impl NodeHealth {
+    pub fn get_breaker(&self, path: Path) -> &Breaker {
+        if path.proxy.is_some() { &self.forwarded } else { &self.direct }
+    }
+
     pub fn get_proxy(&self) -> Option<NodeId> {
         Some(NodeId(self.proxy.load(Relaxed))).filter(|proxy| proxy.0 != 0)
     }
 
     /// Returns when the node last answered on the direct path, unless that is suspected.
     pub fn get_reply_time(&self) -> Option<MonotonicTime> {
-        let reply_time = MonotonicTime(self.reply_time.load(Relaxed));
+        let reply_time = self.direct.get_reply_time();
         (reply_time.0 > 0 && !self.direct.is_suspected()).then_some(reply_time)
     }
 
     /// Returns four times the average latency, so that a slow node's requests are not resent.
-    pub fn get_try_timeout(&self) -> Duration {
-        (LATENCY_UNIT * self.latency_sum.load(Relaxed) / 2).clamp(SILENCE_TIMEOUT, MAX_TRY_TIMEOUT)
+    pub fn get_silence_timeout(&self) -> Duration {
+        (LATENCY_UNIT * self.latency_sum.load(Relaxed) / 2)
+            .clamp(SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT)
     }
 
     pub fn record_reply(&self, path: Path, send_time: MonotonicTime, now: MonotonicTime) {
         if let Some(proxy) = path.proxy {
-            self.forwarded.record_success();
+            self.forwarded.record_success(now);
             return self.proxy.store(proxy.0, Relaxed);
         }
+        // A request that has waited for a key says nothing about the node, which answered others meanwhile.
+        self.record_latency(now - send_time.max(self.direct.get_reply_time()));
         self.record_contact(now);
-        self.record_latency(now - send_time);
     }
 
     /// Notes an answer on the direct path whose latency says nothing about the node.
     pub fn record_contact(&self, now: MonotonicTime) {
-        self.direct.record_success();
-        if self.get_reply_time().is_none_or(|reply_time| now - reply_time >= LATENCY_UNIT) {
-            self.reply_time.store(now.0, Relaxed);
-        }
+        self.direct.record_success(now);
     }
 
     /// Returns whether the node is only slow: it has answered another call since `send_time`.
@@ -117,7 +139,7 @@ impl NodeHealth {
             self.proxy.store(0, Relaxed);
             return false;
         }
-        let reply_time = MonotonicTime(self.reply_time.load(Relaxed));
+        let reply_time = self.direct.get_reply_time();
         let is_slow = reply_time > send_time && now - reply_time < SILENCE_TIMEOUT / 2;
         if is_slow {
             self.record_latency(now - send_time);
@@ -128,7 +150,7 @@ impl NodeHealth {
     }
 
     fn record_latency(&self, latency: Duration) {
-        let sample = latency.min(MAX_TRY_TIMEOUT).as_micros() / LATENCY_UNIT.as_micros();
+        let sample = latency.min(MAX_SILENCE_TIMEOUT).as_micros() / LATENCY_UNIT.as_micros();
         let old_sum = self.latency_sum.load(Relaxed);
         let new_sum = old_sum - old_sum / 8 + sample as u32;
         if new_sum != old_sum {

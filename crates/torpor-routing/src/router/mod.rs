@@ -5,6 +5,7 @@ mod cache;
 mod call;
 mod cluster;
 mod commit;
+mod contended_keys;
 mod disaster;
 mod health;
 mod hedge;
@@ -14,6 +15,7 @@ mod operate;
 mod overview;
 mod problems;
 mod read;
+mod reserve;
 mod retry;
 mod scan;
 
@@ -30,6 +32,7 @@ pub(crate) use self::call::Target;
 pub(crate) use self::cluster::DISCOVERY_INTERVAL;
 pub use self::cluster::RegionInfo;
 pub use self::commit::CommitRequest;
+use self::contended_keys::ContendedKeys;
 pub use self::disaster::{LostRegion, RecoveryReport};
 pub(crate) use self::health::Path;
 pub(crate) use self::hedge::Hedging;
@@ -39,6 +42,7 @@ pub use self::operate::ClusterChange;
 pub use self::overview::{BlockingRegion, ClusterOverview};
 pub use self::problems::{MAX_FEED_LAG_MS, Problem};
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
+pub(crate) use self::reserve::MAX_RESERVED_KEYS;
 pub(crate) use self::retry::Retry;
 pub use self::scan::{Scan, ScanPage, ScanRow};
 use crate::Network;
@@ -58,6 +62,7 @@ struct Shared<N> {
     network: N,
     nodes: NodeTable,
     routes: RwLock<RouteCache>,
+    contended_keys: ContendedKeys,
     /// Requests that miss in the same gap of the cache take the same lock, so one of them loads it.
     route_load_locks: [futures::lock::Mutex<()>; MAX_ROUTE_LOADS],
     address_refresh_time: AtomicU64,
@@ -83,6 +88,7 @@ impl<N: Network> Router<N> {
         let shared = Shared {
             nodes: NodeTable::new(topology, location),
             routes: RwLock::default(),
+            contended_keys: ContendedKeys::default(),
             route_load_locks: Default::default(),
             address_refresh_time: AtomicU64::new(network.now().0),
             discovery_time: AtomicU64::new(network.now().0),
@@ -99,6 +105,10 @@ impl<N: Network> Router<N> {
 
     pub fn get_topology(&self) -> Arc<Topology> {
         self.shared.nodes.get_topology()
+    }
+
+    pub(crate) fn get_contended_keys(&self) -> &ContendedKeys {
+        &self.shared.contended_keys
     }
 
     /// Puts the nearest store of each route first.

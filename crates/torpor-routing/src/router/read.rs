@@ -51,6 +51,16 @@ pub struct GetResult {
     pub read_ts: Option<Timestamp>,
 }
 
+impl GetResult {
+    /// The result has no `read_ts` if `response` ends before `key`.
+    pub(super) fn from_response(response: &ReadResponse, key: &Key) -> Self {
+        let row_index = response.rows.binary_search_by(|row| row.key.cmp(key)).ok();
+        let is_covered = response.last_covered_key.as_ref().is_none_or(|last_key| key <= last_key);
+        let row = row_index.map(|index| response.rows[index].clone());
+        Self { row, store: response.store, read_ts: response.read_ts.filter(|_| is_covered) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MultiGetResult {
     /// One for each requested key, in the order of the request.
@@ -94,9 +104,7 @@ impl<N: Network> Router<N> {
         let responses = self.read_sorted_keys(&sorted_keys, options, deadline).await?;
         let results = keys.iter().map(|key| {
             let (_, response) = &responses[responses.partition_point(|part| part.0 <= key) - 1];
-            let row_index = response.rows.binary_search_by(|row| row.key.cmp(key)).ok();
-            let row = row_index.map(|index| response.rows[index].clone());
-            GetResult { row, store: response.store, read_ts: response.read_ts }
+            GetResult::from_response(response, key)
         });
         Ok(MultiGetResult { results: results.collect(), read_ts: get_read_ts(&responses[0].1)? })
     }
@@ -209,7 +217,7 @@ impl<N: Network> Router<N> {
         let build_request = || {
             let read = ReadRequest { target: target.clone(), consistency };
             let operation = RegionOperation::Read(read);
-            Request::Region(RegionRequest { region: route.region, operation })
+            Request::Region(RegionRequest::new(route.region, operation))
         };
         let replica = store.map_or(Target::Nearest, Target::Store);
         let response = self.call_region(key, route, replica, retry, build_request).await?;

@@ -22,8 +22,8 @@ pub(crate) struct Retry {
     pub deadline: MonotonicTime,
     /// Whether a try has ended in a way that does not rule out an effect.
     pub may_have_effect: bool,
-    /// Returns `Overloaded` and `Locked` to the caller, which must decide whether to wait.
-    pub holds_locks: bool,
+    /// Returns `Overloaded` and `Busy` to the caller, which releases its keys before it waits.
+    pub holds_keys: bool,
     /// No try has been made, and the caller can take an `Overloaded` error without one.
     pub is_refusable: bool,
     /// A read at a chosen store has looked its route up a second time.
@@ -42,7 +42,7 @@ impl Retry {
         Self {
             deadline,
             may_have_effect: false,
-            holds_locks: false,
+            holds_keys: false,
             is_refusable: false,
             is_route_reloaded: false,
             has_met_stale_route: false,

@@ -235,7 +235,7 @@ impl<N: Network> Verification<N> {
             };
         let (operation, send_time) =
             (RegionOperation::Checksum(request.clone().into()), network.now());
-        let request = Request::Region(RegionRequest { region, operation });
+        let request = Request::Region(RegionRequest::new(region, operation));
         let reply = network.call(store, request, send_time + try_timeout).await.ok();
         let reply = reply.map(|reply| Ok(*expect_response!(reply?, Response::Checksum)?));
         let actual_cost = match &reply {

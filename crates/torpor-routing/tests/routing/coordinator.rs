@@ -141,9 +141,13 @@ fn concurrent_retry_joins_the_coordination_in_progress() {
 fn client_cannot_send_an_internal_operation_or_a_nested_forward() {
     run_test(0, 1, async |cluster| {
         let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
-        let operation =
-            RegionOperation::Resolve { attempt, epoch: torpor_proto::Epoch(1), commit_ts: None };
-        let resolve = Request::Region(RegionRequest { region: RegionId(1), operation });
+        let operation = RegionOperation::Resolve {
+            txn: Default::default(),
+            attempt,
+            epoch: torpor_proto::Epoch(1),
+            commit_ts: None,
+        };
+        let resolve = Request::Region(RegionRequest::new(RegionId(1), operation));
         let forward =
             |request: Request| Request::Forward { store: NodeId(1), request: request.into() };
         for request in [resolve.clone(), forward(resolve.clone()), forward(forward(resolve))] {

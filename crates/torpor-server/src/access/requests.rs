@@ -20,10 +20,11 @@ impl Caller {
     /// Checks `request`, and narrows a request for routes to the caller's keys.
     pub fn authorize_request(&self, request: &mut Request) -> Result<(), Error> {
         match request {
-            Request::Region(RegionRequest { region: _, operation }) => {
+            Request::Region(RegionRequest { region: _, operation, timeout_ms: _ }) => {
                 self.check_operation(operation)
             }
-            Request::Coordinate(txn) => self.check_txn(txn),
+            Request::Coordinate(request) => self.check_txn(&request.txn),
+            Request::Ping => Ok(()),
             Request::PollFeed(poll) => self.check_poll(poll),
             Request::Inspect(inspection) => match inspection {
                 // The reply's boundaries are masked like those of routes.
@@ -61,6 +62,11 @@ impl Caller {
                 }
             },
             RegionOperation::Commit(txn) => self.check_txn(txn),
+            RegionOperation::Reserve(request) => {
+                request.keys.iter().try_for_each(|key| self.check_key(Role::ReadWrite, key))
+            }
+            // Only the owner knows the transaction's random ID.
+            RegionOperation::Release(_) => self.check_role(Role::ReadWrite),
             RegionOperation::GetReplicaStatus => self.check_role(Role::ReadOnly),
             RegionOperation::MeasureHistory(_) => self.check_every_key(Role::ReadOnly),
             RegionOperation::DescribeSurvivor | RegionOperation::Checksum(_) => {

@@ -6,8 +6,9 @@ use torpor_api::read::{build_scan_response, parse_scan_request};
 use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
+use torpor_api::write::parse_identity;
 use torpor_proto::Error;
-use torpor_routing::{CommitRequest, Network, Router};
+use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
 
@@ -30,9 +31,22 @@ impl<N: Network> Operations<N> {
         &self,
         request: v1::MultiGetRequest,
     ) -> Result<v1::MultiGetResponse, Error> {
-        request.keys.iter().try_for_each(|key| self.caller.check_key(Role::ReadOnly, key))?;
-        let options = request.options.unwrap_or_default().into();
-        let snapshot = self.router.get_many(&request.keys, options, self.timeout).await?;
+        let owner = request.reserve_for.map(parse_identity).transpose()?;
+        let role = if owner.is_some() { Role::ReadWrite } else { Role::ReadOnly };
+        request.keys.iter().try_for_each(|key| self.caller.check_key(role, key))?;
+        let (keys, options) = (&request.keys, request.options.unwrap_or_default().into());
+        let snapshot = match owner {
+            None => self.router.get_many(keys, options, self.timeout).await?,
+            Some(owner) if options == ReadOptions::default() => {
+                let reserved_keys = keys.iter().cloned().collect();
+                Box::pin(self.router.reserve_and_get(owner, &reserved_keys, keys, self.timeout))
+                    .await?
+            }
+            Some(_) => {
+                let message = "reserve_for reads a fresh snapshot at the leaders; omit options";
+                return Err(Error::InvalidArgument(message.into()));
+            }
+        };
         let rows = (request.keys.into_iter().zip(snapshot.results))
             .map(|(key, result)| v1::Row::from_result(key, result));
         Ok(v1::MultiGetResponse { rows: rows.collect(), read_ts: snapshot.read_ts.0 })

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use torpor_proto::txn::{
     Anchor, AttemptId, CommittedWrite, LockRequest, Mutation, Outcome, RecordedOutcome, RetryKey,
-    RetryRecord, Txn, TxnHeader, find_mutation, slice_mutations,
+    RetryRecord, Txn, TxnHeader, slice_mutations,
 };
-use torpor_proto::{Key, KeyRange, Timestamp};
+use torpor_proto::{KeyRange, Timestamp};
 
 use super::Effects;
 
@@ -39,18 +39,6 @@ impl Lock {
             .map_or(Anchor::Remote, |key| Anchor::Hashed(key, request.content_hash));
         let content = LockContent { header, first_try_ms, anchor, read_spans, mutations };
         Self { attempt: request.attempt, min_commit_ts, content: Arc::new(content) }
-    }
-
-    /// Returns whether `txn` writes what this lock reads or writes, or reads what it writes. Two
-    /// attempts of one transaction always conflict, because both would write its retry record.
-    pub fn conflicts_with(&self, txn: &Txn) -> bool {
-        let LockContent { header, read_spans, mutations, .. } = &*self.content;
-        let is_written = |key: &Key| find_mutation(mutations, key).is_some();
-        header.id == txn.header.id
-            || txn.mutations.iter().any(|mutation| is_written(mutation.key()))
-            || txn.conditions.iter().any(|condition| is_written(&condition.key))
-            || txn.read_set.spans.iter().any(|span| !slice_mutations(mutations, span).is_empty())
-            || read_spans.iter().any(|span| !slice_mutations(&txn.mutations, span).is_empty())
     }
 
     /// Returns what committing this lock writes, or `None` if the attempt committed below

@@ -3,6 +3,7 @@
 //! The leader validates, so applying a command never reads the engine. That makes it repeatable:
 //! the state is stored only at checkpoints, and recovery applies the log again from there.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,8 +35,8 @@ pub(crate) enum Command {
         attempt: AttemptId,
         commit_ts: Option<Timestamp>,
     },
-    /// Raises `min_commit_ts`: the attempt had no decision as of the timestamp before it.
-    Push {
+    /// `Push` as release 0.1.0 logged it.
+    SinglePush {
         attempt: AttemptId,
         min_commit_ts: Timestamp,
     },
@@ -47,6 +48,8 @@ pub(crate) enum Command {
         first_try_ms: u64,
         content_hash: ContentHash,
     },
+    /// Raises `min_commit_ts` of each attempt, which had no decision as of the timestamp before it.
+    Push(Vec<(AttemptId, Timestamp)>),
 }
 
 /// The size of a region's newest versions, and the changes that were counted when the scan began.
@@ -153,12 +156,10 @@ impl RegionState {
                     lock.zip(commit_ts).and_then(|(lock, ts)| lock.get_commit_effects(ts));
                 effects.unwrap_or_default()
             }
-            Command::Push { attempt, min_commit_ts } => {
-                if let Some(lock) = self.locks.iter_mut().find(|lock| lock.attempt == attempt) {
-                    lock.min_commit_ts = lock.min_commit_ts.max(min_commit_ts);
-                }
-                Effects::default()
+            Command::SinglePush { attempt, min_commit_ts } => {
+                self.push_locks([(attempt, min_commit_ts)].into())
             }
+            Command::Push(pushes) => self.push_locks(pushes.into_iter().collect()),
             Command::Measure(measurement) => {
                 let summary = &mut self.summary;
                 summary.measured_bytes = measurement.measured_bytes;
@@ -174,6 +175,14 @@ impl RegionState {
         };
         self.summarize(&effects);
         effects
+    }
+
+    fn push_locks(&mut self, pushes: BTreeMap<AttemptId, Timestamp>) -> Effects {
+        for lock in &mut self.locks {
+            let pushed_ts = pushes.get(&lock.attempt).copied().unwrap_or_default();
+            lock.min_commit_ts = lock.min_commit_ts.max(pushed_ts);
+        }
+        Effects::default()
     }
 
     fn summarize(&mut self, effects: &Effects) {

@@ -1,25 +1,33 @@
 //! Transactions at a region's leader.
 //!
-//! A proposal waits for conflicting locks, takes a timestamp, is validated against the state at the
+//! A proposal passes the [`lock_table`], takes a timestamp, is validated against the state at the
 //! end of the log, and is appended, the last three in one step. Its answer is fixed then, and sent when
 //! its entry is applied. That holds for a refusal too, since it can rest on entries that are not
 //! committed yet, and since committing an entry confirms the leader's term.
 
+mod admission;
+mod contention;
+mod lock_table;
 mod locks;
 mod pipeline;
 mod prefetch;
 mod proposer;
 mod validation;
 
-use torpor_proto::check::Health;
-use torpor_proto::placement::Decision;
-use torpor_proto::txn::{AttemptId, LockRequest, OutcomeRequest, Txn};
-use torpor_proto::{Epoch, Error, Timestamp};
+use std::time::Duration;
 
+use torpor_proto::check::Health;
+use torpor_proto::read::{ReadTarget, ReserveRequest};
+use torpor_proto::request::Response;
+use torpor_proto::txn::{AttemptId, LockRequest, OutcomeRequest, Txn, TxnIdentity};
+use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
+
+pub(crate) use self::contention::ContentionCounts;
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
 use self::proposer::Proposer;
+use crate::internal::DecisionAnswer;
 use crate::io::Token;
 use crate::region::RegionState;
 use crate::replica::{Activity, Replica};
@@ -30,14 +38,33 @@ pub(crate) enum Proposal {
     Commit(Box<Txn>),
     Lock(Box<LockRequest>),
     RecordOutcome(Box<OutcomeRequest>),
+    Reserve(Box<ReserveRequest>),
+}
+
+pub(crate) struct Submission {
+    pub token: Token,
+    /// The caller has left by then.
+    pub deadline: MonotonicTime,
+    pub proposal: Proposal,
 }
 
 impl Proposal {
+    fn get_identity(&self) -> TxnIdentity {
+        match self {
+            Self::Commit(txn) => txn.get_identity(),
+            Self::Lock(request) => request.part.get_identity(),
+            Self::RecordOutcome(it) => {
+                TxnIdentity { first_try_ms: it.key.first_try_ms, id: it.key.id }
+            }
+            Self::Reserve(request) => request.owner,
+        }
+    }
+
     fn get_txn(&self) -> Option<&Txn> {
         match self {
             Self::Commit(txn) => Some(txn),
             Self::Lock(request) => Some(&request.part),
-            Self::RecordOutcome { .. } => None,
+            Self::RecordOutcome(_) | Self::Reserve(_) => None,
         }
     }
 
@@ -50,6 +77,7 @@ impl Proposal {
                 state.has_range_of(request.epoch) && request.part.is_within(range)
             }
             Self::RecordOutcome(request) => range.contains(&request.key.anchor_key),
+            Self::Reserve(request) => request.keys.iter().all(|key| range.contains(key)),
         }
     }
 
@@ -59,19 +87,31 @@ impl Proposal {
 }
 
 impl Replica {
-    fn get_proposer<'a>(&'a mut self, context: &'a mut Context) -> Option<Proposer<'a>> {
-        let Activity::Awake(awake) = &mut self.activity else { return None };
-        if awake.pipeline.as_ref()?.administration.is_blocking() || self.state.is_frozen() {
-            return None;
+    fn can_propose(&mut self) -> bool {
+        !self.state.is_frozen()
+            && self.get_pipeline().is_some_and(|it| !it.administration.is_blocking())
+    }
+
+    /// Runs `action` if the replica can append, and then whatever the lock table has granted.
+    fn with_proposer(&mut self, context: &mut Context, action: impl FnOnce(&mut Proposer)) {
+        if self.can_propose()
+            && let Activity::Awake(awake) = &mut self.activity
+            && let Some(pipeline) = &mut awake.pipeline
+        {
+            let mut proposer = Proposer {
+                descriptor: &self.state.descriptor,
+                group: &mut awake.group,
+                recent_writes: &awake.recent_writes,
+                pipeline,
+                context,
+                reserved_reads: Vec::new(),
+            };
+            action(&mut proposer);
+            proposer.handle_table_answers();
+            let reads = proposer.reserved_reads;
+            awake.touch(self.state.descriptor.id, context);
+            reads.into_iter().for_each(|(token, read)| self.start_read(token, read, context));
         }
-        awake.touch(self.state.descriptor.id, context);
-        Some(Proposer {
-            descriptor: &self.state.descriptor,
-            group: &mut awake.group,
-            recent_writes: &awake.recent_writes,
-            pipeline: awake.pipeline.as_mut()?,
-            context,
-        })
     }
 
     fn make_unavailable_error(&self, cause: &str, context: &Context) -> Error {
@@ -92,15 +132,17 @@ impl Replica {
             return Err(Error::NotLeader { region, leader: None });
         }
         self.wake(context);
-        if self.get_proposer(context).is_none() {
+        if !self.can_propose() {
             return Err(Error::NotLeader { region, leader: Some(context.config.store) });
         }
         Ok(())
     }
 
     fn admit(&mut self, proposal: &Proposal, context: &mut Context) -> Result<(), Error> {
-        if let Proposal::Commit(txn) = proposal {
-            txn.validate()?;
+        match proposal {
+            Proposal::Commit(txn) => txn.validate()?,
+            Proposal::Reserve(request) => ReadTarget::Keys(request.keys.clone()).validate()?,
+            Proposal::Lock(_) | Proposal::RecordOutcome(_) => {}
         }
         if !self.state.descriptor.can_lead(self.id) || !proposal.is_routed_to(&self.state) {
             return Err(Error::StaleRoute(self.get_region_id()));
@@ -118,29 +160,35 @@ impl Replica {
         self.check_leadership(context)
     }
 
-    pub(crate) fn submit(&mut self, token: Token, proposal: Proposal, context: &mut Context) {
-        if self.is_leader() && proposal.needs_prefetch(&*context.engine) {
+    pub(crate) fn submit(&mut self, submission: Submission, context: &mut Context) {
+        if self.is_leader() && submission.proposal.needs_prefetch(&*context.engine) {
             let region = self.get_region_id();
-            return context.run_task(Job::Prefetch(Prefetch { region, token, proposal }));
+            return context.run_task(Job::Prefetch(Prefetch { region, submission }));
         }
-        self.submit_prefetched(token, proposal, context);
+        self.submit_prefetched(submission, context);
     }
 
-    pub(crate) fn submit_prefetched(
+    pub(crate) fn submit_prefetched(&mut self, submission: Submission, context: &mut Context) {
+        match self.admit(&submission.proposal, context) {
+            Ok(()) => self.with_proposer(context, |proposer| proposer.submit(submission)),
+            Err(error) => context.reply(submission.token, Err(error)),
+        }
+    }
+
+    pub(crate) fn release_reservation(
         &mut self,
         token: Token,
-        proposal: Proposal,
+        owner: TxnId,
         context: &mut Context,
     ) {
-        match self.admit(&proposal, context) {
-            Ok(()) => self.get_proposer(context).expect("admitted").submit(token, proposal),
-            Err(error) => context.reply(token, Err(error)),
-        }
+        self.with_proposer(context, |proposer| proposer.release_reservation(owner));
+        context.reply(token, Ok(Response::Done));
     }
 
     pub(crate) fn resolve_lock(
         &mut self,
         token: Token,
+        owner: TxnId,
         attempt: AttemptId,
         epoch: Epoch,
         commit_ts: Option<Timestamp>,
@@ -159,10 +207,8 @@ impl Replica {
             return context.reply(token, Err(error));
         }
         match self.check_leadership(context) {
-            Ok(()) => {
-                let mut proposer = self.get_proposer(context).expect("leadership was checked");
-                proposer.resolve(attempt, commit_ts, Some(token));
-            }
+            Ok(()) => self
+                .with_proposer(context, |it| it.handle_resolve(token, owner, attempt, commit_ts)),
             Err(error) => context.reply(token, Err(error)),
         }
     }
@@ -174,20 +220,19 @@ impl Replica {
         timestamp: Timestamp,
         context: &mut Context,
     ) {
-        if let Some(mut proposer) = self.get_proposer(context) {
-            proposer.handle_timestamp(ticket, timestamp);
-        }
+        self.with_proposer(context, |proposer| proposer.handle_timestamp(ticket, timestamp));
     }
 
-    pub(crate) fn handle_lock_decision(
+    pub(crate) fn handle_lock_decisions(
         &mut self,
-        attempt: AttemptId,
-        decision: Decision,
+        answers: &[DecisionAnswer],
         context: &mut Context,
     ) {
-        if let Some(mut proposer) = self.get_proposer(context) {
-            proposer.handle_decision(attempt, decision);
+        // An earlier pipeline may have asked.
+        if let Some(Pipeline { unanswered_query_count: count, .. }) = self.get_pipeline() {
+            *count = count.saturating_sub(answers.len());
         }
+        self.with_proposer(context, |proposer| proposer.handle_decisions(answers));
     }
 
     pub(crate) fn get_pipeline(&mut self) -> Option<&mut Pipeline> {
@@ -201,7 +246,7 @@ impl Replica {
     pub(crate) fn query_inherited_locks(&mut self, context: &mut Context) {
         let region = self.get_region_id();
         if let Some(pipeline) = self.get_pipeline() {
-            pipeline.query_all_locks(region, context);
+            pipeline.query_locks(region, Duration::ZERO, context);
         }
     }
 
@@ -221,13 +266,15 @@ impl Replica {
         let Some(pipeline) = self.get_pipeline().filter(|pipeline| !pipeline.is_idle()) else {
             return;
         };
-        pipeline.check_locks(region, context);
+        if pipeline.unanswered_query_count == 0 {
+            pipeline.query_locks(region, context.get_rounds(3) / 2, context);
+        }
         let (waiters, cause) = if !has_majority {
             (pipeline.take_all_waiters(), "has lost its majority")
         } else if context.liveness.health == Health::NoTimestamps {
             (pipeline.take_unappended_waiters(), "gets no timestamps")
         } else {
-            return pipeline.refuse_long_waits(region, context);
+            return self.with_proposer(context, |it| it.pipeline.table.expire(it.context.now));
         };
         self.fail_waiters(waiters, cause, context);
     }

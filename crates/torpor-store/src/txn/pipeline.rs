@@ -1,7 +1,7 @@
 //! What a leader has in flight: proposals that wait for a lock or a timestamp, and unapplied entries.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -10,12 +10,13 @@ use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
 use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, cpu_cache};
 
-use super::Proposal;
+use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
+use super::{Proposal, Submission};
 use crate::admin::Administration;
 use crate::io::Token;
 use crate::read::{IndexRequester, hash_key};
-use crate::region::{Lock, RegionState};
+use crate::region::RegionState;
 use crate::worker::Ticket;
 
 pub(crate) enum Waiter {
@@ -29,16 +30,9 @@ pub(crate) enum Waiter {
 
 pub(super) enum Queued {
     /// Without a ticket, it only waits for its turn.
-    Proposal { token: Token, proposal: Proposal, ticket: Option<Ticket> },
+    Proposal { submission: Submission, ticket: Option<Ticket> },
     /// A read index that must cover every proposal ahead of it.
     Read(IndexRequester),
-}
-
-pub(super) struct Blocked {
-    pub token: Token,
-    pub proposal: Proposal,
-    pub blocker: AttemptId,
-    pub since: MonotonicTime,
 }
 
 /// An appended entry that writes to the engine.
@@ -88,7 +82,10 @@ impl KeyCounts {
 impl Queued {
     fn list_keys(&self) -> impl Iterator<Item = &Key> {
         let mutations = match self {
-            Self::Proposal { proposal: Proposal::Commit(txn), .. } => &txn.mutations[..],
+            Self::Proposal {
+                submission: Submission { proposal: Proposal::Commit(txn), .. },
+                ..
+            } => &txn.mutations[..],
             _ => &[],
         };
         mutations.iter().map(Mutation::key)
@@ -98,13 +95,16 @@ impl Queued {
 pub(crate) struct Pipeline {
     /// In order of arrival. Its first element has a ticket.
     pub(super) queue: VecDeque<Queued>,
-    pub(super) blocked: Vec<Blocked>,
+    /// Each request comes back with what it asked to hold.
+    pub(super) table: LockTable<(Submission, Hold)>,
     pub(super) unapplied: VecDeque<Unapplied>,
     /// Ascending by index.
     pub(super) waiters: VecDeque<(LogIndex, Waiter)>,
     pub(super) keys: KeyCounts,
     /// The locks as of the end of the log.
-    pub(super) locks: Vec<LeaderLock>,
+    pub(super) locks: BTreeMap<AttemptId, LeaderLock>,
+    /// The locks are asked about together, and not again until every answer has arrived.
+    pub(super) unanswered_query_count: usize,
     /// The region's newest commit timestamp as of the end of the log.
     pub(super) newest_commit_ts: Timestamp,
     /// A timestamp requested in this term and epoch has arrived. It is above everything that earlier
@@ -116,24 +116,25 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     /// `state` must be the state at the end of the leader's log.
     pub fn new(state: &RegionState, applied_index: LogIndex, now: MonotonicTime) -> Self {
-        Self {
+        let mut pipeline = Self {
             queue: VecDeque::new(),
-            blocked: Vec::new(),
+            table: LockTable::default(),
             unapplied: VecDeque::new(),
             waiters: VecDeque::new(),
             keys: KeyCounts::default(),
-            locks: state.locks.iter().map(|lock| LeaderLock::new(lock.clone(), now)).collect(),
+            locks: BTreeMap::new(),
+            unanswered_query_count: 0,
             newest_commit_ts: state.summary.newest_commit_ts,
             has_term_timestamp: false,
             administration: Administration::new(state, applied_index, now),
-        }
+        };
+        pipeline.set_locks(&state.locks, now);
+        pipeline
     }
 
     /// Runs when a change of the region, which is the last entry of the log, has been applied.
     pub fn start_epoch(&mut self, state: &RegionState, now: MonotonicTime) {
-        let previous_locks = std::mem::take(&mut self.locks);
-        let inherit = |lock: &Lock| LeaderLock::inherit(lock.clone(), &previous_locks, now);
-        self.locks = state.locks.iter().map(inherit).collect();
+        self.set_locks(&state.locks, now);
         self.newest_commit_ts = state.summary.newest_commit_ts;
         self.has_term_timestamp = false;
     }
@@ -150,9 +151,8 @@ impl Pipeline {
 
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
-            && self.blocked.is_empty()
+            && self.table.is_empty()
             && self.waiters.is_empty()
-            && self.locks.is_empty()
             && self.administration.is_idle()
     }
 
@@ -203,12 +203,12 @@ impl Pipeline {
     }
 
     pub(super) fn take_unappended_waiters(&mut self) -> Vec<Waiter> {
-        let blocked = self.blocked.drain(..).map(|blocked| Waiter::for_failure(blocked.token));
-        let mut waiters: Vec<_> = blocked.collect();
+        let submissions = self.table.take_unlogged().into_iter();
+        let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
         for queued in self.queue.drain(..) {
             self.keys.remove(queued.list_keys());
             waiters.push(match queued {
-                Queued::Proposal { token, .. } => Waiter::for_failure(token),
+                Queued::Proposal { submission, .. } => Waiter::for_failure(submission.token),
                 Queued::Read(requester) => Waiter::Read(requester),
             });
         }

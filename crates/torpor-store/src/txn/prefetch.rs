@@ -5,22 +5,20 @@ use std::fmt;
 
 use torpor_proto::{RegionId, Timestamp};
 
-use super::Proposal;
+use super::{Proposal, Submission};
 use crate::engine::Engine;
-use crate::io::Token;
 
 /// Looking up more keys takes long enough to belong on another thread, even if all are cached.
 const MAX_PROBED_KEYS: usize = 16;
 
 pub(crate) struct Prefetch {
     pub region: RegionId,
-    pub token: Token,
-    pub proposal: Proposal,
+    pub submission: Submission,
 }
 
 impl fmt::Debug for Prefetch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Prefetch({:?})", self.token)
+        write!(formatter, "Prefetch({:?})", self.submission.token)
     }
 }
 
@@ -34,7 +32,7 @@ impl Proposal {
 
 impl Prefetch {
     pub fn run(&self, engine: &dyn Engine) {
-        for condition in self.proposal.get_txn().iter().flat_map(|txn| &txn.conditions) {
+        for condition in self.submission.proposal.get_txn().iter().flat_map(|txn| &txn.conditions) {
             engine.get(&condition.key, Timestamp::MAX);
         }
     }

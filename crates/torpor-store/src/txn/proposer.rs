@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+
+use torpor_proto::read::ReadRequest;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{
     CommittedWrite, ContentHash, Outcome, OutcomeRequest, RecordedOutcome, RetryKey, RetryRecord,
     Txn,
 };
-use torpor_proto::{Error, LogIndex, Timestamp, codec};
+use torpor_proto::{Error, Key, LogIndex, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
-use super::Proposal;
 use super::pipeline::{Pipeline, Queued, Unapplied, Waiter};
+use super::{Proposal, Submission};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::io::Token;
@@ -27,26 +29,40 @@ pub(super) struct Proposer<'a> {
     pub recent_writes: &'a RecentWrites,
     pub pipeline: &'a mut Pipeline,
     pub context: &'a mut Context,
+    /// The reads whose reservations have been granted. The replica starts them afterwards.
+    pub reserved_reads: Vec<(Token, ReadRequest)>,
 }
 
 impl Proposer<'_> {
-    pub fn submit(&mut self, token: Token, proposal: Proposal) {
-        let Some(proposal) = self.block_on_conflict(token, proposal, self.context.now) else {
-            return;
-        };
+    /// Gives a proposal that the lock table has granted its position in the log's order.
+    pub fn sequence(&mut self, submission: Submission) {
         let needs_timestamp =
-            !matches!(proposal, Proposal::Lock(_)) || !self.pipeline.has_term_timestamp;
-        match proposal {
-            // A lock does not overtake queued writes, which it could starve.
-            Proposal::Lock(request) if !needs_timestamp && self.pipeline.queue.is_empty() => {
-                self.append_lock(token, *request);
+            !matches!(submission.proposal, Proposal::Lock(_)) || !self.pipeline.has_term_timestamp;
+        match submission.proposal {
+            Proposal::Lock(request)
+                if !needs_timestamp && !self.may_block_queued_write(&request.part) =>
+            {
+                self.append_lock(submission.token, *request);
             }
-            proposal => {
+            _ => {
                 let holder = TicketHolder::Leader(self.descriptor.id);
                 let ticket = needs_timestamp.then(|| self.context.tickets.request(holder));
-                self.pipeline.enqueue(Queued::Proposal { token, proposal, ticket });
+                self.pipeline.enqueue(Queued::Proposal { submission, ticket });
             }
         }
+    }
+
+    /// A lock does not overtake such a write, which it could starve.
+    fn may_block_queued_write(&self, txn: &Txn) -> bool {
+        let is_written = |key: &Key| self.pipeline.keys.contains(key);
+        !self.pipeline.queue.is_empty()
+            && (txn.mutations.iter().any(|mutation| is_written(mutation.key()))
+                || txn.conditions.iter().any(|condition| is_written(&condition.key))
+                || txn
+                    .read_set
+                    .spans
+                    .iter()
+                    .any(|span| span.as_single_key().is_none_or(is_written)))
     }
 
     pub fn handle_timestamp(&mut self, ticket: Ticket, timestamp: Timestamp) {
@@ -61,20 +77,20 @@ impl Proposer<'_> {
 
     /// Only a proposal with a ticket uses `timestamp`.
     fn process(&mut self, queued: Queued, timestamp: Timestamp) {
-        let (token, proposal) = match queued {
-            Queued::Proposal { token, proposal, .. } => (token, proposal),
+        let submission = match queued {
+            Queued::Proposal { submission, .. } => submission,
             Queued::Read(requester) => return self.wait_for_log(Waiter::Read(requester)),
         };
-        let Some(proposal) = self.block_on_conflict(token, proposal, self.context.now) else {
-            return;
-        };
+        let token = submission.token;
         // The round's barrier has promised that no write at or below `round_ts` follows.
         let is_usable = timestamp > self.context.round_ts.max(self.pipeline.newest_commit_ts);
-        match proposal {
+        match submission.proposal {
             Proposal::Lock(request) => self.append_lock(token, *request),
-            proposal if !is_usable => {
+            Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
+            _ if self.has_logged_conflict(&submission.proposal) => self.submit(submission),
+            _ if !is_usable => {
                 self.context.counters.increment(Counter::TimestampsDiscarded);
-                self.submit(token, proposal);
+                self.submit(submission);
             }
             Proposal::Commit(txn) => self.append_commit(token, *txn, timestamp),
             Proposal::RecordOutcome(request) => {

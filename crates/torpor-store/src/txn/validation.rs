@@ -32,7 +32,10 @@ impl Proposer<'_> {
     /// No lock may conflict with `txn`. A conflict takes precedence over a failed condition, since
     /// the application may have chosen the condition from what it read.
     pub fn validate(&mut self, txn: &Txn) -> Result<(), Outcome> {
-        if self.has_conflict(&txn.read_set) {
+        if let Some(span) = self.find_conflict(&txn.read_set) {
+            if let Some(key) = span.as_single_key() {
+                self.context.contention.record_conflict(key, self.context.now);
+            }
             self.context.counters.increment(Counter::Conflicts);
             return Err(Outcome::Conflict);
         }
@@ -72,12 +75,18 @@ impl Proposer<'_> {
     }
 
     pub fn has_conflict(&self, read_set: &ReadSet) -> bool {
-        self.pipeline.newest_commit_ts > read_set.read_ts
-            && read_set.spans.iter().any(|span| {
-                // A deletion below the collection point may be gone, so that counts as a conflict.
-                self.is_written_after(span, read_set.read_ts)
-                    || read_set.read_ts < self.context.engine.get_collection_point().history_ts
-            })
+        self.find_conflict(read_set).is_some()
+    }
+
+    fn find_conflict<'a>(&self, read_set: &'a ReadSet) -> Option<&'a KeyRange> {
+        if self.pipeline.newest_commit_ts <= read_set.read_ts {
+            return None;
+        }
+        read_set.spans.iter().find(|span| {
+            // A deletion below the collection point may be gone, so that counts as a conflict.
+            self.is_written_after(span, read_set.read_ts)
+                || read_set.read_ts < self.context.engine.get_collection_point().history_ts
+        })
     }
 
     /// A read is usually milliseconds old, so the few writes since then are still in memory.

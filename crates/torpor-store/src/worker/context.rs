@@ -24,6 +24,7 @@ use crate::leader_check::SessionViews;
 use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls, VacancyRequest};
 use crate::read::{PendingReads, PlacementContact, ReadId};
 use crate::task::{Job, Task};
+use crate::txn::ContentionCounts;
 use crate::{Counters, StoreConfig};
 
 /// Numbers a worker's timestamp requests. They are answered in order.
@@ -63,6 +64,7 @@ pub(crate) struct Context {
     pub engine: Arc<dyn Engine>,
     pub random: SmallRng,
     pub counters: Counters,
+    pub contention: ContentionCounts,
 
     pub now: MonotonicTime,
     /// The time that the store has run without its pauses, as of the latest round.
@@ -127,6 +129,7 @@ impl Context {
             worker_index,
             engine,
             counters: Counters::default(),
+            contention: ContentionCounts::default(),
             now,
             running_time: Duration::ZERO,
             last_round_at: now,

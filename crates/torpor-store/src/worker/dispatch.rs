@@ -1,5 +1,7 @@
 //! Passes each input of a worker to the replica and the module that it concerns.
 
+use std::time::Duration;
+
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::region::{Peer, RegionAction};
 use torpor_proto::request::{RegionOperation, RegionRequest, Response};
@@ -12,7 +14,7 @@ use crate::io::Token;
 use crate::lifecycle::Offer;
 use crate::replica::Replica;
 use crate::task::JobResult;
-use crate::txn::{Prefetch, Proposal};
+use crate::txn::{Prefetch, Proposal, Submission};
 
 impl Worker {
     pub(super) fn handle_request(&mut self, token: Token, request: RegionRequest) {
@@ -32,6 +34,8 @@ impl Worker {
             let message = format!("store {} has too many pending requests", context.config.store);
             return context.reply(token, Err(Error::Overloaded(message)));
         }
+        let deadline = context.now + Duration::from_millis(request.timeout_ms.into());
+        let create_submission = |proposal| Submission { token, deadline, proposal };
         match request.operation {
             RegionOperation::Read(read) => replica.start_read(token, read, context),
             RegionOperation::Checksum(request) => replica.start_checksum(token, *request, context),
@@ -43,13 +47,21 @@ impl Worker {
                 let survivor = replica.describe_survivor(context);
                 context.reply(token, Ok(Response::Survivor(Box::new(survivor))));
             }
-            RegionOperation::Commit(txn) => replica.submit(token, Proposal::Commit(txn), context),
-            RegionOperation::Lock(lock) => replica.submit(token, Proposal::Lock(lock), context),
-            RegionOperation::RecordOutcome(request) => {
-                replica.submit(token, Proposal::RecordOutcome(request), context);
+            RegionOperation::Commit(txn) => {
+                replica.submit(create_submission(Proposal::Commit(txn)), context)
             }
-            RegionOperation::Resolve { attempt, epoch, commit_ts } => {
-                replica.resolve_lock(token, attempt, epoch, commit_ts, context);
+            RegionOperation::Lock(lock) => {
+                replica.submit(create_submission(Proposal::Lock(lock)), context)
+            }
+            RegionOperation::RecordOutcome(request) => {
+                replica.submit(create_submission(Proposal::RecordOutcome(request)), context);
+            }
+            RegionOperation::Reserve(request) => {
+                replica.submit(create_submission(Proposal::Reserve(request)), context)
+            }
+            RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
+            RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
+                replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
             }
             RegionOperation::MeasureHistory(_) => unreachable!("it needs no replica"),
         }
@@ -126,10 +138,10 @@ impl Worker {
                     replica.handle_measurement(result, context)
                 });
             }
-            JobResult::Prefetched(Prefetch { region, token, proposal }) => {
+            JobResult::Prefetched(Prefetch { region, submission }) => {
                 match self.replicas.get_mut(&region) {
-                    Some(replica) => replica.submit_prefetched(token, proposal, &mut self.context),
-                    None => self.context.reply(token, Err(Error::StaleRoute(region))),
+                    Some(replica) => replica.submit_prefetched(submission, &mut self.context),
+                    None => self.context.reply(submission.token, Err(Error::StaleRoute(region))),
                 }
             }
             JobResult::Deleted => {}
@@ -151,16 +163,14 @@ impl Worker {
     }
 
     fn handle_decisions(&mut self, answers: Vec<DecisionAnswer>) {
-        for DecisionAnswer { asker, attempt, decision } in answers {
-            match (asker, decision) {
-                (Asker::Read(id), _) => self.handle_read_decision(id, attempt, decision),
-                (Asker::Leader(region), Some(decision)) => {
-                    self.with_replica(region, |replica, context| {
-                        replica.handle_lock_decision(attempt, decision, context);
-                    });
-                }
-                // The leader asks again in a later round.
-                (Asker::Leader(_), None) => {}
+        for answers in answers.chunk_by(|left, right| left.asker == right.asker) {
+            match answers[0].asker {
+                Asker::Read(id) => answers
+                    .iter()
+                    .for_each(|it| self.handle_read_decision(id, it.attempt, it.decision)),
+                Asker::Leader(region) => self.with_replica(region, |replica, context| {
+                    replica.handle_lock_decisions(answers, context)
+                }),
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use torpor_proto::RegionId;
-use torpor_proto::inspection::{AwakeLeader, SlowestReplica};
+use torpor_proto::inspection::{AwakeLeader, ContendedKey, SlowestReplica};
 use torpor_proto::region::RegionDescriptor;
 
 use super::Worker;
@@ -46,6 +46,11 @@ impl Worker {
                 SlowestReplica { resolved_ts: status.resolved_ts, region, blocker: status.blocker };
             (slowest, replica.state.descriptor.clone())
         })
+    }
+
+    /// Lists the keys with the most recent conflicts, the most contended first.
+    pub fn list_contended_keys(&self) -> Vec<ContendedKey> {
+        self.context.contention.list_keys(self.context.now)
     }
 
     /// Lists up to `limit` awake leaders, the most recently written first.

@@ -97,7 +97,7 @@ async fn commit_checks_conditions_and_read_set_and_is_safe_to_resend() {
     );
 
     let keys = vec!["d1".into(), "b1".into()];
-    let request = v1::MultiGetRequest { keys: keys.clone(), options: None };
+    let request = v1::MultiGetRequest { keys: keys.clone(), options: None, reserve_for: None };
     let snapshot = other_stub.multi_get(request).await.unwrap().into_inner();
     let values: Vec<_> = snapshot.rows.into_iter().map(|row| row.value).collect();
     assert_eq!(values, [Some("".into()), None]);

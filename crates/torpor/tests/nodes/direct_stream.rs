@@ -31,7 +31,7 @@ impl RawStream {
 
     /// Sends `count` copies of `operation` in one message, with the IDs from 0.
     fn send_batch(&self, operation: RegionOperation, count: u64) {
-        let request = Request::Region(RegionRequest { region: RegionId(1), operation });
+        let request = Request::Region(RegionRequest::new(RegionId(1), operation));
         let mut payload = Vec::new();
         (0..count).for_each(|id| direct::append_entry(&mut payload, id, &request));
         self.send_payload(payload);
@@ -52,7 +52,12 @@ async fn stream_answers_pings_refuses_internal_operations_and_ends_at_a_malforme
 
     let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
     stream.send_batch(
-        RegionOperation::Resolve { attempt, epoch: torpor_proto::Epoch(1), commit_ts: None },
+        RegionOperation::Resolve {
+            txn: Default::default(),
+            attempt,
+            epoch: torpor_proto::Epoch(1),
+            commit_ts: None,
+        },
         1,
     );
     let replies = stream.receive_batch().await.unwrap();

@@ -184,12 +184,21 @@ impl Model {
     }
 
     pub fn serve_region(&mut self, store: NodeId, request: RegionRequest) -> Reply {
-        let RegionRequest { region, operation } = request;
+        let RegionRequest { region, operation, .. } = request;
         let descriptor = self.find_replica(store, region).ok_or(Error::StaleRoute(region))?;
         let (range, leader) = (&descriptor.range, descriptor.voters[0].store);
         match operation {
             RegionOperation::DescribeSurvivor => panic!("the mock has no disaster recovery"),
             RegionOperation::Checksum(_) => panic!("the mock has no checksums"),
+            RegionOperation::Reserve(request)
+                if request.keys.iter().all(|key| range.contains(key)) =>
+            {
+                let (target, consistency) =
+                    (ReadTarget::Keys(request.keys), Consistency::FreshSnapshot);
+                Ok(Response::Read(self.serve_read(store, ReadRequest { target, consistency })))
+            }
+            RegionOperation::Reserve(_) => Err(Error::StaleRoute(region)),
+            RegionOperation::Release(_) => Ok(Response::Done),
             RegionOperation::MeasureHistory(_) => panic!("the mock has no named feeds"),
             RegionOperation::Read(read) if read.target.is_within(range) => {
                 Ok(Response::Read(self.serve_read(store, read)))

@@ -31,7 +31,9 @@ async fn each_method_refuses_keys_outside_the_prefixes() {
     );
     assert_status_denied(stub.get(v1::GetRequest { key: "a/x".into(), options: None }).await);
     let keys = vec!["b/1".into(), "a/x".into()];
-    assert_status_denied(stub.multi_get(v1::MultiGetRequest { keys, options: None }).await);
+    assert_status_denied(
+        stub.multi_get(v1::MultiGetRequest { keys, options: None, reserve_for: None }).await,
+    );
     assert_status_denied(stub.scan(v1::ScanRequest::default()).await);
     assert_status_denied(stub.feed(v1::FeedRequest::default()).await);
     assert_status_denied(stub.get_region(v1::GetRegionRequest { key: "a/x".into() }).await);

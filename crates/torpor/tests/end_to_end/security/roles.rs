@@ -66,7 +66,12 @@ fn list_forbidden_requests(region: RegionId, allowed_txn: &Txn) -> Vec<Request> 
             row_limit: 1,
             shard: Default::default(),
         }),
-        RegionOperation::Resolve { attempt, epoch: Epoch(1), commit_ts: None },
+        RegionOperation::Resolve {
+            txn: Default::default(),
+            attempt,
+            epoch: Epoch(1),
+            commit_ts: None,
+        },
     ];
     let placement_requests = [
         PlacementRequest::GetRoutes { range: KeyRange::default(), limit: 10 },
@@ -77,7 +82,7 @@ fn list_forbidden_requests(region: RegionId, allowed_txn: &Txn) -> Vec<Request> 
     ];
     let commits = txns.iter().map(|txn| RegionOperation::Commit(txn.clone().into()));
     (operations.into_iter().chain(commits))
-        .map(|operation| Request::Region(RegionRequest { region, operation }))
+        .map(|operation| Request::Region(RegionRequest::new(region, operation)))
         .chain(txns.iter().map(|txn| Request::Coordinate(txn.clone().into())))
         .chain(placement_requests.map(|request| Request::Placement(request.into())))
         .chain([build_poll(Vec::new()), build_poll(vec![KeyRange::new("b/", "d0")])])

@@ -1,15 +1,18 @@
 //! Interactive transactions: snapshot reads, buffered writes and one commit.
 
+mod runner;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_proto::txn::{Mutation, Outcome, ReadSet};
+use torpor_proto::read::Row;
+use torpor_proto::txn::{Mutation, Outcome, ReadSet, TxnIdentity};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp, Value};
 
+use self::runner::Reservation;
 use crate::ranges::merge_ranges;
-use crate::router::Retry;
 use crate::{CommitRequest, Freshness, Network, ReadOptions, Router, Scan};
 
 /// A strictly serializable transaction. It holds no lock, so dropping it aborts it.
@@ -25,6 +28,8 @@ pub struct Transaction<N> {
     writes: BTreeMap<Key, Option<Value>>,
     origin: Bytes,
     partition_key: Option<Key>,
+    /// Only the runner reserves keys, because it can release them when the body fails.
+    reservation: Option<Reservation>,
 }
 
 impl<N: Network> Router<N> {
@@ -39,64 +44,47 @@ impl<N: Network> Router<N> {
             writes: BTreeMap::new(),
             origin: Bytes::new(),
             partition_key: None,
-        }
-    }
-
-    /// Runs `body` in a transaction and commits it, starting over after each conflict. Returns the
-    /// output of the run that committed, and its timestamp. An error from `body` aborts.
-    pub async fn run_transaction<T, E: From<Error>>(
-        &self,
-        timeout: Duration,
-        origin: Bytes,
-        mut body: impl AsyncFnMut(&mut Transaction<N>) -> Result<T, E>,
-    ) -> Result<(T, Timestamp), E> {
-        let mut retry = Retry::new(self.compute_deadline(timeout));
-        loop {
-            let mut transaction = Transaction { deadline: retry.deadline, ..self.begin(timeout) };
-            transaction.set_origin(origin.clone());
-            let output = body(&mut transaction).await?;
-            match transaction.commit().await {
-                Ok(commit_ts) => return Ok((output, commit_ts)),
-                Err(Error::Conflict) if self.back_off(&mut retry).await.is_ok() => {}
-                Err(error) => return Err(error.into()),
-            }
+            reservation: None,
         }
     }
 }
 
 impl<N: Network> Transaction<N> {
     pub async fn get(&mut self, key: Key) -> Result<Option<Value>, Error> {
-        if let Some(value) = self.writes.get(&key) {
-            return Ok(value.clone());
-        }
-        let span = KeyRange::from_key(&key);
-        let result = self.router.get(key, self.get_read_options(), self.get_timeout()).await?;
-        self.read_ts = self.read_ts.or(result.read_ts);
-        self.read_spans.push(span);
-        Ok(result.row.map(|row| row.value))
+        Ok(self.get_many(&[key]).await?.pop().flatten())
     }
 
     /// Returns one value for each of `keys`, in their order.
     pub async fn get_many(&mut self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
         let unwritten_keys: Vec<Key> =
             keys.iter().filter(|key| !self.writes.contains_key(*key)).cloned().collect();
-        let mut results = Vec::new().into_iter();
-        if !unwritten_keys.is_empty() {
-            let (options, timeout) = (self.get_read_options(), self.get_timeout());
-            let response = self.router.get_many(&unwritten_keys, options, timeout).await?;
-            self.read_ts = Some(response.read_ts);
-            self.read_spans.extend(unwritten_keys.iter().map(|key| KeyRange::from_key(key)));
-            results = response.results.into_iter();
-        }
+        let mut rows = self.get_stored_rows(&unwritten_keys).await?.into_iter();
         let values = keys.iter().map(|key| match self.writes.get(key) {
             Some(value) => value.clone(),
-            None => results.next().and_then(|result| result.row).map(|row| row.value),
+            None => rows.next().flatten().map(|row| row.value),
         });
         Ok(values.collect())
     }
 
+    /// Returns the snapshot's row for each of `keys`, without this transaction's own writes.
+    pub async fn get_stored_rows(&mut self, keys: &[Key]) -> Result<Vec<Option<Row>>, Error> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let snapshot = match self.reserve_contended_keys(keys).await? {
+            Some(snapshot) => snapshot,
+            None => self.router.get_many(keys, self.get_read_options(), self.get_timeout()).await?,
+        };
+        self.read_ts = Some(snapshot.read_ts);
+        self.read_spans.extend(keys.iter().map(|key| KeyRange::from_key(key)));
+        Ok(snapshot.results.into_iter().map(|result| result.row).collect())
+    }
+
     /// Returns the first `scan.row_limit` rows of the range, however many pages that takes.
     pub async fn scan(&mut self, scan: Scan) -> Result<Vec<(Key, Value)>, Error> {
+        if let Some(snapshot) = self.reserve_contended_keys(&[]).await? {
+            self.read_ts = Some(snapshot.read_ts);
+        }
         let mut rows: Vec<(Key, Value)> = Vec::new();
         let mut remaining = Some(scan.range.clone());
         while let Some(range) = remaining {
@@ -153,6 +141,10 @@ impl<N: Network> Transaction<N> {
 
     /// Returns the commit timestamp. Without writes, that is the snapshot's timestamp.
     pub async fn commit(self) -> Result<Timestamp, Error> {
+        self.send_commit(None).await
+    }
+
+    async fn send_commit(&self, identity: Option<TxnIdentity>) -> Result<Timestamp, Error> {
         let timeout = self.get_timeout();
         if self.writes.is_empty() {
             return match self.read_ts {
@@ -160,16 +152,18 @@ impl<N: Network> Transaction<N> {
                 None => self.router.get_timestamp(timeout).await,
             };
         }
-        let mutations = self.writes.into_iter().map(|(key, value)| match value {
+        let mutations = self.writes.clone().into_iter().map(|(key, value)| match value {
             Some(value) => Mutation::Put { key, value },
             None => Mutation::Delete { key },
         });
-        let spans = merge_ranges(self.read_spans);
+        let spans = merge_ranges(self.read_spans.clone());
         let request = CommitRequest {
             mutations: mutations.collect(),
             read_set: ReadSet { read_ts: self.read_ts.unwrap_or_default(), spans },
-            origin: self.origin,
-            partition_key: self.partition_key,
+            origin: self.origin.clone(),
+            partition_key: self.partition_key.clone(),
+            id: identity.map(|it| it.id),
+            first_try_ms: identity.map(|it| it.first_try_ms),
             ..CommitRequest::default()
         };
         match self.router.commit(request, timeout).await? {

@@ -1,0 +1,122 @@
+//! Reads that first reserve keys, so that a read-modify-write takes its turn instead of conflicting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
+use torpor_proto::read::{ReadResponse, ReserveRequest};
+use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::txn::TxnIdentity;
+use torpor_proto::{Error, Key, MonotonicTime, TxnId};
+
+use super::health::SILENCE_TIMEOUT;
+use super::read::get_read_ts;
+use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target};
+use crate::Network;
+use crate::network::expect_response;
+use crate::route_page::Position;
+
+/// The regions are reserved one after another, all within the time that a reservation lasts.
+pub(crate) const MAX_RESERVED_KEYS: usize = 16;
+
+impl<N: Network> Router<N> {
+    /// Reserves `reserved_keys` for the transaction `owner`, and reads `keys` in a snapshot that
+    /// holds every write to them before that. Other writers then wait until `owner` commits, releases
+    /// them or is too slow.
+    pub async fn reserve_and_get(
+        &self,
+        owner: TxnIdentity,
+        reserved_keys: &BTreeSet<Key>,
+        keys: &[Key],
+        timeout: Duration,
+    ) -> Result<MultiGetResult, Error> {
+        let Some(mut first_key) = reserved_keys.first().cloned() else {
+            return self.get_many(keys, ReadOptions::default(), timeout).await;
+        };
+        check_limit("reserved key count", reserved_keys.len(), MAX_RESERVED_KEYS)?;
+        check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
+        keys.iter().chain(reserved_keys).try_for_each(|key| check_key(key))?;
+        let deadline = self.compute_deadline(timeout);
+        let (mut results, mut read_ts) = (BTreeMap::<Key, GetResult>::new(), None);
+        while let Some(key) = std::iter::once(&first_key)
+            .chain(reserved_keys)
+            .find(|key| !results.contains_key(*key))
+            .cloned()
+        {
+            let request = ReserveRequest {
+                owner,
+                keys: reserved_keys.iter().cloned().collect(),
+                snapshot_ts: read_ts,
+            };
+            match self.reserve_region(&key, request, deadline).await {
+                Ok((part, response)) => {
+                    read_ts = Some(get_read_ts(&response)?);
+                    results.extend(
+                        part.into_iter()
+                            .map(|key| (key.clone(), GetResult::from_response(&response, &key))),
+                    );
+                }
+                Err(error) => {
+                    self.release_keys(owner.id, results.keys()).await;
+                    let Error::Busy(_) = error else { return Err(error) };
+                    // Without any reservation, the transaction may wait for this key.
+                    (first_key, results, read_ts) = (key, BTreeMap::new(), None);
+                }
+            }
+        }
+        results.retain(|_, result| result.read_ts == read_ts);
+        let read_ts = read_ts.expect("at least one key is reserved");
+        let unread_keys =
+            Vec::from_iter(keys.iter().filter(|key| !results.contains_key(*key)).cloned());
+        let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
+        let snapshot =
+            self.get_many(&unread_keys, options, deadline - self.get_network().now()).await?;
+        results.extend(unread_keys.into_iter().zip(snapshot.results));
+        Ok(MultiGetResult {
+            results: keys.iter().map(|key| results[key].clone()).collect(),
+            read_ts,
+        })
+    }
+
+    /// Reserves those keys of `request` that are in the region of `key`, and returns them.
+    async fn reserve_region(
+        &self,
+        key: &Key,
+        request: ReserveRequest,
+        deadline: MonotonicTime,
+    ) -> Result<(Vec<Key>, ReadResponse), Error> {
+        let mut retry = Retry::new_refusable(deadline);
+        retry.holds_keys = request.snapshot_ts.is_some();
+        loop {
+            let (route, range) = self.locate_region(Position::At(key), deadline).await?;
+            let mut part = request.clone();
+            part.keys.retain(|key| range.contains(key));
+            let build_request = || {
+                Request::Region(RegionRequest::new(
+                    route.region,
+                    RegionOperation::Reserve(part.clone().into()),
+                ))
+            };
+            match self.call_region(key, route, Target::Leader, &mut retry, build_request).await {
+                Err(Error::StaleRoute(_)) => {}
+                reply => {
+                    return Ok((part.keys.into_vec(), expect_response!(reply?, Response::Read)?));
+                }
+            }
+        }
+    }
+
+    /// Makes one try to end the reservations of `owner` in the regions of `keys`. They expire anyway.
+    pub(crate) async fn release_keys(&self, owner: TxnId, keys: impl Iterator<Item = &Key>) {
+        let routes =
+            keys.filter_map(|key| self.find_cached(Position::At(key), |page, i| page.routes[i]));
+        let leaders = BTreeMap::from_iter(routes.map(|route| (route.region, route.stores[0])));
+        let releases = leaders.into_iter().map(|(region, leader)| {
+            let request =
+                Request::Region(RegionRequest::new(region, RegionOperation::Release(owner)));
+            self.get_network().call(leader, request, self.compute_deadline(SILENCE_TIMEOUT))
+        });
+        join_all(releases).await;
+    }
+}

@@ -1,0 +1,136 @@
+//! Passes proposals through the lock table, and carries out its answers.
+
+use torpor_proto::limits::MAX_LOCK_WAIT;
+use torpor_proto::read::{Consistency, ReadRequest, ReadTarget, ReserveRequest};
+use torpor_proto::txn::{Outcome, ReadSet};
+use torpor_proto::{Error, KeyRange, TxnId};
+
+use super::lock_table::{Footprint, Hold, Refusal, Request};
+use super::proposer::Proposer;
+use super::{Proposal, Submission};
+use crate::Counter;
+
+impl Proposal {
+    fn get_hold(&self) -> Hold {
+        match self {
+            Self::Commit(_) | Self::RecordOutcome(_) => Hold::Nothing,
+            Self::Lock(request) => Hold::Lock(request.attempt),
+            Self::Reserve(_) => Hold::Reservation,
+        }
+    }
+
+    fn get_footprint(&self) -> Footprint {
+        match self {
+            Self::Reserve(request) => Footprint::from_written_keys(&request.keys),
+            _ => self.get_txn().map(Footprint::from_txn).unwrap_or_default(),
+        }
+    }
+
+    fn holds_other_keys(&self) -> bool {
+        match self {
+            Self::Commit(_) | Self::RecordOutcome(_) => false,
+            Self::Lock(request) => request.holds_other_keys,
+            Self::Reserve(request) => request.snapshot_ts.is_some(),
+        }
+    }
+}
+
+impl Proposer<'_> {
+    pub fn submit(&mut self, submission: Submission) {
+        let hold = match &submission.proposal {
+            Proposal::Lock(request) if self.pipeline.locks.contains_key(&request.attempt) => {
+                return self.confirm_lock(submission.token);
+            }
+            // The current holder will most likely overwrite what this attempt has read. So the attempt
+            // is validated at the next release, and joins the queue only if it can still commit.
+            Proposal::Lock(it) if !it.holds_other_keys && !it.part.read_set.spans.is_empty() => {
+                Hold::Nothing
+            }
+            proposal => proposal.get_hold(),
+        };
+        self.request_keys(submission, hold);
+    }
+
+    fn request_keys(&mut self, submission: Submission, hold: Hold) {
+        let (proposal, now) = (&submission.proposal, self.context.now);
+        let (owner, is_table_empty) = (proposal.get_identity(), self.pipeline.table.is_empty());
+        if is_table_empty && hold == Hold::Nothing {
+            return self.handle_grant(submission, hold);
+        }
+        // Validation will refuse the attempt whatever the holders do, so it does not wait for them.
+        if let Proposal::Lock(request) = proposal
+            && !is_table_empty
+            && self.has_conflict(&request.part.read_set)
+        {
+            self.context.counters.increment(Counter::Conflicts);
+            self.release_reservation(owner.id);
+            return self.refuse_lock(submission.token, Outcome::Conflict);
+        }
+        let request = Request {
+            owner,
+            footprint: proposal.get_footprint(),
+            hold,
+            holds_other_keys: proposal.holds_other_keys(),
+            deadline: submission.deadline.min(now + MAX_LOCK_WAIT),
+            payload: (submission, hold),
+        };
+        if let Some(key) = self.pipeline.table.submit(request, now) {
+            self.context.counters.increment(Counter::LockWaits);
+            self.context.contention.record_conflict(&key, now);
+        }
+    }
+
+    pub fn release_reservation(&mut self, owner: TxnId) {
+        self.pipeline.table.release(owner, Hold::Reservation, self.context.now);
+    }
+
+    /// A proposal that holds nothing is checked again when it has its timestamp, since a lock may
+    /// have been appended meanwhile.
+    pub fn has_logged_conflict(&self, proposal: &Proposal) -> bool {
+        let table = &self.pipeline.table;
+        !table.is_empty()
+            && table.has_logged_conflict(proposal.get_identity().id, &proposal.get_footprint())
+    }
+
+    pub fn handle_table_answers(&mut self) {
+        while let Some(((submission, hold), answer)) = self.pipeline.table.poll_answer() {
+            let (counter, error) = match answer {
+                Ok(()) => {
+                    self.handle_grant(submission, hold);
+                    continue;
+                }
+                Err(Refusal::Contended(key)) => {
+                    (Counter::ContentionRefusals, Error::Contended(key))
+                }
+                Err(Refusal::Busy) => (Counter::LockRestarts, Error::Busy(self.descriptor.id)),
+            };
+            self.context.counters.increment(counter);
+            self.context.reply(submission.token, Err(error));
+        }
+    }
+
+    fn handle_grant(&mut self, submission: Submission, hold: Hold) {
+        let needed_hold = submission.proposal.get_hold();
+        match submission.proposal {
+            _ if hold != needed_hold => self.request_keys(submission, needed_hold),
+            Proposal::Reserve(request) => {
+                self.context.counters.increment(Counter::Reservations);
+                let consistency = self.choose_snapshot(&request);
+                let read = ReadRequest { target: ReadTarget::Keys(request.keys), consistency };
+                self.reserved_reads.push((submission.token, read));
+            }
+            _ => self.sequence(submission),
+        }
+    }
+
+    /// A fresh timestamp is requested after those of the writes that were granted earlier, so its
+    /// snapshot includes them.
+    fn choose_snapshot(&self, request: &ReserveRequest) -> Consistency {
+        let is_current = |&read_ts: &_| {
+            let spans = request.keys.iter().map(|key| KeyRange::from_key(key)).collect();
+            !request.keys.iter().any(|key| self.pipeline.keys.contains(key))
+                && !self.has_conflict(&ReadSet { read_ts, spans })
+        };
+        request.snapshot_ts.filter(is_current).map_or(Consistency::FreshSnapshot, Consistency::At)
+    }
+}

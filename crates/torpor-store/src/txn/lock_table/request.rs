@@ -1,0 +1,103 @@
+//! What a lock table is asked, and what it answers.
+
+use smallvec::SmallVec;
+use torpor_proto::keys::merge_ranges;
+use torpor_proto::txn::{AttemptId, Mutation, Txn, TxnIdentity};
+use torpor_proto::{Key, KeyRange, MonotonicTime};
+
+/// The stronger mode sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Mode {
+    Write,
+    Read,
+}
+
+impl Mode {
+    pub const COUNT: usize = 2;
+
+    pub fn list_conflicting_modes(self) -> &'static [Self] {
+        match self {
+            Self::Write => &[Self::Write, Self::Read],
+            Self::Read => &[Self::Write],
+        }
+    }
+}
+
+/// The keys that a transaction uses in one region.
+#[derive(Clone, Default)]
+pub(crate) struct Footprint {
+    /// Strictly ascending by key.
+    pub(super) keys: SmallVec<[(Key, Mode); 2]>,
+    /// The read ranges of more than one key, ascending and disjoint.
+    pub(super) ranges: Vec<KeyRange>,
+}
+
+impl Footprint {
+    pub fn new(mutations: &[Mutation], read_spans: &[KeyRange]) -> Self {
+        let written_keys = mutations.iter().map(|it| (it.key().clone(), Mode::Write));
+        let read_keys = read_spans.iter().filter_map(KeyRange::as_single_key);
+        let ranges = read_spans.iter().filter(|span| span.as_single_key().is_none());
+        let mut footprint =
+            Self { keys: SmallVec::new(), ranges: merge_ranges(ranges.cloned().collect()) };
+        footprint.add_keys(written_keys.chain(read_keys.map(|key| (key.clone(), Mode::Read))));
+        footprint
+    }
+
+    pub fn from_txn(txn: &Txn) -> Self {
+        let mut footprint = Self::new(&txn.mutations, &txn.read_set.spans);
+        footprint.add_keys(txn.conditions.iter().map(|it| (it.key.clone(), Mode::Read)));
+        footprint
+    }
+
+    pub fn from_written_keys(keys: &[Key]) -> Self {
+        let mut footprint = Self::default();
+        footprint.add_keys(keys.iter().map(|key| (key.clone(), Mode::Write)));
+        footprint
+    }
+
+    pub(super) fn add_keys(&mut self, keys: impl IntoIterator<Item = (Key, Mode)>) {
+        self.keys.extend(keys);
+        self.keys.sort_unstable();
+        self.keys.dedup_by(|weaker, stronger| weaker.0 == stronger.0);
+    }
+
+    pub(super) fn has_key(&self, key: &Key) -> bool {
+        self.keys.binary_search_by(|(other, _)| other.cmp(key)).is_ok()
+    }
+
+    pub(super) fn has_range_with(&self, key: &Key) -> bool {
+        let index = self.ranges.partition_point(|range| range.start <= key);
+        index > 0 && self.ranges[index - 1].contains(key)
+    }
+}
+
+/// What a request keeps once it is granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hold {
+    /// It only needs a moment in which its keys are free, so it passes the requests that wait.
+    Nothing,
+    /// The keys, until its transaction commits, locks or releases them, or the reservation expires.
+    Reservation,
+    /// The keys, until the attempt is resolved.
+    Lock(AttemptId),
+}
+
+pub(crate) struct Request<T> {
+    /// Its order is the transactions' order of age.
+    pub owner: TxnIdentity,
+    pub footprint: Footprint,
+    pub hold: Hold,
+    /// The owner may hold keys in other regions, which its wait here would block too.
+    pub holds_other_keys: bool,
+    /// The caller has left by then.
+    pub deadline: MonotonicTime,
+    pub payload: T,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    /// The owner must release its other keys before it may wait.
+    Busy,
+    /// The key has more requests than it can serve in time.
+    Contended(Key),
+}
