@@ -34,14 +34,13 @@ fn start_locked_write(script: &mut Script) -> Pending<WriteResult> {
 }
 
 #[test]
-fn write_that_waits_for_a_lock_is_sent_only_to_the_leader() {
+fn write_that_waits_for_a_lock_is_sent_once_and_only_to_the_leader() {
     run_script(|script| {
         let decisions = hold_locks(script);
         let write = start_locked_write(script);
-        let end_time = script.get_time() + 600 * MILLISECOND;
-        while script.get_time() < end_time {
-            assert_eq!(script.expect_message(DIRECT_OR_FORWARDED_COMMITS).to, script.leader);
-        }
+        assert_eq!(script.expect_message(DIRECT_OR_FORWARDED_COMMITS).to, script.leader);
+        let repetition = script.capture_message(DIRECT_OR_FORWARDED_COMMITS, 600 * MILLISECOND);
+        assert!(repetition.is_none());
         assert!(!write.has_ended());
 
         script.repair(decisions);
