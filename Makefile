@@ -9,7 +9,7 @@ PYTHON_SOURCES := clients/python/src/torpor examples/billing/billing.py
 PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
 PYTHON_STUB_DIRECTORIES := clients/python/src examples/billing
 
-.PHONY: build dist demo test fault-test mutation-test upgrade-fixture lint prerequisites clean
+.PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture lint prerequisites clean
 .PHONY: python-environment python-stubs python-lint python-test monitoring-test
 
 # Leaves the optimized binary at target/release/torpor.
@@ -35,6 +35,12 @@ fault-test: prerequisites
 # Removes each rule from a copy of the source, and fails unless a checker or a test detects that.
 mutation-test: prerequisites
 	cargo run --release --locked -p torpor-mutation
+
+# Runs the decoders under libFuzzer. Needs `cargo install --locked cargo-fuzz`. `make test` runs them on seeded inputs.
+FUZZ_SECONDS ?= 600
+fuzz: prerequisites
+	$(CARGO) fuzz run --fuzz-dir crates/torpor-fuzz/fuzz --target-dir target/fuzz --sanitizer none decoders -- \
+		-max_total_time=$(FUZZ_SECONDS)
 
 # Replaces the committed cluster that the tests open with one in this build's formats.
 upgrade-fixture: prerequisites

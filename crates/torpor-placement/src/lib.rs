@@ -11,6 +11,7 @@ mod decisions;
 mod directory;
 mod election;
 mod feeds;
+pub mod formats;
 mod io;
 mod leader;
 mod log;

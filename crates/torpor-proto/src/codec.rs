@@ -36,6 +36,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+pub type EncodingCheck = fn(&[u8]) -> Result<(), DecodeError>;
+
+/// Fails unless `bytes` is the encoding of one `T`.
+pub fn check_encoding<T: DeserializeOwned>(bytes: &[u8]) -> Result<(), DecodeError> {
+    decode::<T>(bytes).map(drop)
+}
+
 thread_local! {
     /// The input of the [`decode_shared`] call in progress. Serde has no other way to pass it down.
     static SHARED_INPUT: RefCell<Option<Bytes>> = const { RefCell::new(None) };

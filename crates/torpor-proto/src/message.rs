@@ -4,12 +4,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::check::CheckMessage;
+use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
 use crate::raft::{LogPosition, RaftMessage};
 use crate::request::{Reply, Request};
 use crate::span_points::SpanPoints;
 use crate::txn::{CommittedWrite, RetryRecord};
-use crate::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
+use crate::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeMessage {
@@ -163,6 +164,22 @@ pub struct DataChunk {
     pub retry_records: Vec<RetryRecord>,
     /// `None` in the last chunk.
     pub next_cursor: Option<Bytes>,
+}
+
+impl DataChunk {
+    /// Lists the key of each version and of each retry record.
+    pub fn list_keys(&self) -> impl Iterator<Item = &Key> {
+        let mutations = self.writes.iter().flat_map(|write| &write.mutations);
+        let anchor_keys = self.retry_records.iter().map(|record| &record.key.anchor_key);
+        mutations.map(|mutation| mutation.key()).chain(anchor_keys)
+    }
+
+    /// Returns whether the chunk may be stored as data of `range`. A key outside it would change another
+    /// region, and an engine cannot read back a key or an origin that no transaction could have written.
+    pub fn is_valid_for(&self, range: &KeyRange) -> bool {
+        self.list_keys().all(|key| check_key(key).is_ok() && range.contains(key))
+            && self.writes.iter().all(|write| write.header.origin.len() <= MAX_ORIGIN_BYTES)
+    }
 }
 
 /// Each lane has its own connection, so that bulk data never delays checks or Raft messages.

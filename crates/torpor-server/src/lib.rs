@@ -51,3 +51,4 @@ pub use placement::run_placement;
 pub use store::run_store;
 pub use torpor_placement::{InDoubtTxn, RebuildReport};
 pub use torpor_store::Tuning;
+pub use transport::frame;

@@ -11,6 +11,7 @@ mod counters;
 mod election;
 pub mod engine;
 mod feed;
+pub mod formats;
 mod internal;
 mod inventory;
 pub mod io;

@@ -4,7 +4,7 @@
 
 mod calls;
 mod dialer;
-mod frame;
+pub mod frame;
 mod handshake;
 mod link;
 mod reader;

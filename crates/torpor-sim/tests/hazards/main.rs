@@ -8,6 +8,7 @@ mod fixture;
 mod hibernation;
 mod impaired_links;
 mod lock_waits;
+mod malformed_snapshots;
 mod missing_voters;
 mod reads;
 mod region_changes;

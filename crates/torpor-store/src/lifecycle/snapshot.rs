@@ -64,6 +64,11 @@ impl Offer {
         }
     }
 
+    /// No region has an empty or inverted range, and the store's coverage cannot hold one.
+    fn has_valid_range(&self) -> bool {
+        !self.state.descriptor.range.is_empty() && !self.state.get_covered_range().is_empty()
+    }
+
     fn is_for_voter(&self) -> bool {
         self.state.descriptor.has_voter(self.recipient)
     }
@@ -258,7 +263,9 @@ impl Worker {
     /// The sender repeats its offer until the receiver has installed one.
     pub(crate) fn handle_snapshot_offer(&mut self, offer: Offer) {
         let region = offer.state.descriptor.id;
-        if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.config.store) {
+        if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.config.store)
+            || !offer.has_valid_range()
+        {
             return;
         }
         // A store whose disk is stalled cannot export, and its pull would hold up those from others.
@@ -456,6 +463,7 @@ impl Worker {
             return;
         }
         context.pulls.in_flight_count -= 1;
+        let chunk = chunk.filter(|chunk| chunk.is_valid_for(&pull.offer.state.descriptor.range));
         let Some(chunk) = chunk else { return self.abandon_pull(region) };
         // The sender may have collected a deletion, and this replica may hold the deleted version.
         let newest_delete_ts = pull.offer.state.summary.newest_delete_ts;
