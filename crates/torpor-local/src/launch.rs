@@ -64,7 +64,7 @@ impl LocalCluster {
         let mut rollback = CreationRollback::default();
         let directory = &options.data_directory;
         rollback.directory = (!directory.exists()).then(|| directory.clone());
-        let directory = (fs::create_dir_all(directory).and_then(|()| directory.canonicalize()))
+        let directory = (torpor_files::create_directory(directory).and_then(|()| directory.canonicalize()))
             .with_context(|| format!("cannot create --data-dir {}", directory.display()))?;
 
         let lock = DirectoryLock::acquire(&directory)?;

@@ -246,10 +246,8 @@ impl Manifest {
     /// Replaces the file atomically, so readers need no lock.
     pub fn write(&self, lock: &DirectoryLock) -> Result<()> {
         let path = lock.directory.join(MANIFEST_FILE);
-        let temporary_path = path.with_extension("json.tmp");
-        fs::write(&temporary_path, serde_json::to_string_pretty(self)? + "\n")
-            .and_then(|()| File::open(&temporary_path)?.sync_all())
-            .and_then(|()| fs::rename(&temporary_path, &path))
+        let text = serde_json::to_string_pretty(self)? + "\n";
+        torpor_files::replace_file(&path, text.as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -28,7 +29,7 @@ impl Process {
     /// `is_detached`, the kernel kills it when this process ends in any way.
     pub fn spawn(node: &Node, is_detached: bool) -> Result<Self> {
         let log_path = node.get_log_path();
-        let log = (File::options().create(true).append(true).open(&log_path))
+        let log = (File::options().create(true).append(true).mode(0o600).open(&log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(&node.command[0]);
         command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

@@ -140,8 +140,7 @@ impl DataDirectory {
 
     /// Creates and locks the directory of a node that has not joined a cluster.
     pub fn create(path: &Path, role: NodeRole, zone: &str) -> Result<(Self, Identity)> {
-        fs::create_dir_all(path)
-            .and_then(|()| File::open(path.join(".."))?.sync_all())
+        torpor_files::create_directory(path)
             .with_context(|| format!("cannot create data directory {}", path.display()))?;
         let directory = Self::lock(path)?;
         directory.check_is_blank()?;
@@ -233,7 +232,7 @@ impl DataDirectory {
     fn lock(path: &Path) -> Result<Self> {
         let name = path.display();
         ensure!(path.is_dir(), "data directory {name} is not a directory");
-        let handle = File::open(path).with_context(|| format!("cannot open {name}"))?;
+        let handle = torpor_files::restrict_directory(path).and_then(|()| File::open(path)).with_context(|| format!("cannot open {name}"))?;
         match handle.try_lock() {
             Ok(()) => Ok(Self { path: path.to_owned(), handle }),
             Err(TryLockError::WouldBlock) => bail!(

@@ -1,8 +1,7 @@
 //! A certificate authority in a directory, and the credentials that it issues.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -120,13 +119,13 @@ fn parse_host(host: &str) -> Result<SanType> {
 /// Replaces each file atomically. A temporary file has mode 0600 from its creation.
 fn write_files<const N: usize>(directory: &Path, files: [(&str, &String); N]) -> Result<()> {
     let write_all = || -> Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        torpor_files::create_directory(directory)?;
         for (name, contents) in files {
             let mut file = tempfile::NamedTempFile::new_in(directory)?;
             file.write_all(contents.as_bytes())?;
             file.persist(directory.join(name))?.sync_all()?;
         }
-        Ok(fs::File::open(directory)?.sync_all()?)
+        Ok(torpor_files::sync_directory(directory)?)
     };
     write_all().with_context(|| format!("cannot write to {}", directory.display()))
 }

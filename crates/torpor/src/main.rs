@@ -15,6 +15,7 @@ mod tls_args;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use rustix::fs::Mode;
 use tokio::runtime::{Builder, Runtime};
 
 /// A transactional key-value store with a change feed, built from hibernating Raft groups.
@@ -143,6 +144,8 @@ fn run_on(
 }
 
 fn main() -> ExitCode {
+    // RocksDB creates its files with mode 0644, so only the umask can make them private.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     torpor_local::raise_open_file_limit();
     match run_command(CommandLine::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,28 +1,20 @@
-//! Parsers of what users type: durations, timestamps, keys and values.
+//! Parsers of what users type: durations, timestamps, paths, keys and values.
 
 use std::ffi::OsString;
 use std::io::Read;
 use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::{OsStringValueParser, TypedValueParser};
+use clap::builder::{OsStringValueParser, PathBufValueParser, TypedValueParser};
 use torpor_client::{Error, Key, Timestamp};
 
-/// Parses `250ms`, `2s`, `1m 30s` and so on. A plain number is in seconds.
+/// Parses `250ms`, `2s`, `1m 30s` and so on. Only `0` needs no unit.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    let duration = match text.parse::<f64>() {
-        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
-        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
-    };
-    duration.map_err(|cause| format!("{cause}; expected a duration such as 500ms or 10s"))
-}
-
-/// Parses how long history is kept. A bare number is ambiguous there, and too little loses history.
-pub fn parse_retention(text: &str) -> Result<Duration, String> {
-    match text.parse::<f64>() {
-        Ok(number) if number != 0.0 => Err(format!("expected a unit, as in {text}d or {text}h")),
-        _ => parse_duration(text),
-    }
+    humantime::parse_duration(text).map_err(|cause| match text.parse::<f64>() {
+        Ok(0.0..) => format!("expected a unit, as in {text}s, {text}m, {text}h or {text}d"),
+        _ => format!("{cause}; expected a duration such as 500ms or 10s"),
+    })
 }
 
 /// Parses the length of a measurement.
@@ -51,6 +43,11 @@ pub fn create_bytes_parser() -> impl TypedValueParser<Value = Key> {
     OsStringValueParser::new().map(|argument: OsString| Key::from(argument.into_vec()))
 }
 
+/// Returns a parser that refuses a URL in place of a path.
+pub fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| torpor_files::check_local_path(&path).map(|()| path))
+}
+
 /// Reads all of `input`, and refuses it as soon as it passes `max_bytes`.
 pub fn read_bounded(input: impl Read, subject: &str, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
     let mut contents = Vec::new();
@@ -69,10 +66,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn durations_take_units_or_seconds() {
-        for text in ["1500ms", "1.5s", "1.5", "1s 500ms"] {
+    fn durations_need_a_unit() {
+        for text in ["1500ms", "1.5s", "1s 500ms"] {
             assert_eq!(parse_duration(text), Ok(Duration::from_millis(1500)), "{text}");
         }
+        for text in ["24", "1.5", "1e3"] {
+            assert!(parse_duration(text).unwrap_err().contains("expected a unit"), "{text}");
+        }
+        assert!(parse_duration("1h 30").is_err());
+        assert_eq!(parse_duration("0"), Ok(Duration::ZERO));
         assert!(parse_duration("-1").is_err() && parse_duration("soon").is_err());
     }
 

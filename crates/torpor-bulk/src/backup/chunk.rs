@@ -34,15 +34,6 @@ pub(super) fn compute_sha256(contents: &[u8]) -> String {
     format!("{:x}", Sha256::digest(contents))
 }
 
-pub(super) fn write_synced(path: &Path, contents: &[u8]) -> Result<()> {
-    let write_file = || {
-        let mut file = std::fs::File::create(path)?;
-        file.write_all(contents)?;
-        file.sync_all()
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
-}
-
 fn format_file_name(number: u64) -> String {
     format!("chunk-{number:08}.zst")
 }
@@ -74,7 +65,8 @@ impl ChunkEncoder {
     pub fn write_file(self, directory: &Path, number: u64) -> Result<Chunk> {
         let Self { compressor, row_count, byte_count } = self;
         let contents = compressor.finish()?;
-        write_synced(&directory.join(format_file_name(number)), &contents)?;
+        let path = directory.join(format_file_name(number));
+torpor_files::write_synced(&path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
         let (sha256, file_bytes) = (compute_sha256(&contents), contents.len() as u64);
         Ok(Chunk { number, sha256, file_bytes, row_count, byte_count })
     }

@@ -127,8 +127,7 @@ pub async fn create_backup(
 /// Creates `directory` if necessary. Refuses one with other files, or with a backup in progress.
 fn lock_directory(directory: &Path) -> Result<File> {
     let name = directory.display();
-    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {name}"))?;
-    File::open(directory.join(".."))?.sync_all()?;
+    torpor_files::create_directory(directory).with_context(|| format!("cannot create {name}"))?;
     let mut entries = std::fs::read_dir(directory)?.filter_map(Result::ok);
     let is_ignored = |name: &OsString| IGNORED_FILE_NAMES.iter().any(|ignored| name == ignored);
     // A concurrent backup writes its manifest before any chunk, so the listing comes first.
@@ -140,7 +139,7 @@ fn lock_directory(directory: &Path) -> Result<File> {
             "{name} holds {file_name:?} and no backup manifest; use a new or empty directory"
         )));
     }
-    let lock = File::create(directory.join(LOCK_FILE_NAME))
+    let lock = torpor_files::restrict_directory(directory).and_then(|()| torpor_files::create_file(&directory.join(LOCK_FILE_NAME)))
         .with_context(|| format!("cannot write to {name}"))?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => {

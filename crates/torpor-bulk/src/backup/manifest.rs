@@ -1,6 +1,5 @@
 //! The manifest: the only file of a backup that is ever replaced, and always atomically.
 
-use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -9,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use torpor_client::{Key, Timestamp};
 
-use super::chunk::{Chunk, compute_sha256, write_synced};
+use super::chunk::{Chunk, compute_sha256};
 use crate::invalid_argument;
 
 const FORMAT_VERSION: u32 = 1;
@@ -99,16 +98,10 @@ impl Manifest {
         let backup = serde_json::value::to_raw_value(self)?;
         let sha256 = compute_sha256(backup.get().as_bytes());
         let envelope = Envelope { format_version: FORMAT_VERSION, sha256, backup: &backup };
-        let temporary_path = directory.join(TEMPORARY_FILE_NAME);
-        write_synced(&temporary_path, &serde_json::to_vec(&envelope)?)?;
-        let replace_file = || {
-            // The chunks' directory entries must be durable before the manifest that lists them.
-            let handle = File::open(directory)?;
-            handle.sync_all()?;
-            std::fs::rename(&temporary_path, directory.join(FILE_NAME))?;
-            handle.sync_all()
-        };
-        replace_file()
+        let text = serde_json::to_vec(&envelope)?;
+        // The chunks' directory entries must be durable before the manifest that lists them.
+        torpor_files::sync_directory(directory)
+            .and_then(|()| torpor_files::replace_file(&directory.join(FILE_NAME), &text))
             .with_context(|| format!("cannot replace {FILE_NAME} in {}", directory.display()))
     }
 

@@ -26,8 +26,7 @@ impl FileDisk {
     /// Opens and locks the directory at `path`, and creates it if it does not exist.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, LogError> {
         let path = path.as_ref().to_path_buf();
-        let directory = std::path::absolute(&path)
-            .and_then(|absolute_path| create_directory(&absolute_path))
+        let directory = torpor_files::create_directory(&path)
             .and_then(|()| File::open(&path))
             .map_err(|error| LogError::Io { path: path.clone(), error })?;
         match directory.try_lock() {
@@ -36,14 +35,6 @@ impl FileDisk {
             Err(TryLockError::Error(error)) => Err(LogError::Io { path, error }),
         }
     }
-}
-
-/// Durably creates the directory at the absolute `path`, and its missing ancestors.
-fn create_directory(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_directory(parent)?;
-    fs::create_dir_all(path)?;
-    File::open(parent)?.sync_all()
 }
 
 /// Frees the blocks of an unlinked file in steps. A file system that discards freed blocks stalls

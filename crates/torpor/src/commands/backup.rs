@@ -10,7 +10,7 @@ use torpor_bulk::{BackupKind, BackupOptions, create_backup};
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{print_json, print_line};
-use crate::parse::parse_retention;
+use crate::parse::{create_path_parser, parse_duration};
 
 #[derive(clap::Args)]
 #[command(
@@ -18,10 +18,12 @@ use crate::parse::parse_retention;
 resume an interrupted backup, or to add the changes since a complete one."
 )]
 pub struct Args {
+    /// A directory of a mounted file system
+    #[arg(value_parser = create_path_parser())]
     directory: PathBuf,
     /// Make the cluster keep the history that the next incremental backup needs for this long, such
     /// as 2days [default: only the cluster's retention of 1 hour]
-    #[arg(long, value_parser = parse_retention, value_name = "DURATION")]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     keep_history: Option<Duration>,
     #[command(flatten)]
     client: ClientArgs,

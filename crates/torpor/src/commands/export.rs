@@ -1,8 +1,6 @@
 //! `torpor export`.
 
-use std::fs::Permissions;
 use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -13,12 +11,12 @@ use torpor_client::{Client, Error, Key, Timestamp};
 use crate::bulk::{FormatName, format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{OutputClosed, print_json, print_line, print_notice};
-use crate::parse::{create_bytes_parser, parse_timestamp};
+use crate::parse::{create_bytes_parser, create_path_parser, parse_timestamp};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The file, which is replaced only by a complete export [default: standard output]
-    #[arg(long, short, value_name = "FILE")]
+    #[arg(long, short, value_parser = create_path_parser(), value_name = "FILE")]
     output: Option<PathBuf>,
     /// [default: by the extension of --output, or else jsonl]
     #[arg(long, value_enum, ignore_case = true)]
@@ -89,17 +87,19 @@ async fn export_to_file(
     }
     // The target of a symbolic link is replaced, and an existing file keeps its permissions.
     let target = std::fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-    let permissions =
-        metadata.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
+    let directory = target.parent().with_context(describe_failure)?;
     let temporary_file = tempfile::Builder::new()
         .prefix(".torpor-export-")
-        .permissions(permissions)
-        .tempfile_in(target.parent().with_context(describe_failure)?)
+        .tempfile_in(directory)
         .with_context(describe_failure)?;
     let (file, temporary_path) = temporary_file.into_parts();
+    if let Some(metadata) = metadata {
+        file.set_permissions(metadata.permissions()).with_context(describe_failure)?;
+    }
     let mut file = tokio::fs::File::from_std(file);
     let summary = export_rows(client, &mut file, options, progress).await?;
     file.sync_all().await.with_context(describe_failure)?;
     temporary_path.persist(&target).with_context(describe_failure)?;
+    torpor_files::sync_directory(directory).with_context(describe_failure)?;
     Ok(summary)
 }

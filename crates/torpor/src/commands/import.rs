@@ -9,6 +9,7 @@ use torpor_bulk::{CsvOptions, Format, ImportOptions, InputOptions, check_rows, i
 use crate::bulk::{FormatName, format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{print_json, print_line, print_notice};
+use crate::parse::create_path_parser;
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Input:
@@ -16,6 +17,7 @@ use crate::output::{print_json, print_line, print_notice};
   Binary data goes in key_base64 and value_base64. The import is not atomic, and can be run again."#)]
 pub struct Args {
     /// The file, or - for standard input
+    #[arg(value_parser = create_path_parser())]
     file: PathBuf,
     /// Leave the keys that already exist unchanged
     #[arg(long)]

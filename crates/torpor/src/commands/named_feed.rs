@@ -13,7 +13,7 @@ use super::feed::parse_start;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, describe_timestamp, escape_bytes, format_table};
 use crate::output::{print_json, print_line};
-use crate::parse::{create_bytes_parser, parse_retention};
+use crate::parse::{create_bytes_parser, parse_duration};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -53,10 +53,10 @@ pub struct CreateArgs {
     #[arg(long)]
     initial_scan: bool,
     /// Keep this much history behind the checkpoint, for `feed seek`
-    #[arg(long, value_parser = parse_retention, value_name = "DURATION")]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     retain: Option<Duration>,
     /// Fail a shard that holds this much history beyond --retain [default: no limit]
-    #[arg(long, value_parser = parse_retention, value_name = "DURATION")]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     max_hold: Option<Duration>,
     /// Succeed if the feed already exists with the same definition
     #[arg(long)]

@@ -9,11 +9,13 @@ use torpor_client::Timestamp;
 use crate::bulk::{format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{print_json, print_line};
-use crate::parse::parse_timestamp;
+use crate::parse::{create_path_parser, parse_timestamp};
 
 #[derive(clap::Args)]
 #[command(after_help = "Run the same command again to resume an interrupted restore.")]
 pub struct Args {
+    /// A directory of a mounted file system
+    #[arg(value_parser = create_path_parser())]
     directory: PathBuf,
     /// Restore the newest complete backup at or before this timestamp or RFC 3339 time
     #[arg(long, value_parser = parse_timestamp, value_name = "TS")]

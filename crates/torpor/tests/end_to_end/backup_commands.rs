@@ -1,5 +1,6 @@
 //! Backup and restore.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
@@ -17,6 +18,15 @@ async fn back_up(client: &Client, directory: &Path) -> anyhow::Result<torpor_bul
     create_backup(client, directory, BackupOptions::default(), &Progress::default()).await
 }
 
+fn assert_private(path: &Path) {
+    // A running node can delete a file after it has been listed.
+    let Ok(metadata) = path.metadata() else { return };
+    assert_eq!(metadata.permissions().mode() & 0o077, 0, "{}", path.display());
+    for entry in std::fs::read_dir(path).into_iter().flatten() {
+        assert_private(&entry.unwrap().path());
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn full_and_incremental_backups_restore_into_a_cluster_of_another_size() {
     let source = TestCluster::start().await;
@@ -24,7 +34,11 @@ async fn full_and_incremental_backups_restore_into_a_cluster_of_another_size() {
     let directory = source.directory.path().join("backup").display().to_string();
     let mut rows = generate_rows(20_000, "old");
     load_rows(&client, &rows).await;
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::set_permissions(&directory, PermissionsExt::from_mode(0o755)).unwrap();
     let full = source.run_json_object(&format!("backup {directory}")).await;
+    assert_private(directory.as_ref());
+    assert_private(source.local.get_directory());
     assert_eq!((&full["kind"], &full["rows"]), (&"full".into(), &20_000.into()));
     assert!(full["file_bytes"].as_u64() < full["bytes"].as_u64());
     let unchanged = source.run_json_object(&format!("backup {directory}")).await;

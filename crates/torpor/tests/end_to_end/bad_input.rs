@@ -209,3 +209,26 @@ async fn unknown_workload_field_is_refused() {
     run_command(bench.arg("--workload").arg(path), b"").await.assert_error(&["warp_factor"]);
     assert_eq!(cluster.run("scan").await.assert_success(), "");
 }
+
+#[tokio::test]
+async fn urls_and_durations_without_a_unit_are_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let listeners = "--listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 --http-listen 127.0.0.1:0";
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    for (line, cause) in [
+        ("backup s3://bucket/path", "is a URL"),
+        ("restore s3://bucket/path", "is a URL"),
+        ("export --output gs://bucket/rows.csv", "is a URL"),
+        ("import s3://bucket/rows.csv", "is a URL"),
+        ("cluster up --base-port 0 --data-dir ~/cluster", "no shell has expanded"),
+        (&format!("placement --zone a --data-dir s3://bucket {listeners}"), "is a URL"),
+        ("settings --history-retention 24", "expected a unit"),
+        ("settings --retry-window 10", "expected a unit"),
+        ("get a --max-staleness 500", "expected a unit"),
+    ] {
+        let mut command = build_command(line.split_whitespace());
+        command.env("TORPOR_ENDPOINTS", silent_listener.local_addr().unwrap().to_string());
+        run_command(command.current_dir(&directory), b"").await.assert_error(&[cause]);
+    }
+    assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 0);
+}

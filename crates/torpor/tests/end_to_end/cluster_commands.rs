@@ -84,7 +84,7 @@ async fn detached_cluster_survives_faults_and_restarts_from_disk() {
     }
     // Without --endpoints, commands use the cluster in the default data directory.
     let region =
-        workspace.run("region bench/0000000019 --json --timeout 60").await.parse_json_object();
+        workspace.run("region bench/0000000019 --json --timeout 60s").await.parse_json_object();
     assert!(region["start"] == "bench/0000000019" && region["end"] == "", "{region}");
     run_command(&mut up, b"").await.assert_error(&["already running"]);
     workspace.run("cluster kill store-9").await.assert_error(&["no node \"store-9\""]);
@@ -95,7 +95,7 @@ async fn detached_cluster_survives_faults_and_restarts_from_disk() {
     for (fault, repair) in faults {
         for node in ["placement-1", "store-1"] {
             workspace.run(&format!("cluster {fault} {node}")).await.assert_success();
-            workspace.run(&format!("put {fault}/{node} v --timeout 60")).await.assert_success();
+            workspace.run(&format!("put {fault}/{node} v --timeout 60s")).await.assert_success();
             workspace.run(&format!("cluster {repair} {node}")).await.assert_success();
             expected_rows += &format!("{fault}/{node}\tv\n");
         }
@@ -109,7 +109,7 @@ async fn detached_cluster_survives_faults_and_restarts_from_disk() {
     assert_eq!(count_running_nodes(&cluster), 0);
     workspace.run("cluster up --stores 5").await.assert_error(&["has 4 stores"]);
     workspace.run("cluster up --detach").await.assert_success();
-    assert_eq!(workspace.run("scan --timeout 60").await.assert_success(), expected_rows);
+    assert_eq!(workspace.run("scan --timeout 60s").await.assert_success(), expected_rows);
 }
 
 #[tokio::test]
