@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use torpor_client::{Client, KeyRange, ScanRow, Timestamp};
+use torpor_client::{Client, HistoryPosition, KeyRange, ScanRow, Timestamp};
 
 use crate::hold::{HistoryHold, MIN_LEASE};
 use crate::snapshot::{RowEncoder, SnapshotReader};
@@ -71,6 +71,7 @@ async fn write_snapshot(
 ) -> Result<ExportSummary> {
     const WRITE_ERROR: &str = "cannot write the export";
     progress.start_stage("Exporting", None);
+    let timeline = client.check_history(read_ts.into()).await?;
     let create_encoder = || Ok(TextEncoder { format, pages: Vec::new() });
     let mut reader = SnapshotReader::new(client, vec![range], read_ts, create_encoder, progress);
     let mut summary = ExportSummary { read_ts, row_count: 0, byte_count: 0 };
@@ -85,6 +86,8 @@ async fn write_snapshot(
         summary.byte_count += segment.byte_count;
         next_segment = reader.read_segment().await.context("the export is incomplete")?;
     }
+    // A rollback during the export would have mixed two histories.
+    client.check_history(HistoryPosition { timeline, timestamp: read_ts }).await?;
     output.flush().await.context(WRITE_ERROR)?;
     Ok(summary)
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{Client, Freshness, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
+use torpor_client::{Client, Freshness, Key, KeyRange, ReadOptions, Scan, ScanRow, Timestamp};
 use torpor_proto::limits::MAX_READ_KEYS;
 
 use crate::Progress;
@@ -26,6 +26,8 @@ pub(crate) trait RowEncoder: Send + 'static {
 pub(crate) struct Segment<E> {
     pub range: KeyRange,
     pub encoder: E,
+    /// Empty if there is no row.
+    pub last_key: Key,
     pub row_count: u64,
     pub byte_count: u64,
 }
@@ -131,11 +133,14 @@ async fn scan_segment<E: RowEncoder>(
 ) -> Result<(Segment<E>, Option<KeyRange>)> {
     let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
     let mut remaining = Some(range.clone());
-    let mut segment = Segment { range, encoder, row_count: 0, byte_count: 0 };
+    let mut segment = Segment { range, encoder, last_key: Key::new(), row_count: 0, byte_count: 0 };
     while let Some(range) = remaining.take_if(|_| segment.byte_count < MAX_SEGMENT_BYTES) {
         let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
         let page = client.get_router().scan(scan, options, client.get_timeout()).await?;
         segment.encoder.encode_rows(&page.rows)?;
+        if let Some(ScanRow { row, .. }) = page.rows.last() {
+            segment.last_key = Key::copy_from_slice(&row.key);
+        }
         let row_sizes = page.rows.iter().map(|ScanRow { row, .. }| row.key.len() + row.value.len());
         let (row_count, byte_count) = (page.rows.len() as u64, row_sizes.sum::<usize>() as u64);
         segment.row_count += row_count;

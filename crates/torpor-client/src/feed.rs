@@ -8,7 +8,7 @@ use futures::Stream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Checkpoint, DirectNetwork, Error, FeedEvent, Timestamp};
+use crate::{Checkpoint, Client, DirectNetwork, Error, FeedEvent, HistoryPosition, TimelineId, Timestamp};
 
 /// The bytes of events that can wait for the application.
 const BUFFER_BYTES: usize = 64 << 20;
@@ -24,6 +24,14 @@ pub struct Feed {
     receiver: mpsc::UnboundedReceiver<BufferedEvents>,
     current_events: std::vec::IntoIter<FeedEvent>,
     _polling_task: AbortOnDropHandle<()>,
+}
+
+impl Client {
+    /// Returns the current timeline. Gives `InvalidArgument` for a `position` in the future, or in a
+    /// history that a rollback of every node has abandoned.
+    pub async fn check_history(&self, position: HistoryPosition) -> Result<TimelineId, Error> {
+        Ok(self.get_router().check_history(position, self.get_timeout()).await?.timeline)
+    }
 }
 
 impl Feed {

@@ -38,9 +38,10 @@ pub use torpor_proto::operator::{
 };
 pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
 pub use torpor_proto::read::Row;
+pub use torpor_proto::timeline::{HistoryPosition, TimelineId};
 pub use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, Txn};
 pub use torpor_proto::{
-    Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
+    ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, RegionId, Timestamp, TxnId, Value,
 };
 pub use torpor_routing::{
     BlockingRegion, Checkpoint, ClusterChange, ClusterOverview, CommitRequest, CreateFeedOptions,

@@ -36,7 +36,7 @@ impl BatchRequest {
         match self {
             Self::Timestamps { count } => *count as usize,
             Self::Decisions(batch) => batch.requests.len(),
-            Self::Directory(_) | Self::Feed(_) => 1,
+            Self::Directory(_) | Self::Feed(_) | Self::CheckHistory(_) => 1,
             Self::Regions(reports) => reports.len(),
         }
     }
@@ -44,7 +44,7 @@ impl BatchRequest {
     fn count_bytes(&self) -> usize {
         size_of::<Batch>()
             + match self {
-                Self::Timestamps { .. } => 0,
+                Self::Timestamps { .. } | Self::CheckHistory(_) => 0,
                 Self::Decisions(batch) => {
                     size_of_val(&batch.requests[..]) + size_of_val(&batch.finalized[..])
                 }
@@ -140,7 +140,7 @@ impl Queue {
 
 pub(crate) struct Batcher {
     next_id: BatchId,
-    /// Timestamps, decisions, directory requests, descriptor reports, requests about named feeds
+    /// Timestamps, decisions, directory requests, descriptor reports, requests about feeds
     /// and statistics reports. None waits behind another kind.
     queues: [Queue; 6],
 }
@@ -173,7 +173,7 @@ impl Batcher {
             BatchRequest::Regions(reports) => {
                 REPORT_QUEUE_INDEXES[usize::from(is_statistics_batch(reports))]
             }
-            BatchRequest::Feed(_) => 4,
+            BatchRequest::Feed(_) | BatchRequest::CheckHistory(_) => 4,
         }];
         if queue.byte_count >= MAX_QUEUE_BYTES {
             return Err(Error::Overloaded(format!(

@@ -22,6 +22,7 @@ mod recovery;
 mod scheduler;
 mod state;
 mod status;
+mod timelines;
 
 pub use config::{MEMBER_IDS, MemberConfig, MoveLimit, SchedulerTuning, Tuning};
 pub use counters::{Counter, Counters};

@@ -10,6 +10,7 @@ use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, PlacementResponse, RegionReport,
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
+use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
@@ -106,6 +107,8 @@ pub(crate) enum BatchRequest {
     Regions(Vec<RegionReport>),
     /// Gives `BatchResult::Directory`.
     Feed(FeedRequest),
+    /// Gives `BatchResult::Directory`.
+    CheckHistory(HistoryPosition),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use torpor_proto::{Timestamp, codec};
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage, Page, PageId};
 use crate::feeds::{FeedTable, History};
+use crate::timelines::{Timeline, Timelines};
 
 /// Collection follows a step of the timestamps at once by at most this much.
 pub(crate) const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);
@@ -40,6 +41,8 @@ pub(crate) enum Command {
     },
     /// Each named feed lowers the point of its own keys.
     CollectSpans(CollectionPoint),
+    /// Precedes the `Advance` that lets the timeline issue its first timestamp.
+    StartTimeline(Timeline),
 }
 
 impl Command {
@@ -64,6 +67,7 @@ pub(crate) enum Chunk {
     Feeds(FeedTable),
     Gap(Gap),
     SpanPoints(SpanPoints),
+    Timelines(Timelines),
 }
 
 pub(crate) struct State {
@@ -75,6 +79,7 @@ pub(crate) struct State {
     pub span_points: SpanPoints,
     pub directory: Directory,
     pub feeds: FeedTable,
+    pub timelines: Timelines,
 }
 
 impl Default for State {
@@ -86,6 +91,7 @@ impl Default for State {
             span_points: SpanPoints::default(),
             directory: Directory::default(),
             feeds: FeedTable::default(),
+            timelines: Timelines::default(),
         }
     }
 }
@@ -101,6 +107,7 @@ impl State {
                 records.into_iter().for_each(|record| self.decisions.decide(record));
                 finalized.into_iter().for_each(|attempt| self.decisions.finalize(attempt));
             }
+            Command::StartTimeline(timeline) => self.start_timeline(timeline),
             Command::Directory(command) => self.directory.apply_command(command),
             Command::Collect(point) => self.raise_store_point(point),
             Command::CollectSpans(point) => {
@@ -112,6 +119,12 @@ impl State {
                 self.feeds.apply_update(name, &update, &self.get_history());
             }
         }
+    }
+
+    /// Raising the bound keeps the IDs ascending, even if the timeline issues no timestamp.
+    pub fn start_timeline(&mut self, timeline: Timeline) {
+        self.timestamp_bound = self.timestamp_bound.max(timeline.id.0);
+        self.timelines.add_timeline(timeline);
     }
 
     fn raise_store_point(&mut self, point: CollectionPoint) {
@@ -152,6 +165,7 @@ impl State {
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
         chunks.push_back(Chunk::SpanPoints(self.span_points.clone()));
+        chunks.push_back(Chunk::Timelines(self.timelines.clone()));
         chunks.push_back(Chunk::Feeds(self.feeds.clone()));
         Image(chunks)
     }
@@ -173,6 +187,7 @@ impl State {
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
             Chunk::SpanPoints(points) => self.span_points = points,
+            Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {

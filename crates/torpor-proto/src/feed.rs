@@ -105,6 +105,8 @@ pub struct FeedFrame {
     pub groups: Vec<(GroupId, Timestamp)>,
     /// The frame's size limit left out changes that are ready and not above the ceiling.
     pub has_more: bool,
+    /// The highest resolved timestamp of the subscribed regions, whatever the ceiling is.
+    pub newest_ts: Timestamp,
     /// The writes with these commit timestamps lack some old values, which the consumer must read.
     pub incomplete_commits: Vec<Timestamp>,
 }
@@ -112,12 +114,13 @@ pub struct FeedFrame {
 impl FeedFrame {
     /// Adds the frame of another worker of the same store.
     pub fn append_frame(&mut self, frame: Self) {
-        let Self { dropped, batches, joined, groups, has_more, incomplete_commits } = frame;
+        let Self { dropped, batches, joined, groups, has_more, newest_ts, incomplete_commits } = frame;
         self.dropped.extend(dropped);
         self.batches.extend(batches);
         self.joined.extend(joined);
         self.groups.extend(groups);
         self.has_more |= has_more;
+        self.newest_ts = self.newest_ts.max(newest_ts);
         self.incomplete_commits.extend(incomplete_commits);
     }
 

@@ -25,6 +25,7 @@ mod retry_record;
 pub mod span_points;
 pub mod time;
 mod topology;
+pub mod timeline;
 pub mod txn;
 
 pub use error::{Error, ErrorCode};

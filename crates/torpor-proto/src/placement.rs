@@ -8,6 +8,7 @@ use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::span_points::SpanPoints;
+use crate::timeline::{HistoryPosition, TimelineStatus};
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
@@ -219,6 +220,8 @@ pub enum PlacementRequest {
     GetRegionSpans,
     /// Returns the topology if it has a node with a higher ID, and otherwise `Done`.
     GetTopologyAbove(NodeId),
+    /// Gives `Timeline` if the position belongs to the history of this cluster.
+    CheckHistory(HistoryPosition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,6 +244,7 @@ pub enum PlacementResponse {
     Operator(OperatorResponse),
     Feed(FeedResponse),
     RegionSpans(Vec<RegionSpan>),
+    Timeline(TimelineStatus),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

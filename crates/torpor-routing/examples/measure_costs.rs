@@ -147,6 +147,9 @@ impl Network for SyntheticCluster {
                 Response::Feed(self.build_frame(node, *poll).into())
             }
             Request::Placement(request) => match *request {
+                PlacementRequest::CheckHistory(_) => {
+                    Response::Placement(PlacementResponse::Timeline(Default::default()).into())
+                }
                 PlacementRequest::GetRoutes { range, limit } => Response::Placement(
                     PlacementResponse::Regions(self.list_routes(&range, limit)).into(),
                 ),

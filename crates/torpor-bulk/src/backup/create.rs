@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::task::{JoinHandle, spawn_blocking};
-use torpor_client::{Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Timestamp};
+use torpor_client::{Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, TimelineId, Timestamp};
+use torpor_proto::keys::get_successor;
 
 use super::RESTORE_MARKER_KEY;
 use super::chunk::{Chunk, ChunkEncoder};
@@ -53,7 +54,8 @@ pub struct BackupSummary {
     pub file_bytes: u64,
 }
 
-/// The context of an [`Error::Gap`] from [`create_backup`]. No repetition can pass that gap.
+/// The context of an error from [`create_backup`] after a disaster recovery or a rollback of the
+/// cluster. No repetition can continue that backup.
 #[derive(Clone, Copy, Debug)]
 pub struct BackupGap;
 
@@ -78,6 +80,7 @@ pub async fn create_backup(
     }
     let lock = lock_directory(directory)?;
     let (manifest, is_resumed) = begin_layer(client, directory).await?;
+    let position = manifest.get_last_layer().get_position();
     let Layer { timestamp, cursor, .. } = manifest.get_last_layer().clone();
     let lease = options.keep_history.unwrap_or_default().max(MIN_LEASE);
     // After an error the hold stays until its lease ends, so that the backup can resume.
@@ -96,6 +99,11 @@ pub async fn create_backup(
             (BackupKind::Incremental, hold.run_held(start_ts, copy).await)
         }
     };
+    // A rollback during the copy would have mixed two histories.
+    let result = match result {
+        Ok(()) => client.check_history(position).await.map(drop).map_err(Into::into),
+        error => error,
+    };
     let chunks = writer.finish(result).await.map_err(|error| match error.downcast_ref() {
         Some(Error::TooOld(_)) => error.context(
             "the history that this backup needs has been collected; back up to a new directory, \
@@ -106,6 +114,7 @@ pub async fn create_backup(
             "a disaster recovery may have lost commits since its last complete layer".into(),
         ))
         .context(BackupGap),
+        Some(Error::InvalidArgument(_)) => error.context(BackupGap),
         _ => error.context("the backup was interrupted; run it again to resume"),
     })?;
     if options.keep_history.is_some() {
@@ -164,13 +173,18 @@ async fn begin_layer(client: &Client, directory: &Path) -> Result<(Manifest, boo
             manifest.cluster_id
         )));
     }
+    let timestamp = client.get_timestamp().await?;
+    let position = manifest.layers.last().map(Layer::get_position).unwrap_or_default();
+    let TimelineId(timeline) = match client.check_history(position).await {
+        Err(error @ Error::InvalidArgument(_)) => Err(error).context(BackupGap)?,
+        result => result?,
+    };
     let cursor = match manifest.layers.last() {
         Some(Layer { cursor: Some(_), .. }) => return Ok((manifest, true)),
         Some(previous) => Cursor::Timestamp(previous.timestamp),
         None => Cursor::Key(Key::new()),
     };
-    let timestamp = client.get_timestamp().await?;
-    manifest.layers.push(Layer { timestamp, chunks: Vec::new(), cursor: Some(cursor) });
+    manifest.layers.push(Layer { timestamp, timeline, chunks: Vec::new(), cursor: Some(cursor) });
     Ok((manifest, false))
 }
 
@@ -185,8 +199,9 @@ async fn copy_snapshot(
     let mut reader = SnapshotReader::new(client, ranges, read_ts, ChunkEncoder::new, progress);
     while let Some(segment) = reader.read_segment().await? {
         if segment.row_count > 0 {
-            // An empty end is unbounded, so that segment completes the layer.
-            let cursor = (!segment.range.end.is_empty()).then_some(Cursor::Key(segment.range.end));
+            // An empty end is unbounded. Only `finish` may mark the layer as complete.
+            let end = Some(segment.range.end).filter(|end| !end.is_empty());
+            let cursor = Cursor::Key(end.unwrap_or_else(|| get_successor(&segment.last_key)));
             writer.add_chunk(move || Ok(segment.encoder), cursor).await?;
         }
     }
@@ -238,7 +253,7 @@ struct LayerWriter {
     manifest: Manifest,
     next_number: u64,
     /// Each with the layer's cursor after that chunk.
-    file_writes: VecDeque<(JoinHandle<Result<Chunk>>, Option<Cursor>)>,
+    file_writes: VecDeque<(JoinHandle<Result<Chunk>>, Cursor)>,
     next_save_time: Instant,
 }
 
@@ -266,13 +281,13 @@ impl LayerWriter {
             }
             Ok(encoder)
         };
-        self.add_chunk(encode_window, Some(Cursor::Timestamp(covered_ts))).await
+        self.add_chunk(encode_window, Cursor::Timestamp(covered_ts)).await
     }
 
     async fn add_chunk(
         &mut self,
         encode_chunk: impl FnOnce() -> Result<ChunkEncoder> + Send + 'static,
-        cursor: Option<Cursor>,
+        cursor: Cursor,
     ) -> Result<()> {
         let number = self.next_number;
         self.next_number += 1;
@@ -302,7 +317,7 @@ impl LayerWriter {
         let chunk = result?;
         let layer = self.get_layer();
         layer.chunks.push(chunk);
-        layer.cursor = cursor;
+        layer.cursor = Some(cursor);
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use torpor_client::{Key, Timestamp};
+use torpor_client::{HistoryPosition, Key, TimelineId, Timestamp};
 
 use super::chunk::{Chunk, compute_sha256};
 use crate::invalid_argument;
@@ -29,11 +29,20 @@ pub(super) struct Layer {
     /// The layers up to this one hold the snapshot at this timestamp.
     #[serde(with = "decimal")]
     pub timestamp: Timestamp,
+    /// The ID of the cluster's timeline when the layer began. Release 0.1.0 wrote none.
+    #[serde(default, with = "decimal")]
+    pub timeline: Timestamp,
     /// Every file is synced before it is listed. The first layer's are in key order, and the other
     /// layers' in commit order.
     pub chunks: Vec<Chunk>,
     /// Set while the layer is incomplete.
     pub cursor: Option<Cursor>,
+}
+
+impl Layer {
+    pub fn get_position(&self) -> HistoryPosition {
+        HistoryPosition { timeline: TimelineId(self.timeline), timestamp: self.timestamp }
+    }
 }
 
 /// Where an interrupted layer continues.
@@ -138,7 +147,8 @@ mod tests {
     #[test]
     fn every_flipped_bit_is_detected() {
         let directory = tempfile::tempdir().unwrap();
-        let layer = Layer { timestamp: Timestamp(u64::MAX), chunks: Vec::new(), cursor: None };
+        let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));
+let layer = Layer { timestamp, timeline, chunks: Vec::new(), cursor: None };
         let manifest = Manifest { id: "1".into(), cluster_id: "2".into(), layers: vec![layer] };
         manifest.save(directory.path()).unwrap();
         let loaded = Manifest::load(directory.path()).unwrap().unwrap();

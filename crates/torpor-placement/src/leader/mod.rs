@@ -12,7 +12,8 @@ mod timestamps;
 
 use std::collections::VecDeque;
 
-use torpor_proto::placement::{BatchId, CollectionPoint};
+use torpor_proto::placement::{BatchId, CollectionPoint, PlacementResponse};
+use torpor_proto::timeline::HistoryPosition;
 use torpor_proto::{LogIndex, NodeId};
 use torpor_raft::RaftGroup;
 
@@ -74,6 +75,7 @@ pub(crate) struct Leadership {
     first_index: LogIndex,
     allocator: Option<TimestampAllocator>,
     timestamp_queue: JobQueue<u32>,
+    history_queue: JobQueue<HistoryPosition>,
     decisions: DecisionPipeline,
     reports: ReportPipeline,
     feeds: FeedPipeline,
@@ -97,6 +99,7 @@ impl Leadership {
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),
+            history_queue: JobQueue::default(),
             decisions: DecisionPipeline::default(),
             reports: ReportPipeline::default(),
             feeds: FeedPipeline::default(),
@@ -117,6 +120,7 @@ impl Leadership {
             BatchRequest::Directory(request) => self.directory_queue.push_job(origin, (request, 0)),
             BatchRequest::Regions(reports) => self.reports.add_batch(origin, reports),
             BatchRequest::Feed(request) => self.feeds.add_request(origin, request),
+            BatchRequest::CheckHistory(position) => self.history_queue.push_job(origin, position),
         }
     }
 
@@ -144,7 +148,11 @@ impl Leadership {
             self.answers.push((origin, BatchResult::Timestamps { first }));
             counters.add(Counter::TimestampsIssued, count.into());
         }
-        if raft.get_last_index().0 - applied_index.0 < MAX_UNAPPLIED_ENTRIES
+        let can_propose = raft.get_last_index().0 - applied_index.0 < MAX_UNAPPLIED_ENTRIES;
+        if can_propose && let Some(timeline) = allocator.take_timeline(config.seed) {
+            raft.propose(Command::StartTimeline(timeline).encode());
+        }
+        if can_propose
             && let Some(timestamp_bound) = allocator.take_renewal()
         {
             let collection_point =
@@ -157,6 +165,16 @@ impl Leadership {
         self.decisions.answer_batches(applied_index, &state.decisions, &mut self.answers);
         let last_issued = allocator.get_last_issued();
         self.feeds.run_requests(raft, state, last_issued, &mut self.answers);
+        // Otherwise the entry of the current timeline has not been applied.
+        if last_issued <= bound {
+            let history_ts = state.store_collection_point.history_ts;
+            for (origin, position) in self.history_queue.0.drain(..) {
+                let result = (state.timelines.check_position(position, last_issued))
+                    .map(|()| state.timelines.get_status(history_ts, last_issued))
+                    .map(PlacementResponse::Timeline);
+                self.answers.push((origin, BatchResult::Directory(result)));
+            }
+        }
         self.advance_collection_point(raft, state, last_issued, reading, &config.tuning);
     }
 

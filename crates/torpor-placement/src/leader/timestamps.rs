@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use torpor_proto::Timestamp;
+use torpor_proto::timeline::TimelineId;
 
 use super::physical_time::PhysicalTime;
 use crate::clock::ClockReading;
+use crate::timelines::Timeline;
 
 pub(crate) const BOUND_LEAD: Duration = Duration::from_millis(250);
 /// The bound is renewed when the clock is this close to it, so that no request waits for a sync.
@@ -24,6 +26,7 @@ pub(crate) struct TimestampAllocator {
     physical_time: PhysicalTime,
     /// The smallest timestamp of the current physical millisecond.
     clock: Timestamp,
+    has_timeline: bool,
 }
 
 impl TimestampAllocator {
@@ -38,6 +41,7 @@ impl TimestampAllocator {
             committed_bound: bound,
             proposed_bound: bound,
             clock: Timestamp::ZERO,
+            has_timeline: false,
         }
     }
 
@@ -57,12 +61,26 @@ impl TimestampAllocator {
             return None;
         }
         let floor = self.clock.min(self.committed_bound.saturating_sub(MIN_HEADROOM));
-        let first = self.last_issued.next().max(floor);
+        // The first timestamp of a millisecond is left for the times that users choose.
+        let first = self.last_issued.max(floor).next();
         let last = Timestamp(first.0 + count - 1);
         (last <= self.committed_bound).then(|| {
             self.last_issued = last;
             first
         })
+    }
+
+    /// Returns the timeline to replicate at the start of the term, and after the leader has stalled.
+    /// No later timestamp is at or below its ID, whose counter comes from `random`.
+    pub fn take_timeline(&mut self, random: u64) -> Option<Timeline> {
+        let previous_end_ts = self.proposed_bound;
+        if self.has_timeline && self.clock <= previous_end_ts.saturating_add(MAX_LAG) {
+            return None;
+        }
+        let base_ts = previous_end_ts.next().max(self.clock.saturating_sub(Duration::from_millis(1)));
+        let start_ts = Timestamp(base_ts.0 + random % (1 << Timestamp::COUNTER_BITS));
+        (self.has_timeline, self.last_issued, self.proposed_bound) = (true, start_ts, start_ts);
+        Some(Timeline { id: TimelineId(start_ts), previous_end_ts, is_contiguous: true })
     }
 
     /// Returns the next bound to replicate, when one is due.

@@ -110,6 +110,10 @@ impl Member {
                 }
                 Err(error) => Err(error),
             },
+            PlacementRequest::CheckHistory(position) => {
+                let request = BatchRequest::CheckHistory(position);
+                return self.add_request(Requester::Local(token), request);
+            }
             PlacementRequest::StageSplitKeys { offset, keys } => {
                 let request = DirectoryRequest::new_stage_split_keys(offset, &keys);
                 return self.add_directory_request(token, request);

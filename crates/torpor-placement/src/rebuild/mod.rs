@@ -18,6 +18,7 @@ use torpor_proto::keys::merge_ranges;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeInfo;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::timeline::TimelineId;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, KeyRange, LogIndex, Term, Timestamp, TxnId};
 use torpor_raft::HardState;
@@ -28,6 +29,7 @@ use crate::decisions::DecisionRecord;
 use crate::directory::DirectoryCommand;
 use crate::log::Record;
 use crate::state::State;
+use crate::timelines::Timeline;
 
 /// Exceeds what the service can have issued above the newest timestamp that a store received, or
 /// above the clock: one round of the stores, a leader change, and the lead of the bound.
@@ -136,7 +138,8 @@ impl Rebuild {
         }
         let feeds = state.feeds.list_feeds().cloned().collect();
         state.feeds.adopt_recovery(history_ts, end_ts);
-        state.timestamp_bound = end_ts;
+        let (id, previous_end_ts) = (TimelineId(end_ts), state.timestamp_bound);
+        state.start_timeline(Timeline { id, previous_end_ts, is_contiguous: false });
 
         let (survivor_ts, region_count) = (self.survivor_ts, state.directory.count_regions());
         let report = RebuildReport { survivor_ts, feeds, txns, gap, region_count, history_ts };

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use torpor_proto::feed::Shard;
 use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
+use torpor_proto::timeline::{HistoryPosition, TimelineId};
 use torpor_proto::{ClusterId, Error, Key, Timestamp};
 
 const FORMAT_PREFIX: &str = "cp1-";
@@ -15,8 +16,8 @@ const MAX_QUOTED_LENGTH: usize = 120;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub cluster: ClusterId,
-    /// Always 0: a restore creates a cluster with a new ID, which refuses every earlier checkpoint.
-    pub restore_generation: u32,
+    /// The timeline in which the subscription started.
+    pub timeline: TimelineId,
     pub timestamp: Timestamp,
     /// Set during an initial scan: the rows from this key on are still to come.
     pub scan_key: Option<Key>,
@@ -26,17 +27,21 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     pub fn new(cluster: ClusterId, timestamp: Timestamp) -> Self {
-        Self { cluster, restore_generation: 0, timestamp, scan_key: None, consumer: None }
+        Self { cluster, timeline: TimelineId::UNKNOWN, timestamp, scan_key: None, consumer: None }
     }
 
-    /// Returns the position, if the checkpoint belongs to the history of `cluster`.
+    pub fn get_history_position(&self) -> HistoryPosition {
+        HistoryPosition { timeline: self.timeline, timestamp: self.timestamp }
+    }
+
+    /// Returns the position, if the checkpoint is from `cluster`. Only
+    /// [`Router::check_history`](crate::Router::check_history) detects an abandoned history.
     pub fn validate_for_cluster(&self, cluster: ClusterId) -> Result<FeedTarget, Error> {
-        if (self.cluster, self.restore_generation) != (cluster, 0) {
+        if self.cluster != cluster {
             return Err(Error::InvalidArgument(format!(
-                "the checkpoint is from cluster {} at restore generation {}, but this is cluster \
-                 {cluster} at restore generation 0 (a restore creates a new cluster); check the \
-                 endpoints, or start a new feed",
-                self.cluster, self.restore_generation
+                "the checkpoint is from cluster {}, but this is cluster {cluster} (a restore \
+                 creates a new cluster); check the endpoints, or start a new feed",
+                self.cluster
             )));
         }
         let position = FeedPosition { timestamp: self.timestamp, scan_key: self.scan_key.clone() };
@@ -48,9 +53,9 @@ impl Checkpoint {
         let mut fields = text.strip_prefix(FORMAT_PREFIX)?.split('-').peekable();
         let parse_number = |field: Option<&str>| u64::from_str_radix(field?, 16).ok();
         let cluster = ClusterId(parse_number(fields.next())?);
-        let restore_generation = parse_number(fields.next())?.try_into().ok()?;
+        let timeline = TimelineId(Timestamp(parse_number(fields.next())?));
         let timestamp = Timestamp(parse_number(fields.next())?);
-        let mut checkpoint = Self { restore_generation, ..Self::new(cluster, timestamp) };
+        let mut checkpoint = Self { timeline, ..Self::new(cluster, timestamp) };
         if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
             let index = parse_number(field.get(1..))?.try_into().ok()?;
             let shard = Shard { index, count: parse_number(fields.next())?.try_into().ok()? };
@@ -66,8 +71,8 @@ impl Checkpoint {
 
 impl fmt::Display for Checkpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, restore_generation, timestamp, scan_key, consumer } = self;
-        let mut fields = format!("{:x}-{restore_generation:x}-{:x}", cluster.0, timestamp.0);
+        let Self { cluster, timeline: TimelineId(timeline), timestamp, scan_key, consumer } = self;
+        let mut fields = format!("{:x}-{:x}-{:x}", cluster.0, timeline.0, timestamp.0);
         if let Some(ConsumerId { shard, session }) = consumer {
             write!(fields, "-s{:x}-{:x}-{:x}", shard.index, shard.count, session.0)?;
         }
@@ -104,6 +109,7 @@ mod tests {
             [None, Some(consumer)].map(|consumer| Checkpoint {
                 scan_key: scan_key.clone(),
                 consumer,
+                timeline: TimelineId(Timestamp(1 << 58)),
                 ..Checkpoint::new(ClusterId(0xabc), Timestamp(0x123))
             })
         });
@@ -126,12 +132,16 @@ mod tests {
     }
 
     #[test]
-    fn checkpoint_of_another_history_is_refused() {
+    fn checkpoint_of_another_cluster_is_refused() {
         let checkpoint = Checkpoint::new(ClusterId(0xabc), Timestamp(0x123));
         let target = checkpoint.validate_for_cluster(ClusterId(0xabc)).unwrap();
         assert_eq!(target.position, Timestamp(0x123).into());
         assert!(checkpoint.validate_for_cluster(ClusterId(1)).is_err());
-        let restored = Checkpoint { restore_generation: 1, ..checkpoint };
-        assert!(restored.validate_for_cluster(ClusterId(0xabc)).is_err());
+    }
+
+    #[test]
+    fn checkpoint_of_the_first_release_has_an_unknown_timeline() {
+        let text = format!("cp1-abc-0-123-{:08x}", crc32fast::hash(b"abc-0-123"));
+        assert_eq!(text.parse(), Ok(Checkpoint::new(ClusterId(0xabc), Timestamp(0x123))));
     }
 }

@@ -61,6 +61,10 @@ impl Connection {
         self.send_time.is_none() && (self.sequence > 0 || now >= self.reconnect_time)
     }
 
+    pub fn has_subscription(&self) -> bool {
+        self.sequence > 0
+    }
+
     /// Returns whether the store has answered a poll that added regions, and one after it.
     pub fn is_established(&self) -> bool {
         self.sequence > 2

@@ -11,6 +11,7 @@ mod named;
 mod options;
 mod order;
 mod status;
+mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
@@ -26,6 +27,7 @@ use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Request, Response};
+use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
 use self::assembler::TxnAssembler;
@@ -40,6 +42,7 @@ use self::options::Subscription;
 pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
 pub use self::status::FeedStatus;
+use self::timeline::TimelineGuard;
 use crate::route_page::{Position, RoutePage};
 use crate::router::{DISCOVERY_INTERVAL, Hedging};
 use crate::{CallError, Network, Router};
@@ -52,6 +55,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay before a failed read of rows or old values is repeated.
 const READ_RETRY_DELAY: Duration = Duration::from_millis(50);
+const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most calls whose results go into one batch of events.
 const MAX_COMPLETIONS_PER_READ: usize = 16;
 /// The bytes that ordered delivery aims to hold: over a second of 150,000 transactions a second.
@@ -64,6 +68,8 @@ const ORDER_BUFFER_BYTES: usize = 128 << 20;
 pub struct Feed<N> {
     router: Router<N>,
     cluster: ClusterId,
+    start_timeline: TimelineId,
+    timeline_guard: TimelineGuard,
     start_ts: Timestamp,
     /// The latest minimum that has been passed to `assembler`.
     collected_ts: Timestamp,
@@ -108,6 +114,7 @@ enum Completion {
     },
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
+    HistoryCheck(Result<TimelineStatus, Error>),
     AddressRefresh,
     Discovery,
     ScanPage(Result<Page, Error>),
@@ -129,6 +136,7 @@ impl<N: Network> Feed<N> {
             ranges,
             start,
             fresh_ts,
+            timeline_status,
             delivery,
             filter,
             accepted_gaps,
@@ -139,6 +147,8 @@ impl<N: Network> Feed<N> {
         let is_ordered = delivery == Delivery::Ordered;
         let mut feed = Self {
             cluster: router.get_topology().cluster,
+            start_timeline: timeline_status.timeline,
+            timeline_guard: TimelineGuard::new(timeline_status),
             router,
             start_ts,
             collected_ts: start_ts,
@@ -185,7 +195,11 @@ impl<N: Network> Feed<N> {
     /// Returns the checkpoint from which a feed continues above `timestamp`.
     pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
         let consumer = self.session.as_ref().map(|(_, consumer)| *consumer);
-        Checkpoint { consumer, ..Checkpoint::new(self.cluster, timestamp) }
+        Checkpoint {
+            consumer,
+            timeline: self.start_timeline,
+            ..Checkpoint::new(self.cluster, timestamp)
+        }
     }
 
     fn poll_events(&mut self, context: &mut Context) -> Poll<Result<Vec<FeedEvent>, Error>> {
@@ -275,6 +289,11 @@ impl<N: Network> Feed<N> {
                 });
                 return self.handle_poll_result(store, Ok(reply));
             }
+            Completion::HistoryCheck(result) => {
+                for (store, frame) in self.timeline_guard.finish_check(result)? {
+                    self.handle_poll_result(store, Ok(Ok(Response::Feed(frame))))?;
+                }
+            }
             Completion::Probe(store, true) => {
                 self.connections.entry(store).and_modify(Connection::use_direct_path);
             }
@@ -301,6 +320,10 @@ impl<N: Network> Feed<N> {
                 return Ok(());
             }
             Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })) => {
+                if !self.timeline_guard.admit_frame(&frame) {
+                    self.hold_frame(store, frame);
+                    return Ok(());
+                }
                 let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
                 if connection.is_direct() {
                     self.router.record_contact(store);
@@ -317,12 +340,23 @@ impl<N: Network> Feed<N> {
         let proxies = if is_store_down { self.list_proxies(store) } else { Vec::new() };
         let now = self.router.get_network().now();
         self.connections.entry(store).and_modify(|it| it.handle_failure(now, &proxies));
+        if !self.connections.values().any(Connection::has_subscription) {
+            self.timeline_guard.handle_loss_of_all_subscriptions();
+        }
         let router = self.router.clone();
         self.calls.push(Box::pin(async move {
             router.refresh_addresses(router.compute_deadline(ROUTE_LOAD_TIMEOUT)).await;
             Completion::AddressRefresh
         }));
         Ok(())
+    }
+
+    fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) {
+        let Some(position) = self.timeline_guard.hold_frame(store, frame) else { return };
+        let router = self.router.clone();
+        self.calls.push(Box::pin(async move {
+            Completion::HistoryCheck(router.check_history(position, HISTORY_CHECK_TIMEOUT).await)
+        }));
     }
 
     /// Lists the stores to try, in order, as proxies for `store`: its neighbors that answer polls,
@@ -352,6 +386,7 @@ impl<N: Network> Feed<N> {
                 buffer.release_writes(minimum, newest_ts, &mut self.events);
             }
         }
+        let minimum = self.timeline_guard.exclude_outage(minimum);
         if minimum > self.collected_ts {
             self.collected_ts = minimum;
             self.events.push(FeedEvent::Resolved(minimum));

@@ -35,6 +35,9 @@ impl<N: Network> Router<N> {
         let CreateFeedOptions { mut definition, start_ts, allows_existing } = options;
         definition.ranges = normalize_ranges(definition.ranges)?;
         let request_ts = self.get_timestamp(timeout).await?;
+        if let Some(start_ts) = start_ts {
+            self.resolve_start(&FeedStart::After(start_ts), deadline).await?;
+        }
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
         expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)
@@ -57,7 +60,9 @@ impl<N: Network> Router<N> {
         let position = checkpoint.validate_for_cluster(self.get_topology().cluster)?.position;
         let update =
             FeedUpdate::Acknowledge { consumer: get_consumer(name, checkpoint)?, position };
-        self.update_feed(name, update, self.compute_deadline(timeout)).await.map(drop)
+        let deadline = self.compute_deadline(timeout);
+        self.check_history(checkpoint.get_history_position(), timeout).await?;
+        self.update_feed(name, update, deadline).await.map(drop)
     }
 
     /// Sets the sent timestamp that the feed's status shows. A [`Feed`](super::Feed) does this by
@@ -83,7 +88,7 @@ impl<N: Network> Router<N> {
     ) -> Result<NamedFeed, Error> {
         let deadline = self.compute_deadline(timeout);
         let request_ts = self.get_timestamp(timeout).await?;
-        let target = (target.get_target(self.get_topology().cluster, request_ts)?)
+        let target = (self.resolve_start(&target, deadline).await?.0)
             .unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
         let update = FeedUpdate::Seek { request_ts, shard_index, target };
         expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)

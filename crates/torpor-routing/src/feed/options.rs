@@ -8,7 +8,8 @@ use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
 };
 use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
-use torpor_proto::{ClusterId, Error, Key, KeyRange, Timestamp};
+use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
 use super::{Checkpoint, Feed};
 use crate::ranges::merge_ranges;
@@ -74,35 +75,13 @@ pub(super) struct Subscription {
     pub start: FeedPosition,
     /// Issued, and at least `start`.
     pub fresh_ts: Timestamp,
+    pub timeline_status: TimelineStatus,
     pub delivery: Delivery,
     pub filter: FeedFilter,
     pub accepted_gaps: Vec<Timestamp>,
     /// The named feed, and this consumer's identity in it.
     pub session: Option<(String, ConsumerId)>,
     pub max_txn_bytes: Option<usize>,
-}
-
-impl FeedStart {
-    /// Returns `None` for `Now`.
-    pub(super) fn get_target(
-        &self,
-        cluster: ClusterId,
-        fresh_ts: Timestamp,
-    ) -> Result<Option<FeedTarget>, Error> {
-        let target = match self {
-            Self::Now => return Ok(None),
-            Self::After(timestamp) => FeedTarget { position: (*timestamp).into(), shard: None },
-            Self::Checkpoint(checkpoint) => checkpoint.validate_for_cluster(cluster)?,
-        };
-        let start_ts = target.position.timestamp;
-        if start_ts > fresh_ts {
-            return Err(Error::InvalidArgument(format!(
-                "the feed's start timestamp {start_ts} is in the future; \
-                 the cluster's current timestamp is {fresh_ts}"
-            )));
-        }
-        Ok(Some(target))
-    }
 }
 
 impl FeedOptions {
@@ -138,16 +117,18 @@ impl<N: Network> Router<N> {
         let FeedOptions { delivery, has_old_values, skipped_origins, accepted_gaps, .. } = options;
         let ranges = normalize_ranges(options.ranges)?;
         let fresh_ts = self.get_timestamp(timeout).await?;
-        let target = options.start.get_target(self.get_topology().cluster, fresh_ts)?;
+        let (target, timeline_status) = self.resolve_start(&options.start, deadline).await?;
         let mut start = target.as_ref().map_or(fresh_ts.into(), |target| target.position.clone());
         if options.has_initial_scan && !matches!(options.start, FeedStart::Checkpoint(_)) {
             start.scan_key = Some(Key::new());
         }
+        let fresh_ts = fresh_ts.max(start.timestamp);
         let filter = FeedFilter { shard: Shard::ALL, skipped_origins, has_old_values };
         let mut subscription = Subscription {
             ranges,
             start,
             fresh_ts,
+            timeline_status,
             delivery,
             filter,
             accepted_gaps,
@@ -158,6 +139,25 @@ impl<N: Network> Router<N> {
             self.attach_consumer(named, target, &mut subscription, deadline).await?;
         }
         Ok(Feed::new(self.clone(), subscription))
+    }
+
+    /// Refuses a `start` outside the history of this cluster. The target of `Now` is `None`.
+    pub(super) async fn resolve_start(
+        &self,
+        start: &FeedStart,
+        deadline: MonotonicTime,
+    ) -> Result<(Option<FeedTarget>, TimelineStatus), Error> {
+        let (target, position) = match start {
+            FeedStart::Now => (None, HistoryPosition::default()),
+            &FeedStart::After(timestamp) => {
+                (Some(FeedTarget { position: timestamp.into(), shard: None }), timestamp.into())
+            }
+            FeedStart::Checkpoint(checkpoint) => {
+                let target = checkpoint.validate_for_cluster(self.get_topology().cluster)?;
+                (Some(target), checkpoint.get_history_position())
+            }
+        };
+        Ok((target, self.check_history(position, deadline - self.get_network().now()).await?))
     }
 }
 

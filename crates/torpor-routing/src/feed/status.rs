@@ -8,6 +8,7 @@ use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::named_feed::{ConsumerProgress, FeedRequest, FeedResponse, NamedFeed};
 use torpor_proto::placement::NodeRole;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::timeline::TimelineStatus;
 use torpor_proto::{Error, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::options::{Subscription, normalize_ranges};
@@ -78,6 +79,7 @@ impl<N: Network> Router<N> {
             ranges,
             start,
             fresh_ts,
+            timeline_status: TimelineStatus { current_ts: fresh_ts, ..Default::default() },
             delivery,
             filter,
             accepted_gaps: Vec::new(),

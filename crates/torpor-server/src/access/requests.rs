@@ -103,6 +103,7 @@ impl Caller {
         match request {
             PlacementRequest::GetTopology
             | PlacementRequest::GetTopologyAbove(_)
+            | PlacementRequest::CheckHistory(_)
             | PlacementRequest::GetStatus => self.check_role(Role::ReadOnly),
             PlacementRequest::GetRoutes { range, limit: _ } => {
                 self.narrow_range(range, |allowed, range| allowed.contains(&range.start))

@@ -169,6 +169,7 @@ impl Subscription {
         for (attachment, group) in &mut self.groups {
             group.sent_ts = attachment.get_watermark(source.sessions);
             self.frame.groups.push((group.id, group.sent_ts));
+            self.frame.newest_ts = self.frame.newest_ts.max(group.sent_ts);
         }
         (intervals, remaining_bytes.max(1))
     }
@@ -195,7 +196,9 @@ impl Subscription {
                 self.members.insert(region, (cursor.epoch, from));
                 return false;
             }
-            let resolved_ts = replica.get_resolved_ts(source.sessions).max(from);
+            let resolved_ts = replica.get_resolved_ts(source.sessions);
+            self.frame.newest_ts = self.frame.newest_ts.max(resolved_ts);
+            let resolved_ts = resolved_ts.max(from);
             let is_limited = !is_unchanged && newest_commit_ts > self.ceiling;
             let to = if is_limited { resolved_ts.min(self.ceiling).max(from) } else { resolved_ts };
             if !is_unchanged && to > from {

@@ -128,7 +128,11 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
     let connection = client.connect().await?;
     let start_ts = match args.from {
         Some(FeedStart::After(start_ts)) => Some(start_ts),
-        Some(FeedStart::Checkpoint(checkpoint)) => Some(get_start_ts(&connection, &checkpoint)?),
+        Some(FeedStart::Checkpoint(checkpoint)) => {
+            let start_ts = get_start_ts(&connection, &checkpoint)?;
+            connection.check_history(checkpoint.get_history_position()).await?;
+            Some(start_ts)
+        }
         _ => None,
     };
     let options = CreateFeedOptions { definition, start_ts, allows_existing: args.if_not_exists };

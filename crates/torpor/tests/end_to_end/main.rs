@@ -20,6 +20,7 @@ mod named_feeds;
 mod node_commands;
 mod placement_recovery;
 mod region_commands;
+mod rollback;
 mod rust_client;
 mod security;
 mod upgrades;

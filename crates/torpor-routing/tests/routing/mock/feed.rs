@@ -89,6 +89,7 @@ impl Model {
             return Err(Error::TooOld(format!("timestamp {from} has been collected")));
         }
         let watermark = self.feed.watermarks.get(&(store, leader)).copied().unwrap_or_default();
+        frame.newest_ts = frame.newest_ts.max(watermark);
         let mut writes = self.list_writes(&descriptor.range, ranges, from, watermark);
         let is_disordered = self.rng.random_bool(self.feed.disorder_probability);
         if writes.is_empty() && !is_disordered {

@@ -11,6 +11,7 @@ use torpor_proto::placement::{
 use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
 use torpor_proto::region::{Peer, RegionDescriptor, ReplicaStatus};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Response};
+use torpor_proto::timeline::TimelineStatus;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, Expected, LockRequest, LockResponse, Outcome, Txn,
 };
@@ -164,6 +165,13 @@ impl Model {
         };
         let response = match request {
             PlacementRequest::GetTopologyAbove(_) => PlacementResponse::Done,
+            PlacementRequest::CheckHistory(position) if position.timestamp > self.last_ts => {
+                return Err(Error::InvalidArgument("the timestamp is in the future".into()));
+            }
+            PlacementRequest::CheckHistory(_) => {
+                let status = TimelineStatus { current_ts: self.last_ts, ..Default::default() };
+                PlacementResponse::Timeline(status)
+            }
             PlacementRequest::GetTopology => PlacementResponse::Topology(self.get_topology()),
             PlacementRequest::GetRoutes { range, limit } => {
                 let limit = (limit as usize).min(self.max_response_rows);

@@ -1,0 +1,144 @@
+//! The replicated list of [timelines](torpor_proto::timeline), and the check of a position against it.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, Outage, TimelineId, TimelineStatus};
+use torpor_proto::{Error, Timestamp};
+
+/// Bounds the list's chunk of an image to about 80 KB.
+const MAX_TIMELINES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Timeline {
+    pub id: TimelineId,
+    /// The earlier timelines of the list have issued nothing above this timestamp.
+    pub previous_end_ts: Timestamp,
+    /// False if the list may lack timelines between `previous_end_ts` and `id`.
+    pub is_contiguous: bool,
+}
+
+impl Timeline {
+    fn get_outage(&self) -> Option<Outage> {
+        let (from_ts, to_ts) = (self.previous_end_ts, self.id.0);
+        (self.is_contiguous && to_ts > from_ts.saturating_add(MIN_OUTAGE_DURATION))
+            .then_some(Outage { from_ts, to_ts })
+    }
+}
+
+/// Ascending by ID.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Timelines(VecDeque<Timeline>);
+
+impl Timelines {
+    pub fn add_timeline(&mut self, timeline: Timeline) {
+        // The time before the creation of the cluster is no outage.
+        let is_contiguous = timeline.is_contiguous && timeline.previous_end_ts > Timestamp::ZERO;
+        self.0.push_back(Timeline { is_contiguous, ..timeline });
+        if self.0.len() > MAX_TIMELINES {
+            self.0.pop_front();
+            (self.0[0].previous_end_ts, self.0[0].is_contiguous) = (Timestamp::ZERO, false);
+        }
+    }
+
+    /// Refuses a position that is provably from another history.
+    pub fn check_position(&self, position: HistoryPosition, current_ts: Timestamp) -> Result<(), Error> {
+        let timestamp = position.timestamp;
+        if self.is_timeline_abandoned(position.timeline) || self.is_timestamp_abandoned(position) {
+            return Err(Error::InvalidArgument(format!(
+                "timestamp {timestamp} is from an abandoned history: every node of the cluster was \
+                 rolled back to an earlier copy; discard the data derived from that history, and \
+                 start a new feed, export or full backup"
+            )));
+        }
+        if timestamp > current_ts {
+            return Err(Error::InvalidArgument(format!(
+                "timestamp {timestamp} is in the future; the cluster's current timestamp is \
+                 {current_ts}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// `history_ts` is the start of the retained history.
+    pub fn get_status(&self, history_ts: Timestamp, current_ts: Timestamp) -> TimelineStatus {
+        let timeline = self.0.back().map_or(TimelineId::UNKNOWN, |timeline| timeline.id);
+        let outages = self.list_from(history_ts).filter_map(Timeline::get_outage).collect();
+        TimelineStatus { timeline, current_ts, outages }
+    }
+
+    fn is_timeline_abandoned(&self, id: TimelineId) -> bool {
+        let is_possible = |next: &Timeline| {
+            next.id == id || !next.is_contiguous && next.previous_end_ts < id.0
+        };
+        id != TimelineId::UNKNOWN && !self.list_from(id.0).next().is_some_and(is_possible)
+    }
+
+    /// The first timestamp of a millisecond stands for a time that a user chose, which can be in an
+    /// outage. The service starts no batch at such a timestamp.
+    fn is_timestamp_abandoned(&self, HistoryPosition { timeline, timestamp }: HistoryPosition) -> bool {
+        let outage = self.list_from(timestamp).next().and_then(Timeline::get_outage);
+        timestamp > timeline.0
+            && timestamp != Timestamp::from_physical_ms(timestamp.physical_ms())
+            && outage.is_some_and(|outage| outage.contains(timestamp))
+    }
+
+    /// Lists the timelines whose IDs are at least `timestamp`.
+    fn list_from(&self, timestamp: Timestamp) -> impl Iterator<Item = &Timeline> {
+        self.0.range(self.0.partition_point(|timeline| timeline.id.0 < timestamp)..)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns zero, or a timestamp that can have been issued at that second.
+    fn create_ts(seconds: u64) -> Timestamp {
+        Timestamp(Timestamp::from_physical_ms(seconds * 1000).0 + seconds.min(1))
+    }
+
+    fn create_timelines(entries: impl IntoIterator<Item = (u64, u64, bool)>) -> Timelines {
+        let mut timelines = Timelines::default();
+        for (previous_end, start, is_contiguous) in entries {
+            let (id, previous_end_ts) = (TimelineId(create_ts(start)), create_ts(previous_end));
+            timelines.add_timeline(Timeline { id, previous_end_ts, is_contiguous });
+        }
+        timelines
+    }
+
+    fn is_accepted(timelines: &Timelines, timeline_seconds: u64, timestamp: Timestamp) -> bool {
+        let timeline = TimelineId(create_ts(timeline_seconds));
+        timelines.check_position(HistoryPosition { timeline, timestamp }, create_ts(100_000)).is_ok()
+    }
+
+    #[test]
+    fn unknown_timeline_is_refused_at_any_timestamp() {
+        let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
+        for (timeline_seconds, expected) in [(0, true), (10, true), (25, false), (30, true), (31, false)] {
+            assert_eq!(is_accepted(&timelines, timeline_seconds, create_ts(35)), expected);
+        }
+    }
+
+    #[test]
+    fn issued_timestamp_in_an_outage_is_refused_and_a_time_is_accepted() {
+        let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
+        for timeline_seconds in [0, 10] {
+            for (seconds, expected) in [(5, true), (20, true), (25, false), (30, true), (100_001, false)] {
+                assert_eq!(is_accepted(&timelines, timeline_seconds, create_ts(seconds)), expected);
+            }
+            assert!(is_accepted(&timelines, timeline_seconds, Timestamp::from_physical_ms(25_000)));
+        }
+    }
+
+    #[test]
+    fn timelines_that_a_recovery_or_the_limit_dropped_are_accepted() {
+        let recovered = create_timelines([(0, 10, true), (20, 30, false)]);
+        assert!(is_accepted(&recovered, 25, create_ts(26)));
+        assert!(!is_accepted(&recovered, 15, create_ts(26)));
+        let truncated = create_timelines((1..5000).map(|index| (10 * index - 5, 10 * index, true)));
+        assert_eq!(truncated.0.len(), MAX_TIMELINES);
+        assert!(is_accepted(&truncated, 10, create_ts(49_991)));
+        assert!(!is_accepted(&truncated, 10, create_ts(49_987)));
+    }
+}

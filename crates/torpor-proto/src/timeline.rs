@@ -1,0 +1,62 @@
+//! Tells this cluster's history from one that a rollback of every node has abandoned.
+//!
+//! No node witnesses such a rollback, and the cluster keeps its ID. But the timestamp service starts
+//! a *timeline* whenever it gets a new leader or resumes after a stall. So a position of the
+//! abandoned history names a timeline that this history lacks, or lies in an [`Outage`] of it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Timestamp;
+
+/// A shorter interval between two timelines is no [`Outage`]. An ordinary failover stays below it,
+/// and the time from a copy of every node to the restart from that copy exceeds it.
+pub const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
+
+/// The timestamp above which a timeline issues. Its counter is random, so two histories do not share
+/// an ID even if their clocks repeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimelineId(pub Timestamp);
+
+impl TimelineId {
+    /// The timeline of a plain timestamp, and of a checkpoint or a backup of release 0.1.0.
+    pub const UNKNOWN: Self = Self(Timestamp::ZERO);
+}
+
+/// A timestamp, with the history in which it was observed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPosition {
+    /// Any timeline of that history. A later one excludes more of the other histories.
+    pub timeline: TimelineId,
+    pub timestamp: Timestamp,
+}
+
+impl From<Timestamp> for HistoryPosition {
+    fn from(timestamp: Timestamp) -> Self {
+        Self { timeline: TimelineId::UNKNOWN, timestamp }
+    }
+}
+
+/// This history has issued no timestamp strictly between `from_ts` and `to_ts`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    pub from_ts: Timestamp,
+    pub to_ts: Timestamp,
+}
+
+impl Outage {
+    pub fn contains(&self, timestamp: Timestamp) -> bool {
+        self.from_ts < timestamp && timestamp < self.to_ts
+    }
+}
+
+/// The placement leader's confirmation that a position belongs to its history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineStatus {
+    pub timeline: TimelineId,
+    /// At least every timestamp that was issued before the request.
+    pub current_ts: Timestamp,
+    /// The outages within the retained history, in ascending order.
+    pub outages: Vec<Outage>,
+}

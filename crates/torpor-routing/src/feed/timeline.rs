@@ -1,0 +1,121 @@
+//! Keeps a feed from continuing an abandoned history, at its start and while it runs.
+
+use std::time::Duration;
+
+use torpor_proto::feed::FeedFrame;
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, TimelineStatus};
+use torpor_proto::{Error, NodeId, Timestamp};
+
+use crate::network::expect_response;
+use crate::{Network, Router};
+
+impl<N: Network> Router<N> {
+    /// Refuses a `position` in the future, or in a history that a rollback has abandoned.
+    pub async fn check_history(
+        &self,
+        position: HistoryPosition,
+        timeout: Duration,
+    ) -> Result<TimelineStatus, Error> {
+        let response =
+            self.call_placement(PlacementRequest::CheckHistory(position), timeout).await?;
+        expect_response!(response, PlacementResponse::Timeline)
+    }
+}
+
+/// Holds back the frames that may follow a rollback, until the placement service has confirmed the
+/// feed's position.
+///
+/// A rollback ends every subscription, and makes the timestamps jump. Either starts a check, since
+/// a paused consumer can notice the first too late, and a clock step can hide the second.
+pub(super) struct TimelineGuard {
+    /// Its `current_ts` also follows the frames that have been used.
+    status: TimelineStatus,
+    has_lost_subscriptions: bool,
+    /// Not empty exactly while a check is in progress.
+    held_frames: Vec<(NodeId, Box<FeedFrame>)>,
+}
+
+impl TimelineGuard {
+    pub fn new(status: TimelineStatus) -> Self {
+        Self { status, has_lost_subscriptions: false, held_frames: Vec::new() }
+    }
+
+    pub fn handle_loss_of_all_subscriptions(&mut self) {
+        self.has_lost_subscriptions = true;
+    }
+
+    /// Returns whether `frame` can be used without a check.
+    pub fn admit_frame(&mut self, frame: &FeedFrame) -> bool {
+        let max_ts = match self.has_lost_subscriptions {
+            true => Timestamp::ZERO,
+            false => self.status.current_ts.saturating_add(MIN_OUTAGE_DURATION),
+        };
+        let is_admitted = frame.newest_ts <= max_ts;
+        if is_admitted {
+            self.status.current_ts = self.status.current_ts.max(frame.newest_ts);
+        }
+        is_admitted
+    }
+
+    /// Returns the position to check, unless a check is in progress.
+    pub fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) -> Option<HistoryPosition> {
+        self.held_frames.push((store, frame));
+        let TimelineStatus { timeline, current_ts: timestamp, .. } = self.status;
+        (self.held_frames.len() == 1).then_some(HistoryPosition { timeline, timestamp })
+    }
+
+    /// Returns the held frames, each of which must be admitted again.
+    pub fn finish_check(
+        &mut self,
+        result: Result<TimelineStatus, Error>,
+    ) -> Result<Vec<(NodeId, Box<FeedFrame>)>, Error> {
+        match result {
+            Ok(status) => (self.status, self.has_lost_subscriptions) = (status, false),
+            Err(error) if error.is_retryable() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(std::mem::take(&mut self.held_frames))
+    }
+
+    /// A ceiling can put the feed's minimum into an outage, where its checkpoint would look
+    /// abandoned. No commit is in an outage, so its start is the same position.
+    pub fn exclude_outage(&self, minimum: Timestamp) -> Timestamp {
+        let outages = &self.status.outages;
+        let next = outages.get(outages.partition_point(|outage| outage.to_ts <= minimum));
+        next.map_or(minimum, |outage| minimum.min(outage.from_ts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::timeline::Outage;
+
+    use super::*;
+
+    fn admit_at(guard: &mut TimelineGuard, physical_ms: u64) -> bool {
+        let newest_ts = Timestamp::from_physical_ms(physical_ms);
+        guard.admit_frame(&FeedFrame { newest_ts, ..FeedFrame::default() })
+    }
+
+    #[test]
+    fn timestamp_jump_or_loss_of_all_subscriptions_needs_a_successful_check() {
+        let mut guard = TimelineGuard::new(TimelineStatus::default());
+        assert!(admit_at(&mut guard, 900) && admit_at(&mut guard, 1800));
+        assert!(!admit_at(&mut guard, 2900));
+        guard.handle_loss_of_all_subscriptions();
+        guard.finish_check(Err(Error::Unavailable("no leader".into()))).unwrap();
+        assert!(!admit_at(&mut guard, 1800));
+        let current_ts = Timestamp::from_physical_ms(3000);
+        guard.finish_check(Ok(TimelineStatus { current_ts, ..Default::default() })).unwrap();
+        assert!(admit_at(&mut guard, 2900));
+    }
+
+    #[test]
+    fn minimum_in_an_outage_is_published_as_its_start() {
+        let outages = vec![Outage { from_ts: Timestamp(10), to_ts: Timestamp(20) }];
+        let guard = TimelineGuard::new(TimelineStatus { outages, ..Default::default() });
+        let published = [9, 10, 19, 20, 21].map(|ts| guard.exclude_outage(Timestamp(ts)).0);
+        assert_eq!(published, [9, 10, 10, 20, 21]);
+    }
+}
