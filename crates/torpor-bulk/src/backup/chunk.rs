@@ -8,15 +8,19 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use torpor_client::{Mutation, ScanRow};
 
+use crate::Progress;
 use crate::snapshot::RowEncoder;
 
 const COMPRESSION_LEVEL: i32 = 1;
 const DELETE_LENGTH: u32 = u32::MAX;
 const RECORD_HEADER_BYTES: u64 = 8;
+const PARALLEL_VERIFICATIONS: usize = 6;
 
 /// A chunk's entry in the manifest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +113,22 @@ impl Chunk {
         };
         decode_records().with_context(|| format!("{} is malformed", format_file_name(self.number)))
     }
+}
+
+/// Checks the size and the checksum of every file of `chunks`.
+pub(super) async fn verify_chunks(directory: &Path, chunks: Vec<Chunk>, progress: &Progress) -> Result<()> {
+    progress.start_stage("Verifying", Some(chunks.iter().map(|chunk| chunk.byte_count).sum()));
+    let mut tasks = stream::iter(chunks)
+        .map(|chunk| {
+            let directory = directory.to_owned();
+            spawn_blocking(move || chunk.read_verified(&directory).map(|_| chunk))
+        })
+        .buffer_unordered(PARALLEL_VERIFICATIONS);
+    while let Some(result) = tasks.try_next().await? {
+        let chunk = result?;
+        progress.add_rows(chunk.row_count, chunk.byte_count);
+    }
+    Ok(())
 }
 
 fn decode_record(records: &mut Bytes) -> Result<Mutation> {

@@ -13,8 +13,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use torpor_client::{Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, TimelineId, Timestamp};
 use torpor_proto::keys::get_successor;
 
-use super::RESTORE_MARKER_KEY;
-use super::chunk::{Chunk, ChunkEncoder};
+use super::{RESTORE_MARKER_KEY, read_feed_events};
+use super::chunk::{Chunk, ChunkEncoder, verify_chunks};
 use super::manifest::{Cursor, Layer, Manifest, TEMPORARY_FILE_NAME};
 use crate::hold::{HistoryHold, MIN_LEASE};
 use crate::snapshot::SnapshotReader;
@@ -68,7 +68,7 @@ impl fmt::Display for BackupGap {
 /// Backs the cluster up to `directory`.
 ///
 /// A new or empty directory gets a full backup. An interrupted backup is completed, at its original
-/// timestamp. A complete one gets the changes since its timestamp.
+/// timestamp. A complete one gets the changes since its timestamp. Existing files are verified first.
 pub async fn create_backup(
     client: &Client,
     directory: &Path,
@@ -85,18 +85,29 @@ pub async fn create_backup(
     let lease = options.keep_history.unwrap_or_default().max(MIN_LEASE);
     // After an error the hold stays until its lease ends, so that the backup can resume.
     let hold = HistoryHold::new(client, &format!("backup-{}", manifest.id), lease);
+    let cursor = cursor.expect("the layer is incomplete");
+    let (kind, held_ts) = match cursor {
+        Cursor::Key(_) => (BackupKind::Full, timestamp),
+        Cursor::Timestamp(start_ts) => (BackupKind::Incremental, start_ts),
+    };
+    let existing_chunks = Vec::from_iter(manifest.list_chunks().cloned());
+    if !existing_chunks.is_empty() {
+        let verification = verify_chunks(directory, existing_chunks, progress);
+        let failure = "this directory cannot be restored; repair it, or back up to a new directory";
+        hold.run_held(held_ts, verification).await.context(failure)?;
+    }
     let mut writer = LayerWriter::new(directory, manifest, lock);
-    let (kind, result) = match cursor.expect("the layer is incomplete") {
+    let result = match cursor {
         Cursor::Key(start) => {
             progress.start_stage("Backing up", None);
             writer.save_manifest().await?;
             let copy = copy_snapshot(client, start, timestamp, &mut writer, progress);
-            (BackupKind::Full, hold.run_held(timestamp, copy).await)
+            hold.run_held(held_ts, copy).await
         }
         Cursor::Timestamp(start_ts) => {
             progress.start_stage("Backing up changes", None);
             let copy = copy_changes(client, start_ts, timestamp, &mut writer, progress);
-            (BackupKind::Incremental, hold.run_held(start_ts, copy).await)
+            hold.run_held(held_ts, copy).await
         }
     };
     // A rollback during the copy would have mixed two histories.
@@ -219,13 +230,8 @@ async fn copy_changes(
     let options = FeedOptions { start: FeedStart::After(start_ts), ..FeedOptions::default() };
     let mut feed = client.subscribe(options).await?;
     let mut window = Window::default();
-    let timeout = client.get_timeout();
     loop {
-        // A feed waits for an unavailable region indefinitely.
-        let events = tokio::time::timeout(timeout, feed.read_events()).await.map_err(|_| {
-            Error::Unavailable(format!("the change feed did not advance for {timeout:.1?}"))
-        })?;
-        for event in events? {
+        for event in read_feed_events(client, &mut feed).await? {
             match event {
                 FeedEvent::Txn(txn) if txn.commit_ts <= end_ts => {
                     let byte_count = txn.mutations.iter().map(|change| change.count_bytes() as u64);

@@ -2,25 +2,25 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
-use torpor_client::{
-    Client, CommitRequest, Condition, Expected, KeyRange, Mutation, Outcome, ScanOptions, Timestamp,
-};
+use torpor_client::{Client, Timestamp};
 
 use super::RESTORE_MARKER_KEY;
-use super::chunk::Chunk;
+use super::chunk::{Chunk, verify_chunks};
 use super::manifest::Manifest;
+use super::marker::{Marker, RESTORE_ORIGIN};
+use crate::hold::HistoryHold;
 use crate::loader::split_before;
 use crate::writer::{Committer, Writer};
 use crate::{Progress, invalid_argument};
 
-const RESTORE_ORIGIN: &str = "restore";
-const PARALLEL_VERIFICATIONS: usize = 6;
+/// For this long after an interruption, the cluster keeps the history that resuming examines.
+const RESUME_LEASE: Duration = Duration::from_secs(30 * 24 * 3600);
 const PARALLEL_CHUNKS: usize = 6;
 
 #[derive(Clone, Debug, Default)]
@@ -49,7 +49,7 @@ pub async fn verify_backup(
     progress: &Progress,
 ) -> Result<RestoreSummary> {
     let manifest = load_layers(directory, options.until_ts)?;
-    verify_chunks(directory, &manifest, progress).await?;
+    verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;
     Ok(summarize_layers(&manifest, false))
 }
 
@@ -64,11 +64,14 @@ pub async fn restore_backup(
     progress: &Progress,
 ) -> Result<RestoreSummary> {
     let manifest = load_layers(directory, options.until_ts)?;
-    let mut marker = Marker::read(client, &manifest).await?;
-    let is_resumed = marker.commit_ts.is_some();
-    verify_chunks(directory, &manifest, progress).await?;
-    let result = write_layers(directory, &manifest, &mut marker, progress).await;
+    let marker = Marker::read(client, &manifest).await?;
+    let is_resumed = marker.is_stored();
+    verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;
+    let hold = HistoryHold::new(client, &format!("restore-{}", manifest.id), RESUME_LEASE);
+    let held_ts = marker.get_checked_ts();
+    let result = hold.run_held(held_ts, write_layers(client, directory, &manifest, marker, progress)).await;
     result.context("the restore is incomplete; run it again to resume")?;
+    hold.release_history().await;
     Ok(summarize_layers(&manifest, is_resumed))
 }
 
@@ -111,41 +114,28 @@ fn summarize_layers(manifest: &Manifest, is_resumed: bool) -> RestoreSummary {
     }
 }
 
-async fn verify_chunks(directory: &Path, manifest: &Manifest, progress: &Progress) -> Result<()> {
-    progress.start_stage("Verifying", Some(summarize_layers(manifest, false).byte_count));
-    let mut tasks = stream::iter(Vec::from_iter(manifest.list_chunks().cloned()))
-        .map(|chunk| {
-            let directory = directory.to_owned();
-            spawn_blocking(move || chunk.read_verified(&directory).map(|_| chunk))
-        })
-        .buffer_unordered(PARALLEL_VERIFICATIONS);
-    while let Some(result) = tasks.try_next().await? {
-        let chunk = result?;
-        progress.add_rows(chunk.row_count, chunk.byte_count);
-    }
-    Ok(())
-}
-
 /// Writes the chunks that `marker` does not count. Repeating a chunk is harmless: the later chunks
 /// are then repeated too, in order.
 async fn write_layers(
+    client: &Client,
     directory: &Path,
     manifest: &Manifest,
-    marker: &mut Marker,
+    mut marker: Marker,
     progress: &Progress,
 ) -> Result<()> {
-    let first_number = marker.state.chunk_count;
+    let first_number = marker.get_chunk_count();
     let is_remaining = |chunk: &&Chunk| chunk.number >= first_number;
     let remaining_bytes = manifest.list_chunks().filter(is_remaining).map(|chunk| chunk.byte_count);
     progress.start_stage("Restoring", Some(remaining_bytes.sum()));
-    marker.save().await?;
-    let committer = Committer::new(&marker.client, RESTORE_ORIGIN, false);
+    let mut chunk_count = first_number;
+    marker.save_progress(chunk_count).await?;
+    let committer = Committer::new(client, RESTORE_ORIGIN, false);
     for (layer_index, layer) in manifest.layers.iter().enumerate() {
         // Only the chunks of the snapshot have disjoint keys, and so may be written in any order.
         let is_snapshot = layer_index == 0;
         let parallel_count = if is_snapshot { PARALLEL_CHUNKS } else { 1 };
         let loader = Arc::new(ChunkLoader {
-            client: marker.client.clone(),
+            client: client.clone(),
             committer: committer.clone(),
             directory: directory.into(),
             progress: progress.clone(),
@@ -157,11 +147,11 @@ async fn write_layers(
                 .buffered(parallel_count);
         while let Some(result) = tasks.try_next().await? {
             result?;
-            marker.state.chunk_count += 1;
-            marker.save().await?;
+            chunk_count += 1;
+            marker.save_progress(chunk_count).await?;
         }
     }
-    marker.commit(Mutation::Delete { key: RESTORE_MARKER_KEY.into() }).await
+    marker.complete_restore().await
 }
 
 struct ChunkLoader {
@@ -183,80 +173,5 @@ impl ChunkLoader {
         let mut writer = Writer::new(&self.committer, &self.progress);
         writer.write_sorted(mutations).await?;
         writer.flush().await.map(drop)
-    }
-}
-
-/// The progress of a restore. It is kept in the cluster, so the backup can be read-only.
-struct Marker {
-    client: Client,
-    state: MarkerState,
-    /// The version that this process last read or wrote.
-    commit_ts: Option<Timestamp>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct MarkerState {
-    backup_id: String,
-    timestamp: String,
-    /// The chunks with lower numbers are restored.
-    chunk_count: u64,
-}
-
-impl Marker {
-    /// Refuses a cluster that is neither empty nor in the middle of this same restore.
-    async fn read(client: &Client, manifest: &Manifest) -> Result<Self> {
-        if client.get_topology().cluster.to_string() == manifest.cluster_id {
-            return Err(invalid_argument(
-                "the backup was taken from this cluster; restore it into a new, empty cluster",
-            ));
-        }
-        let timestamp = manifest.get_last_layer().timestamp.to_string();
-        let Some(row) = client.get(RESTORE_MARKER_KEY).await? else {
-            let options = ScanOptions { limit: Some(1), ..ScanOptions::default() };
-            if let Some(row) = client.scan(KeyRange::default(), options).await?.first() {
-                return Err(invalid_argument(format!(
-                    "the cluster is not empty: it has the key \"{}\"; restore into a new cluster",
-                    row.key.escape_ascii()
-                )));
-            }
-            let state = MarkerState { backup_id: manifest.id.clone(), timestamp, chunk_count: 0 };
-            return Ok(Self { client: client.clone(), state, commit_ts: None });
-        };
-        let state: MarkerState = serde_json::from_slice(&row.value)
-            .context("the cluster's restore marker is malformed")?;
-        if state.backup_id != manifest.id {
-            return Err(invalid_argument(
-                "the cluster holds an incomplete restore of another backup; restore into a new cluster",
-            ));
-        }
-        if state.timestamp != timestamp {
-            return Err(invalid_argument(format!(
-                "the cluster holds an incomplete restore of timestamp {0}, not {timestamp}; resume \
-                 it with --until {0}",
-                state.timestamp
-            )));
-        }
-        Ok(Self { client: client.clone(), state, commit_ts: Some(row.commit_ts) })
-    }
-
-    async fn save(&mut self) -> Result<()> {
-        let value = serde_json::to_vec(&self.state)?.into();
-        self.commit(Mutation::Put { key: RESTORE_MARKER_KEY.into(), value }).await
-    }
-
-    async fn commit(&mut self, mutation: Mutation) -> Result<()> {
-        let expected = self.commit_ts.map_or(Expected::Absent, Expected::CommitTs);
-        let request = CommitRequest {
-            conditions: vec![Condition { key: mutation.key().clone(), expected }],
-            mutations: vec![mutation],
-            origin: RESTORE_ORIGIN.into(),
-            ..CommitRequest::default()
-        };
-        let txn = self.client.prepare_txn(request)?;
-        let Outcome::Committed(commit_ts) = self.client.commit_txn(&txn).await? else {
-            return Err(invalid_argument("another restore into this cluster has started"));
-        };
-        self.commit_ts = Some(commit_ts);
-        Ok(())
     }
 }

@@ -79,6 +79,7 @@ async fn damaged_backup_is_refused_before_anything_is_written() {
         back_up(&client, &directory).await.unwrap();
     }
     let command = format!("restore {}", directory.display());
+    let backup_command = format!("backup {}", directory.display());
     let paths = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
     for path in Vec::from_iter(paths.filter(|path| path.extension().is_some())) {
         let file_name = path.file_name().unwrap().to_str().unwrap();
@@ -88,9 +89,12 @@ async fn damaged_backup_is_refused_before_anything_is_written() {
         for damaged in [&flipped[..], &contents[..contents.len() - 1]] {
             std::fs::write(&path, damaged).unwrap();
             target.run(&command).await.assert_error(&["damaged", file_name]);
+            source.run(&backup_command).await.assert_error(&["damaged", file_name]);
         }
         std::fs::remove_file(&path).unwrap();
         target.run(&command).await.assert_error(&[file_name]);
+        let cause = if file_name == "manifest.json" { "no backup manifest" } else { file_name };
+        source.run(&backup_command).await.assert_error(&[cause]);
         std::fs::write(&path, contents).unwrap();
     }
     assert_rows(&target.connect().await, &Rows::new()).await;
@@ -191,6 +195,51 @@ async fn backup_and_restore_survive_killed_stores_and_a_restore_resumes() {
     assert!(start_restore().await.unwrap().is_resumed);
     assert!(progress.get_state().row_count < 140_000, "the snapshot was restored twice");
     assert_rows(&target_client, &rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_starts_over_after_foreign_deletes_and_keeps_foreign_rows() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, target_client) = (source.connect().await, target.connect().await);
+    let directory = source.directory.path().join("backup");
+    let mut rows = generate_rows(1000, "old");
+    load_rows(&client, &rows).await;
+    back_up(&client, &directory).await.unwrap();
+    client.put("d/new", "1").await.unwrap();
+    rows.insert("d/new".into(), "1".into());
+    back_up(&client, &directory).await.unwrap();
+    let restore_command = format!("restore {}", directory.display());
+
+    // The second layer starts only after the marker has counted every chunk of the first.
+    let restore_around = async |line| {
+        let progress = Progress::default();
+        let mut restore =
+            pin!(restore_backup(&target_client, &directory, RestoreOptions::default(), &progress));
+        advance_until(restore.as_mut(), &progress, |state| {
+            state.stage == "Restoring" && state.row_count > 1000
+        })
+        .await;
+        target.run(line).await.assert_success();
+    };
+    restore_around("put a/00000000 foreign").await;
+    target.run(&restore_command).await.assert_error(&["another writer", "not empty"]);
+    assert_eq!(target_client.get("a/00000000").await.unwrap().unwrap().value, "foreign");
+    for prefix in ["a", "b", "c", "d"] {
+        target.run(&format!("delete --prefix {prefix} --yes")).await.assert_success();
+    }
+
+    let progress = Progress::default();
+    let mut restore =
+        pin!(restore_backup(&target_client, &directory, RestoreOptions::default(), &progress));
+    advance_until(restore.as_mut(), &progress, |state| state.stage == "Restoring").await;
+    target_client.delete("b/00000001").await.unwrap();
+    let error = restore.await.unwrap_err();
+    assert!(format!("{error:#}").contains("\"b/00000001\" during the restore"), "{error:#}");
+
+    restore_around("delete --prefix a --yes").await;
+    target.run(&restore_command).await.assert_success();
+    assert_rows(&target_client, &rows).await;
+    assert_eq!(target_client.list_feeds().await.unwrap(), []);
 }
 
 #[tokio::test(flavor = "multi_thread")]
