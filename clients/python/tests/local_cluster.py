@@ -33,7 +33,8 @@ class LocalCluster:
 
     def __enter__(self) -> Self:
         self.run_command("up", "--detach", *self._options)
-        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        manifest = json.loads((self.directory / "cluster.json").read_text())
+        self.id, nodes = manifest["cluster_id"], manifest["nodes"]
         self.stores = {node["name"]: node["address"] for node in nodes if node["role"] == "store"}
         return self
 

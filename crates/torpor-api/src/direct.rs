@@ -19,7 +19,8 @@ pub const PROTOCOL_VERSION: u32 = 3;
 pub const TARGET_BATCH_BYTES: usize = 1 << 20;
 
 const VERSION_HEADER: &str = "torpor-protocol-version";
-const CLUSTER_HEADER: &str = "torpor-cluster-id";
+/// Unlike the other two, this header is part of the public API.
+pub const CLUSTER_HEADER: &str = "torpor-cluster-id";
 const NODE_HEADER: &str = "torpor-node-id";
 
 impl Envelope {
@@ -70,18 +71,14 @@ fn parse_header<T: FromStr>(headers: &MetadataMap, name: &str) -> Result<Option<
     }
 }
 
-/// Checks a client's headers against this node's identity, and returns the response headers.
+/// Checks a client's version and expected node, and returns the response headers. The server checks
+/// the expected cluster for all of its services.
 pub fn accept_handshake(
     request_headers: &MetadataMap,
     cluster: ClusterId,
     node: NodeId,
 ) -> Result<MetadataMap, Status> {
     let expected = Handshake::read(request_headers)?;
-    if let Some(expected_cluster) = expected.cluster.filter(|expected| *expected != cluster) {
-        return Err(Status::failed_precondition(format!(
-            "the node belongs to cluster {cluster}, not to cluster {expected_cluster}"
-        )));
-    }
     if let Some(expected_node) = expected.node.filter(|expected| *expected != node) {
         return Err(Status::failed_precondition(format!(
             "the address belongs to node {node}, not to node {expected_node}"
@@ -127,7 +124,7 @@ mod tests {
     }
 
     #[test]
-    fn handshake_refuses_other_version_cluster_or_node() {
+    fn handshake_refuses_other_version_or_node() {
         let accept = |cluster: Option<u64>, node: Option<u32>| {
             let mut headers = MetadataMap::new();
             Handshake { cluster: cluster.map(ClusterId), node: node.map(NodeId) }
@@ -137,7 +134,6 @@ mod tests {
         let actual = Handshake::read(&accept(None, None).unwrap()).unwrap();
         assert_eq!(actual, Handshake { cluster: Some(ClusterId(5)), node: Some(NodeId(2)) });
         assert!(accept(Some(5), Some(2)).is_ok());
-        assert!(accept(Some(6), None).unwrap_err().message().contains("cluster 6"));
         assert!(accept(Some(5), Some(3)).unwrap_err().message().contains("node 3"));
         assert!(accept_handshake(&MetadataMap::new(), ClusterId(5), NodeId(2)).is_err());
     }

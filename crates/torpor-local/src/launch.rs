@@ -168,6 +168,7 @@ impl LocalCluster {
         for node in self.manifest.nodes.iter_mut().filter(|node| !node.is_removed()) {
             node.id = find_node_id(status, node)?;
         }
+        self.manifest.cluster_id = Some(status.cluster.to_string());
         self.manifest.write(&DirectoryLock::acquire(&self.directory)?)
     }
 }

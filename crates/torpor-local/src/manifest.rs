@@ -17,6 +17,9 @@ const REMOVAL_FILE: &str = "REMOVED";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
+    /// In decimal. Set once the cluster has served.
+    #[serde(default)]
+    pub cluster_id: Option<String>,
     /// The stores' client addresses.
     pub endpoints: Vec<String>,
     pub nodes: Vec<Node>,
@@ -137,7 +140,7 @@ impl Manifest {
             })
             .collect::<Result<_>>()?;
 
-        let mut manifest = Self { endpoints: Vec::new(), nodes, is_stopped: false, has_tls: false };
+        let mut manifest = Self { cluster_id: None, endpoints: Vec::new(), nodes, is_stopped: false, has_tls: false };
         manifest.endpoints = manifest.list_addresses(Role::Store);
         let member_addresses = manifest.list_addresses(Role::Placement).join(",");
         let memory = get_default_memory(store_count);

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
-use torpor_client::{ClientConfig, Credentials};
+use anyhow::{Context, Result};
+use torpor_client::{ClientConfig, ClusterId, Credentials};
 use torpor_tls::{Authority, CertificateRequest, Role};
 
 use crate::LocalCluster;
@@ -37,6 +37,8 @@ impl LocalCluster {
     /// Returns the settings of a client that may do everything.
     pub fn build_client_config(&self) -> Result<ClientConfig> {
         let credentials = self.get_admin_directory().map(Credentials::load).transpose()?;
-        Ok(ClientConfig { credentials, ..ClientConfig::new(self.get_endpoints()) })
+        let cluster_id = self.manifest.cluster_id.as_deref().map(str::parse).transpose();
+        let cluster_id = cluster_id.context("cluster_id in cluster.json is malformed")?.map(ClusterId);
+        Ok(ClientConfig { cluster_id, credentials, ..ClientConfig::new(self.get_endpoints()) })
     }
 }

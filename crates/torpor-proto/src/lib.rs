@@ -3,6 +3,7 @@
 pub mod check;
 pub mod checksum;
 pub mod cluster_clock;
+pub mod cluster_vote;
 pub mod codec;
 pub mod cpu_cache;
 pub mod disaster;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use torpor_proto::NodeId;
+use torpor_proto::{ClusterId, NodeId};
 use torpor_proto::limits::MAX_TXN_BYTES;
 use torpor_store::Tuning;
 use torpor_tls::Credentials;
@@ -27,6 +27,8 @@ pub struct NodeOptions {
     pub memory_bytes: usize,
     /// The client addresses of any nodes. Only a node that has not joined yet needs them.
     pub endpoints: Vec<String>,
+    /// If set, the node joins no other cluster.
+    pub cluster_id: Option<ClusterId>,
     /// The node that this one removes from the cluster when it joins.
     pub replaces: Option<NodeId>,
 }

@@ -42,7 +42,7 @@ const MAX_GREETED_STORES: usize = 8;
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
 /// `split_bytes` is the stores' setting, from which the sizes for merging follow.
 pub fn run_placement(options: &NodeOptions, split_bytes: u64) -> Result<Infallible> {
-    let endpoints = Endpoints::parse(&options.endpoints, options.credentials.clone())?;
+    let endpoints = Endpoints::from_options(options)?;
     ensure!(
         options.replaces.is_none() || !endpoints.list.is_empty(),
         "--replaces needs --endpoints: the --listen addresses of placement members or stores"

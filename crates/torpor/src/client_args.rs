@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use torpor_client::{
-    Client, ClientConfig, CommitRequest, Error, Freshness, Key, Mutation, NodeId, Outcome,
+    Client, ClientConfig, ClusterId, CommitRequest, Error, Freshness, Key, Mutation, NodeId, Outcome,
     ReadOptions, Timestamp,
 };
 use torpor_local::{
@@ -21,6 +21,9 @@ pub struct ClientArgs {
     /// Addresses of any nodes, separated by commas [default: the local cluster]
     #[arg(long, env = "TORPOR_ENDPOINTS", value_delimiter = ',', value_name = "HOST:PORT")]
     pub endpoints: Vec<String>,
+    /// Use only the cluster with this ID, which `torpor status` shows [default: that of most endpoints]
+    #[arg(long, env = "TORPOR_CLUSTER_ID", value_name = "ID")]
+    pub cluster_id: Option<u64>,
     /// The zone that this client runs in; reads prefer its replicas
     #[arg(long, env = "TORPOR_ZONE")]
     pub zone: Option<String>,
@@ -56,6 +59,7 @@ impl ClientArgs {
     pub fn build_config(&self) -> ClientConfig {
         let mut config = self.find_cluster();
         config.credentials = self.tls.credentials.clone().or(config.credentials);
+        config.cluster_id = self.cluster_id.map(ClusterId).or(config.cluster_id);
         config.zone = self.zone.clone();
         // An explicit timeout also waits for a cluster that is not listening yet.
         if let Some(timeout) = self.timeout {

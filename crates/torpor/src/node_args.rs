@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use serde::Deserialize;
-use torpor_client::NodeId;
+use torpor_client::{ClusterId, NodeId};
 use torpor_server::{DiskLimit, NodeOptions, StoreOptions, Tuning};
 use torpor_tls::{Credentials, Role};
 use tracing_subscriber::EnvFilter;
@@ -79,6 +79,9 @@ pub struct NodeSettings {
     #[arg(long, env = "TORPOR_ENDPOINTS", value_name = "HOST:PORT,...")]
     #[arg(value_delimiter = ',')]
     endpoints: Option<Vec<String>>,
+    /// Join only the cluster with this ID [default: that of most endpoints]
+    #[arg(long, env = "TORPOR_CLUSTER_ID", value_name = "ID")]
+    cluster_id: Option<String>,
     /// At the first start, remove this node from the cluster and take over from it [default: the
     /// node with the same zone and peer address, if any]
     #[arg(long, env = "TORPOR_REPLACES", value_name = "ID")]
@@ -203,6 +206,7 @@ impl NodeSettings {
             insecure: self.insecure.or(file.insecure),
             log_format: self.log_format.or(file.log_format),
             endpoints: self.endpoints.or(file.endpoints),
+            cluster_id: self.cluster_id.or(file.cluster_id),
             replaces: self.replaces.or(file.replaces),
             memory: self.memory.or(file.memory),
             workers: self.workers.or(file.workers),
@@ -221,6 +225,8 @@ impl NodeSettings {
         ensure!(memory >= MIN_MEMORY, "--memory is {memory}; give at least 8MB, with its unit");
         let advertise = self.advertise.as_deref().map(str::parse).transpose();
         let advertise = advertise.map_err(|error| anyhow!("--advertise: {error}"))?;
+        // The setting is a string, since an ID can exceed the range of a TOML integer.
+        let cluster_id = self.cluster_id.as_deref().map(str::parse).transpose();
         let is_insecure = self.insecure.unwrap_or(false);
         ensure!(
             !is_insecure || self.tls_dir.is_none(),
@@ -237,6 +243,7 @@ impl NodeSettings {
             is_insecure,
             memory_bytes: usize::try_from(memory.as_u64())?,
             endpoints: self.endpoints.clone().unwrap_or_default(),
+            cluster_id: cluster_id.context("--cluster-id is not a decimal ID")?.map(ClusterId),
             replaces: self.replaces.map(NodeId),
         })
     }

@@ -35,12 +35,15 @@ class Client:
 
     `endpoints` holds the HOST:PORT of some stores, as a list or separated by commas. `tls_dir`
     holds ca.crt, tls.crt and tls.key. `timeout` limits each request, with all of its resends.
+    No request runs in a cluster other than `cluster_id`, which by default is that of the endpoints
+    that answer at the first request or, if they disagree, that of their majority.
     """
 
     def __init__(
         self,
         endpoints: str | Iterable[str] = "127.0.0.1:7400",
         *,
+        cluster_id: int | str | None = None,
         tls_dir: str | os.PathLike[str] | None = None,
         timeout: float = 10.0,
     ) -> None:
@@ -51,7 +54,10 @@ class Client:
         if not 0 < timeout < math.inf:
             raise ValueError(f"timeout is {timeout}; expected a positive, finite number of seconds")
         tls_directory = None if tls_dir is None else Path(tls_dir).absolute()
-        self._connection = Connection(addresses, tls_directory, timeout)
+        if cluster_id is not None and not str(cluster_id).strip().isdecimal():
+            raise ValueError(f"cluster_id is {cluster_id!r}; expected the ID in `torpor status`")
+        expected_id = None if cluster_id is None else str(int(cluster_id))
+        self._connection = Connection(addresses, tls_directory, timeout, expected_id)
 
     def __enter__(self) -> Self:
         return self

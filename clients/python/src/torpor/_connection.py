@@ -1,6 +1,7 @@
 """Channels to the endpoints, and the resending of requests until a timeout."""
 
 import contextlib
+import functools
 import random
 import threading
 import time
@@ -10,12 +11,14 @@ from typing import NamedTuple, TypeVar
 
 import grpc
 
+from torpor._discovery import CLUSTER_HEADER, discover_cluster_id
 from torpor._errors import (
     RETRYABLE_ERRORS,
     ConflictError,
     OutcomeUnknownError,
     TorporError,
     TransportError,
+    UnavailableError,
     convert_rpc_error,
 )
 from torpor.v1 import torpor_pb2
@@ -88,10 +91,16 @@ class Connection:
     """Sends every request to one endpoint, and moves to the next one when that fails."""
 
     def __init__(
-        self, addresses: Sequence[str], tls_directory: Path | None, timeout: float
+        self,
+        addresses: Sequence[str],
+        tls_directory: Path | None,
+        timeout: float,
+        cluster_id: str | None,
     ) -> None:
         self.timeout = timeout
         self._addresses = addresses
+        # Every stub sends this list. It is empty until the cluster is known, and then never changes.
+        self._metadata = [] if cluster_id is None else [(CLUSTER_HEADER, cluster_id)]
         self._tls_directory = tls_directory
         self._tls_files = self._read_tls_files()
         self._endpoints = self._create_endpoints()
@@ -107,9 +116,12 @@ class Connection:
             for endpoint in self._endpoints:
                 endpoint.channel.close()
 
-    def get_endpoint(self) -> Endpoint:
+    def get_endpoint(self, timeout: float = FIRST_ATTEMPT_TIMEOUT_S) -> Endpoint:
+        """Raises `UnavailableError` if the cluster is still unknown after `timeout`."""
         if self._is_closed:
             raise ValueError("the client is closed")
+        if not self._metadata:
+            self._discover_cluster(min(timeout, self.timeout))
         return self._endpoints[self._index]
 
     def report_failure(self, endpoint: Endpoint) -> None:
@@ -132,16 +144,19 @@ class Connection:
         backoff = Backoff(self.timeout)
         attempt_timeout = FIRST_ATTEMPT_TIMEOUT_S
         while True:
-            endpoint = self.get_endpoint()
             try:
+                endpoint = self.get_endpoint(min(attempt_timeout, backoff.get_remaining_time()))
                 return call(endpoint.stub, min(attempt_timeout, backoff.get_remaining_time()))
             except grpc.RpcError as rpc_error:
                 error = convert_rpc_error(rpc_error, endpoint.address)
+                if isinstance(error, RETRYABLE_ERRORS):
+                    self.report_failure(endpoint)
+            except UnavailableError as discovery_error:
+                error = discovery_error
             if errors is not None:
                 errors.append(error)
             if not isinstance(error, RETRYABLE_ERRORS):
                 raise error
-            self.report_failure(endpoint)
             if not backoff.wait_for_retry():
                 raise error
             attempt_timeout = min(attempt_timeout * 2, self.timeout)
@@ -189,6 +204,17 @@ class Connection:
         self._time_sample = TimeSample(response.time_ms, time.monotonic(), time.time())
         return response.time_ms
 
+    def _discover_cluster(self, timeout: float) -> None:
+        channels = {endpoint.address: endpoint.channel for endpoint in self._endpoints}
+        try:
+            cluster_id = discover_cluster_id(channels, timeout)
+        except UnavailableError:
+            self.report_failure(self._endpoints[self._index])
+            raise
+        with self._lock:
+            if cluster_id is not None and not self._metadata:
+                self._metadata.append((CLUSTER_HEADER, cluster_id))
+
     def _read_tls_files(self) -> list[bytes]:
         if self._tls_directory is None:
             return []
@@ -203,7 +229,10 @@ class Connection:
                 channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
             else:
                 channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
-            endpoints.append(Endpoint(address, channel, TorporStub(channel)))
+            stub = TorporStub(channel)
+            for name, method in vars(stub).items():
+                setattr(stub, name, functools.partial(method, metadata=self._metadata))
+            endpoints.append(Endpoint(address, channel, stub))
         return endpoints
 
 

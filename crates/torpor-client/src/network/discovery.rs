@@ -1,11 +1,13 @@
-//! Finds the cluster: fetches the topology from the first endpoint that answers.
+//! Finds the cluster: decides which one the endpoints mean, and fetches its topology.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until, timeout};
 use torpor_api::direct::Handshake;
+use torpor_proto::cluster_vote::{ClusterVote, MAX_REQUIRED_VOTES};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, NodeId};
@@ -27,53 +29,80 @@ pub struct Discovery {
     pub node: Option<NodeId>,
     pub connection: Connection,
     pub clock: Arc<Clock>,
-    /// The endpoints that were tried before that one, and failed or stayed silent.
+    /// The endpoints that failed or stayed silent.
     pub skipped_addresses: Vec<String>,
 }
 
-/// Tries the endpoints in turn. The next attempt starts when one fails or has been silent for
-/// `SILENCE_TIMEOUT`, and a silent attempt stays open in case it is only slow.
+/// Tries the endpoints in turn, as many at once as the vote needs. The next attempt starts when one
+/// fails or has been silent for `SILENCE_TIMEOUT`, and a silent one stays open in case it is only slow.
 pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error> {
     let addresses = parse_endpoints(&config.endpoints)?;
     let start_time = Instant::now();
+    // With a `cluster_id`, only a node of that cluster answers, so one answer decides.
+    let mut vote = ClusterVote::new(if config.cluster_id.is_some() { 1 } else { addresses.len() });
+    let mut answers: Vec<Option<Discovery>> = addresses.iter().map(|_| None).collect();
     let mut failures: Vec<Option<DialError>> = addresses.iter().map(|_| None).collect();
     let mut attempts = FuturesUnordered::new();
-    for (index, &address) in addresses.iter().enumerate().cycle() {
+    let mut started_count = 0;
+    let mut due_count = if config.cluster_id.is_some() { 1 } else { MAX_REQUIRED_VOTES.min(addresses.len()) };
+    let mut silence_deadline = start_time + SILENCE_TIMEOUT;
+    let cluster = loop {
+        for index in (started_count..due_count).map(|number| number % addresses.len()) {
+            let attempt = timeout(ATTEMPT_TIMEOUT, fetch_topology(addresses[index], config));
+            attempts.push(async move {
+                (index, attempt.await.unwrap_or_else(|_| Err(create_dial_error("no answer"))))
+            });
+            silence_deadline = Instant::now() + SILENCE_TIMEOUT;
+        }
+        started_count = due_count;
         let is_refused = failures
             .iter()
             .all(|failure| failure.as_ref().is_some_and(|f| f.kind != FailureKind::Other));
-        let timeout =
-            if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
-        let Some(remaining_time) = timeout.checked_sub(start_time.elapsed()) else { break };
-        attempts.push(async move {
-            let result =
-                tokio::time::timeout(ATTEMPT_TIMEOUT, fetch_topology(address, config)).await;
-            (index, result.unwrap_or_else(|_| Err(create_dial_error("no answer"))))
-        });
-
-        let next_attempt = tokio::time::sleep(SILENCE_TIMEOUT.min(remaining_time));
-        tokio::pin!(next_attempt);
-        // The last endpoint always waits, which paces the passes over the list.
-        let is_last = index + 1 == addresses.len();
-        loop {
-            tokio::select! {
-                Some((attempt_index, result)) = attempts.next() => match result {
-                    Ok(discovery) => {
-                        let skipped = addresses[..attempt_index].iter().map(ToString::to_string);
-                        return Ok(Discovery { skipped_addresses: skipped.collect(), ..discovery });
-                    }
-                    Err(failure) => {
-                        failures[attempt_index] = Some(failure);
-                        if attempt_index == index && !is_last {
-                            break;
-                        }
-                    }
-                },
-                () = &mut next_attempt => break,
+        let time_limit = if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
+        let has_untried_endpoint = started_count < addresses.len();
+        let mut is_silent = false;
+        tokio::select! {
+            biased;
+            Some((index, result)) = attempts.next() => match result {
+                Ok(discovery) => {
+                    vote.add_vote(index, discovery.topology.cluster);
+                    (answers[index], failures[index]) = (Some(discovery), None);
+                    silence_deadline = Instant::now() + SILENCE_TIMEOUT;
+                    due_count += usize::from(has_untried_endpoint && attempts.is_empty());
+                }
+                Err(failure) => {
+                    failures[index] = answers[index].is_none().then_some(failure);
+                    // A new pass over the list waits for `silence_deadline`, which paces the passes.
+                    due_count += usize::from(started_count % addresses.len() != 0);
+                }
+            },
+            () = sleep_until(start_time + time_limit.min(silence_deadline - start_time)) => {
+                (is_silent, due_count) = (true, due_count + 1);
+                // Once there is a vote, silent endpoints must not delay the result one by one.
+                if answers.iter().any(Option::is_some) {
+                    due_count = due_count.max(addresses.len());
+                }
+                for index in (0..started_count.min(addresses.len())).filter(|&it| answers[it].is_none()) {
+                    failures[index].get_or_insert_with(|| create_dial_error("no answer"));
+                }
             }
         }
-    }
-    Err(describe_failures(&addresses, &failures, start_time.elapsed()))
+        if let Some(cluster) = vote.get_early_result() {
+            break cluster;
+        }
+        let is_expired = start_time.elapsed() >= time_limit;
+        let is_complete = !has_untried_endpoint && (is_silent || attempts.is_empty());
+        if (is_expired || is_complete) && let Some(cluster) = vote.get_final_result(&addresses)? {
+            break cluster;
+        }
+        if is_expired {
+            return Err(describe_failures(&addresses, &failures, start_time.elapsed()));
+        }
+    };
+    let skipped = addresses.iter().zip(failures).filter(|(_, failure)| failure.is_some());
+    let skipped_addresses = skipped.map(|(address, _)| address.to_string()).collect();
+    let discovery = answers.into_iter().flatten().find(|it| it.topology.cluster == cluster);
+    Ok(Discovery { skipped_addresses, ..discovery.expect("the chosen cluster has a vote") })
 }
 
 fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
@@ -83,7 +112,9 @@ fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
         if parse_address(address).is_none() {
             return Err(Error::InvalidArgument(format!("endpoint {endpoint:?} is not host:port")));
         }
-        addresses.push(address);
+        if !addresses.contains(&address) {
+            addresses.push(address);
+        }
     }
     if addresses.is_empty() {
         return Err(Error::InvalidArgument("the list of endpoints is empty".into()));
@@ -92,12 +123,12 @@ fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
 }
 
 async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discovery, DialError> {
-    let (expected, credentials) = (Handshake::default(), config.credentials.clone());
-    let target =
-        Target { address: address.to_owned(), expected, credentials, clock: Arc::default() };
+    let expected = Handshake { cluster: config.cluster_id, node: None };
+    let credentials = config.credentials.clone();
+    let target = Target { address: address.to_owned(), expected, credentials, clock: Arc::default() };
     let (connection, identity) = Connection::open(&target).await?;
     let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
-    let reply = match connection.submit(&request, Instant::now() + ATTEMPT_TIMEOUT) {
+    let reply = match connection.submit(&request, (Instant::now() + ATTEMPT_TIMEOUT).into()) {
         Ok(receiver) => receiver.await.ok(),
         Err(_) => None,
     };

@@ -25,6 +25,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Default)]
 struct MockNode {
     address: String,
+    cluster: ClusterId,
     stream_count: AtomicUsize,
     /// Streams with a lower index than this send nothing more, like one behind a partition.
     silenced_stream_count: AtomicUsize,
@@ -33,9 +34,13 @@ struct MockNode {
 
 impl MockNode {
     async fn start() -> Arc<Self> {
+        Self::start_in_cluster(CLUSTER)
+    }
+
+    fn start_in_cluster(cluster: ClusterId) -> Arc<Self> {
         let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = incoming.local_addr().unwrap().to_string();
-        let node = Arc::new(Self { address, ..Self::default() });
+        let node = Arc::new(Self { address, cluster, ..Self::default() });
         let service = DirectServer::new(MockService(node.clone()));
         tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(service, incoming));
         node
@@ -49,7 +54,7 @@ impl MockNode {
     fn get_topology(&self) -> Topology {
         let addresses = NodeAddresses { client: self.address.clone(), ..NodeAddresses::default() };
         let node = NodeInfo { id: NODE, role: NodeRole::Store, zone: "a".into(), addresses };
-        Topology { cluster: CLUSTER, nodes: vec![node], region_count: 1 }
+        Topology { cluster: self.cluster, nodes: vec![node], region_count: 1 }
     }
 
     fn answer_batch(&self, payload: &[u8]) -> Envelope {
@@ -79,7 +84,7 @@ impl Direct for MockService {
         &self,
         request: tonic::Request<Streaming<Envelope>>,
     ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
-        let headers = accept_handshake(request.metadata(), CLUSTER, NODE)?;
+        let headers = accept_handshake(request.metadata(), self.0.cluster, NODE)?;
         let node = self.0.clone();
         let stream_index = node.stream_count.fetch_add(1, SeqCst);
         let replies = request.into_inner().filter_map(move |envelope| {
@@ -183,4 +188,17 @@ async fn silent_endpoint_is_skipped_or_reported() {
     let error = DirectNetwork::connect(&config).await.err().unwrap();
     assert_eq!(error.get_code(), ErrorCode::Unavailable);
     assert!(error.to_string().contains(&format!("{silent_address}: no answer")), "{error}");
+}
+
+/// The nodes share the test's only thread, so a slow machine makes none of them silent.
+#[tokio::test]
+async fn endpoint_of_another_cluster_is_outvoted_or_reported() {
+    let nodes = [ClusterId(9), CLUSTER, CLUSTER].map(MockNode::start_in_cluster);
+    let addresses = nodes.each_ref().map(|node| &node.address);
+    let config = ClientConfig { timeout: TEST_TIMEOUT, ..ClientConfig::new(addresses) };
+    assert_eq!(DirectNetwork::connect(&config).await.unwrap().1.cluster, CLUSTER);
+
+    let config = ClientConfig { endpoints: config.endpoints[..2].to_vec(), ..config };
+    let error = DirectNetwork::connect(&config).await.err().unwrap();
+    assert!(error.to_string().contains(&format!("{} to cluster 9", addresses[0])), "{error}");
 }

@@ -5,18 +5,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::select_ok;
-use futures::{FutureExt, TryFutureExt};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tonic::Code;
 use tonic::transport::Channel;
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, Handshake};
+use torpor_proto::cluster_vote::ClusterVote;
 use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::{ClusterId, Error, codec};
 use torpor_tls::{ConnectFailure, Credentials, create_grpc_connector};
 
 use super::disaster::{NodeReport, RecoveryRequest, RecoveryResponse};
 use super::{BootstrapReply, BootstrapRequest, BootstrapResponse, FoundingPlan, NodeDescription};
+use crate::NodeOptions;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -125,6 +128,11 @@ impl Endpoints {
         Ok(Self { list, current_index: Cell::new(None), expected_cluster: None, credentials })
     }
 
+    pub fn from_options(options: &NodeOptions) -> anyhow::Result<Self> {
+        let endpoints = Self::parse(&options.endpoints, options.credentials.clone())?;
+        Ok(Self { expected_cluster: options.cluster_id, ..endpoints })
+    }
+
     /// Adds the placement members and a few stores of a topology that this node saved earlier.
     pub fn add_known_nodes(&mut self, topology: &Topology) {
         let stores = topology.list_nodes(NodeRole::Store).take(MAX_KNOWN_STORE_COUNT);
@@ -136,19 +144,52 @@ impl Endpoints {
         self.expected_cluster = Some(topology.cluster);
     }
 
-    /// Asks all endpoints at once, so that a silent one costs no time. Returns the index and the
-    /// cluster of the first that belongs to one and, if `must_serve`, serves.
+    /// Returns the index and the cluster of an endpoint that, if `must_serve`, serves. Without an
+    /// expected cluster, the endpoints vote.
     pub async fn find_cluster(&self, must_serve: bool) -> Result<(usize, ClusterId), Error> {
+        let cluster = match self.expected_cluster {
+            Some(cluster) => cluster,
+            None => self.choose_cluster().await?,
+        };
+        Ok((self.find_endpoint(cluster, must_serve).await?, cluster))
+    }
+
+    async fn choose_cluster(&self) -> Result<ClusterId, Error> {
+        let mut vote = ClusterVote::new(self.list.len());
+        let mut calls = FuturesUnordered::from_iter(
+            (self.list.iter().enumerate())
+                .map(|(index, endpoint)| endpoint.describe_node().map(move |result| (index, result))),
+        );
+        let mut last_error = create_no_endpoints_error();
+        while let Some((index, result)) = calls.next().await {
+            match result {
+                Ok(NodeDescription { cluster: Some(cluster), .. }) => vote.add_vote(index, cluster),
+                Ok(description) => {
+                    let reason = description.unavailable_reason.unwrap_or_default();
+                    last_error = Error::Unavailable(format!("{}: {reason}", self.list[index].address));
+                }
+                Err(error) => last_error = error,
+            }
+            if let Some(cluster) = vote.get_early_result() {
+                return Ok(cluster);
+            }
+        }
+        let addresses = Vec::from_iter(self.list.iter().map(|endpoint| endpoint.address.as_str()));
+        vote.get_final_result(&addresses)?.ok_or(last_error)
+    }
+
+    /// Asks all endpoints at once, so that a silent one costs no time.
+    async fn find_endpoint(&self, expected: ClusterId, must_serve: bool) -> Result<usize, Error> {
         let calls = self.list.iter().enumerate().map(|(index, endpoint)| {
             let check_description = async move |description: NodeDescription| match (
                 description.cluster,
                 description.unavailable_reason,
             ) {
-                (Some(cluster), _) if self.expected_cluster.is_some_and(|id| id != cluster) => {
+                (Some(cluster), _) if cluster != expected => {
                     let address = &endpoint.address;
                     Err(Error::Unavailable(format!("{address} belongs to another cluster")))
                 }
-                (Some(cluster), reason) if reason.is_none() || !must_serve => Ok((index, cluster)),
+                (Some(_), reason) if reason.is_none() || !must_serve => Ok(index),
                 (_, reason) => {
                     let reason = reason.unwrap_or_default();
                     Err(Error::Unavailable(format!("{}: {reason}", endpoint.address)))
@@ -157,8 +198,7 @@ impl Endpoints {
             endpoint.describe_node().and_then(check_description).boxed_local()
         });
         if self.list.is_empty() {
-            let message = "a store needs --endpoints until it has fetched its regions";
-            return Err(Error::InvalidArgument(message.into()));
+            return Err(create_no_endpoints_error());
         }
         Ok(select_ok(calls).await?.0)
     }
@@ -171,7 +211,7 @@ impl Endpoints {
     ) -> Result<PlacementResponse, Error> {
         let index = match self.current_index.take() {
             Some(index) => index,
-            None => self.find_cluster(true).await?.0,
+            None => self.find_endpoint(cluster, true).await?,
         };
         let request = BootstrapRequest::Placement { cluster, request };
         let BootstrapResponse::Placement(response) =
@@ -189,6 +229,10 @@ impl Endpoints {
             _ => Err(create_unexpected_error()),
         }
     }
+}
+
+fn create_no_endpoints_error() -> Error {
+    Error::InvalidArgument("a store needs --endpoints until it has fetched its regions".into())
 }
 
 /// Repeats `attempt` until it succeeds or fails for good. With a `timeout`, it then returns the

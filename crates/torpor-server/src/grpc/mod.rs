@@ -1,5 +1,6 @@
 //! The gRPC server: the `Direct` service, health, reflection and a store's public services.
 
+mod cluster_check;
 mod direct;
 mod reply_queue;
 
@@ -25,6 +26,7 @@ use torpor_proto::placement::NodeRole;
 use torpor_tls::Service;
 use tower::ServiceExt;
 
+use self::cluster_check::check_cluster;
 use self::direct::DirectService;
 pub use self::reply_queue::ReplyQueue;
 use crate::acceptor::Acceptor;
@@ -50,12 +52,14 @@ pub async fn serve_grpc(listener: TcpListener, process: Arc<Process>) -> anyhow:
     let acceptor = Acceptor::new(listener, Service::Grpc, &process);
     let (refused_sender, refused_connections) = mpsc::unbounded();
     let refusal_server = refuse_calls(refused_connections, process.clone());
+    let cluster_check = axum::middleware::from_fn_with_state(process.clone(), check_cluster);
     let router = Routes::new(direct)
         .add_service(HealthServer::new(HealthService::from_health_reporter(process.health.clone())))
         .add_service(configure_reflection().build_v1()?)
         .add_service(configure_reflection().build_v1alpha()?)
         .into_axum_router()
         .fallback(move |request| call_public_service(process.clone(), request))
+        .layer(cluster_check)
         .layer(axum::middleware::from_fn(authorize_grpc));
 
     let state = (acceptor, refused_sender);

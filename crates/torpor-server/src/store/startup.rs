@@ -35,7 +35,7 @@ pub fn run_store(options: &StoreOptions) -> Result<Infallible> {
         (1..=MAX_WORKER_COUNT).contains(&worker_count),
         "--workers is {worker_count}; it must be 1 to {MAX_WORKER_COUNT}"
     );
-    let endpoints = Endpoints::parse(&options.node.endpoints, options.node.credentials.clone())?;
+    let endpoints = Endpoints::from_options(&options.node)?;
     ensure!(
         !endpoints.list.is_empty() || DataDirectory::has_identity(&options.node.data_directory),
         "a new store needs --endpoints: the --listen addresses of placement members or stores"

@@ -37,6 +37,7 @@ pub async fn run(args: Args) -> Result<()> {
         let config = args.client.build_config();
         let options = PlacementRecoveryOptions {
             endpoints: config.endpoints,
+            cluster_id: config.cluster_id,
             members: args.placement,
             lost_stores: lost,
             is_restored: args.restored,

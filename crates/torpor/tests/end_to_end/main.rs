@@ -6,6 +6,7 @@ mod benchmark_commands;
 mod bulk_commands;
 mod bulk_support;
 mod cluster_commands;
+mod cluster_identity;
 mod configuration;
 mod deployment_page;
 mod disaster_recovery;

@@ -11,7 +11,7 @@ use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport, plan_rollback};
 use torpor_proto::inventory::Inventory;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{NodeInfo, PlacementRequest};
-use torpor_proto::{Error, NodeId, codec};
+use torpor_proto::{ClusterId, Error, NodeId, codec};
 use torpor_tls::Credentials;
 
 use super::majority::{MajorityLoss, find_majority_losses};
@@ -27,6 +27,8 @@ const MAX_CONCURRENT_STORES: usize = 32;
 pub struct PlacementRecoveryOptions {
     /// The client addresses of any stores, and of a surviving member that is not in `members`.
     pub endpoints: Vec<String>,
+    /// If set, the recovery of any other cluster is refused.
+    pub cluster_id: Option<ClusterId>,
     /// The client addresses of the three processes that become the new members. Each is blank, or
     /// the survivor. If it is empty, the present members are used.
     pub members: Vec<String>,

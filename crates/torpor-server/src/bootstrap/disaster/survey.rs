@@ -125,10 +125,11 @@ async fn discover_nodes(
             clock_offsets.extend(report.iter().map(|it| it.unix_ms as i64 - unix_ms as i64));
             if let Ok(NodeReport { topology: Some(topology), .. }) = &report {
                 let merged = known.get_or_insert_with(|| topology.clone());
-                if merged.cluster != topology.cluster {
+                let expected = options.cluster_id.unwrap_or(merged.cluster);
+                if topology.cluster != expected {
                     return Err(Error::InvalidArgument(format!(
-                        "the node at {address} belongs to cluster {}, and another to cluster {}",
-                        topology.cluster, merged.cluster
+                        "the node at {address} belongs to cluster {}, not to cluster {expected}",
+                        topology.cluster
                     )));
                 }
                 *merged = merged.merge(topology);

@@ -1,0 +1,62 @@
+"""Decides which cluster a list of endpoints means. A reused address can belong to another one."""
+
+import contextlib
+import queue
+from collections.abc import Generator, Iterable, Mapping
+from typing import cast
+
+import grpc
+
+from torpor._errors import InvalidArgumentError, UnavailableError
+
+CLUSTER_HEADER = "torpor-cluster-id"
+HEALTH_CHECK_METHOD = "/grpc.health.v1.Health/Check"
+# Once one endpoint has named its cluster, the others are skipped after this much silence.
+SILENCE_TIMEOUT_S = 0.25
+
+
+def discover_cluster_id(channels: Mapping[str, grpc.Channel], timeout: float) -> str | None:
+    """Returns the ID of the majority of `channels`, or else the only ID among those that answer.
+
+    Returns None if only proxies answer that forward no health checks.
+    """
+    voters: dict[str, list[str]] = {}
+    failures = []
+    with contextlib.closing(probe_endpoints(channels, timeout)) as probes:
+        for address, call, cluster_id in probes:
+            if cluster_id is not None:
+                voters.setdefault(cluster_id, []).append(address)
+                if len(voters[cluster_id]) > len(channels) // 2:
+                    return cluster_id
+            elif call.code() not in (grpc.StatusCode.OK, grpc.StatusCode.UNIMPLEMENTED):
+                failures.append(f"{call.details()} (endpoint {address})")
+    if len(voters) > 1:
+        owners = ", ".join(f"{addresses[0]} to cluster {it}" for it, addresses in voters.items())
+        raise InvalidArgumentError(
+            f"invalid_argument: the endpoints belong to different clusters ({owners}); "
+            "correct them, or pass cluster_id"
+        )
+    if len(failures) == len(channels):
+        raise UnavailableError(f"unavailable: {failures[-1]}")
+    return next(iter(voters), None)
+
+
+def probe_endpoints(
+    channels: Mapping[str, grpc.Channel], timeout: float
+) -> Generator[tuple[str, grpc.Call, str | None], None, None]:
+    """Yields each address with its finished health check and its cluster ID, the fastest first."""
+    finished: queue.SimpleQueue[str] = queue.SimpleQueue()
+    with contextlib.ExitStack() as cleanup, contextlib.suppress(queue.Empty):
+        calls = {}
+        for address, channel in channels.items():
+            call = channel.unary_unary(HEALTH_CHECK_METHOD).future(b"", timeout=timeout)
+            call.add_done_callback(lambda _, address=address: finished.put(address))
+            cleanup.callback(call.cancel)
+            calls[address] = call
+        silence_timeout = None
+        for _ in calls:
+            address = finished.get(timeout=silence_timeout)
+            headers = cast(Iterable[tuple[str, str]], calls[address].initial_metadata() or ())
+            if (cluster_id := dict(headers).get(CLUSTER_HEADER)) is not None:
+                silence_timeout = SILENCE_TIMEOUT_S
+            yield address, calls[address], cluster_id

@@ -1,0 +1,27 @@
+"""An endpoint that belongs to another cluster."""
+
+import pytest
+import torpor
+from local_cluster import TIMEOUT_S, LocalCluster
+from torpor import _connection, _discovery
+
+
+def test_no_request_runs_in_another_cluster(cluster, client, prefix, tmp_path, monkeypatch):
+    # Every client starts at its first endpoint, and takes no slow store for a silent one.
+    monkeypatch.setattr(_connection.random, "randrange", lambda _: 0)
+    monkeypatch.setattr(_discovery, "SILENCE_TIMEOUT_S", TIMEOUT_S)
+    with LocalCluster(tmp_path) as other, other.create_client() as other_client:
+        endpoints = [other.stores["store-1"], cluster.stores["store-1"], cluster.stores["store-2"]]
+        with torpor.Client(endpoints, timeout=TIMEOUT_S) as majority_client:
+            commit_ts = majority_client.put(prefix + b"majority", "")
+        with torpor.Client(endpoints[:2], cluster_id=cluster.id, timeout=TIMEOUT_S) as pinned:
+            with pinned.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts) as feed:
+                assert sum(len(batch.transactions) for batch in feed) == 1
+            pinned.put(prefix + b"pinned", "")
+        with (
+            torpor.Client(endpoints[:2], timeout=TIMEOUT_S) as ambiguous_client,
+            pytest.raises(torpor.InvalidArgumentError, match="different clusters"),
+        ):
+            ambiguous_client.put(prefix + b"ambiguous", "")
+        assert list(other_client.scan(prefix)) == []
+    assert [row.key for row in client.scan(prefix)] == [prefix + b"majority", prefix + b"pinned"]
