@@ -105,3 +105,18 @@ part of a key. Both are fixed.
 
 A second pass found a JSON Lines file with CR line ends refused as "trailing characters", which now names the cause. `--retain 7`
 meant seven seconds, so a retention now needs a unit.
+
+## Resuming on what is really there
+
+A restore that was interrupted, partly deleted with `delete --prefix` and run again reported success with 27% of the rows
+missing: it trusted its chunk count. An incremental backup likewise trusted its manifest, and extended a base without
+one chunk. The backup now verifies every file first. Comparing sizes alone would be cheaper, but misses a flipped bit.
+
+| Option for the restore | Result |
+| --- | --- |
+| Always start over | Loses resumption, overwrites other writers' rows, and leaves their extra keys |
+| Compare the cluster with the backup at the end | Needs a merge of all incremental chunks, whose memory grows with their number |
+| Compare a row count or a digest | An increment has no old values, so neither can be computed from the backup |
+| Follow the feed, skipping the restore's own origin | Chosen. It also sees writes during a run, and the stores filter it |
+
+The feed needs history, so a restore holds it for 30 days. A writer that passes `--origin restore` is not seen.
