@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use torpor_client::{Client, HistoryPosition, KeyRange, ScanRow, Timestamp};
+use torpor_client::{Checkpoint, Client, HistoryPosition, KeyRange, ScanRow, Timestamp};
 
 use crate::hold::{HistoryHold, MIN_LEASE};
 use crate::snapshot::{RowEncoder, SnapshotReader};
@@ -18,8 +18,9 @@ pub struct ExportOptions {
 
 #[derive(Clone, Debug)]
 pub struct ExportSummary {
-    /// A feed that starts after this timestamp continues the export.
     pub read_ts: Timestamp,
+    /// A feed that starts here continues the export.
+    pub checkpoint: Checkpoint,
     pub row_count: u64,
     /// The bytes of keys and values.
     pub byte_count: u64,
@@ -71,10 +72,12 @@ async fn write_snapshot(
 ) -> Result<ExportSummary> {
     const WRITE_ERROR: &str = "cannot write the export";
     progress.start_stage("Exporting", None);
-    let timeline = client.check_history(read_ts.into()).await?;
+    let timeline = client.check_history(HistoryPosition::default()).await?;
+    let checkpoint =
+        Checkpoint { timeline, ..Checkpoint::new(client.get_topology().cluster, read_ts) };
     let create_encoder = || Ok(TextEncoder { format, pages: Vec::new() });
     let mut reader = SnapshotReader::new(client, vec![range], read_ts, create_encoder, progress);
-    let mut summary = ExportSummary { read_ts, row_count: 0, byte_count: 0 };
+    let mut summary = ExportSummary { read_ts, checkpoint, row_count: 0, byte_count: 0 };
     // The first read precedes the header, so a refused timestamp writes nothing.
     let mut next_segment = reader.read_segment().await?;
     output.write_all(format.get_header().as_bytes()).await.context(WRITE_ERROR)?;
@@ -87,7 +90,7 @@ async fn write_snapshot(
         next_segment = reader.read_segment().await.context("the export is incomplete")?;
     }
     // A rollback during the export would have mixed two histories.
-    client.check_history(HistoryPosition { timeline, timestamp: read_ts }).await?;
+    client.check_history(summary.checkpoint.get_history_position()).await?;
     output.flush().await.context(WRITE_ERROR)?;
     Ok(summary)
 }

@@ -20,22 +20,16 @@ pub const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 pub struct TimelineId(pub Timestamp);
 
 impl TimelineId {
-    /// The timeline of a plain timestamp, and of a checkpoint or a backup of release 0.1.0.
+    /// The timeline of a checkpoint or a backup of release 0.1.0.
     pub const UNKNOWN: Self = Self(Timestamp::ZERO);
 }
 
-/// A timestamp, with the history in which it was observed.
+/// A timestamp, with the history in which it was observed. The default is in every history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryPosition {
     /// Any timeline of that history. A later one excludes more of the other histories.
     pub timeline: TimelineId,
     pub timestamp: Timestamp,
-}
-
-impl From<Timestamp> for HistoryPosition {
-    fn from(timestamp: Timestamp) -> Self {
-        Self { timeline: TimelineId::UNKNOWN, timestamp }
-    }
 }
 
 /// This history has issued no timestamp strictly between `from_ts` and `to_ts`.

@@ -35,9 +35,6 @@ impl<N: Network> Router<N> {
         let CreateFeedOptions { mut definition, start_ts, allows_existing } = options;
         definition.ranges = normalize_ranges(definition.ranges)?;
         let request_ts = self.get_timestamp(timeout).await?;
-        if let Some(start_ts) = start_ts {
-            self.resolve_start(&FeedStart::After(start_ts), deadline).await?;
-        }
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
         expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)

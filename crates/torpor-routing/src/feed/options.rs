@@ -149,15 +149,27 @@ impl<N: Network> Router<N> {
     ) -> Result<(Option<FeedTarget>, TimelineStatus), Error> {
         let (target, position) = match start {
             FeedStart::Now => (None, HistoryPosition::default()),
-            &FeedStart::After(timestamp) => {
-                (Some(FeedTarget { position: timestamp.into(), shard: None }), timestamp.into())
-            }
+            // A plain timestamp can be computed, so one in an outage proves no rollback.
+            &FeedStart::After(timestamp) => (
+                Some(FeedTarget { position: timestamp.into(), shard: None }),
+                HistoryPosition::default(),
+            ),
             FeedStart::Checkpoint(checkpoint) => {
                 let target = checkpoint.validate_for_cluster(self.get_topology().cluster)?;
                 (Some(target), checkpoint.get_history_position())
             }
         };
-        Ok((target, self.check_history(position, deadline - self.get_network().now()).await?))
+        let status = self.check_history(position, deadline - self.get_network().now()).await?;
+        if let FeedStart::After(start_ts) = *start
+            && start_ts > status.current_ts
+        {
+            return Err(Error::InvalidArgument(format!(
+                "the feed's start timestamp {start_ts} is in the future; \
+                 the cluster's current timestamp is {}",
+                status.current_ts
+            )));
+        }
+        Ok((target, status))
     }
 }
 

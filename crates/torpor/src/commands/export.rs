@@ -49,7 +49,7 @@ pub async fn run(args: Args) -> Result<()> {
     let options =
         ExportOptions { format, range: build_scan_range(&prefix, start, end)?, read_ts: args.at };
     let client = args.client.connect().await?;
-    let ExportSummary { read_ts, row_count, byte_count } =
+    let ExportSummary { read_ts, checkpoint, row_count, byte_count } =
         show_progress(async |progress| match path {
             Some(path) => export_to_file(&client, path, options, progress).await,
             None => export_rows(&client, tokio::io::stdout(), options, progress).await.map_err(
@@ -60,9 +60,14 @@ pub async fn run(args: Args) -> Result<()> {
             ),
         })
         .await?;
-    let text = format!("Exported {} at read_ts {read_ts}", format_amount(row_count, byte_count));
-    let json =
-        serde_json::json!({"rows": row_count, "bytes": byte_count, "read_ts": read_ts.to_string()});
+    let amount = format_amount(row_count, byte_count);
+    let text = format!("Exported {amount} with checkpoint {checkpoint} at read_ts {read_ts}");
+    let json = serde_json::json!({
+        "rows": row_count,
+        "bytes": byte_count,
+        "read_ts": read_ts.to_string(),
+        "checkpoint": checkpoint.to_string(),
+    });
     match (path, args.client.json) {
         (Some(_), true) => print_json(&json)?,
         (Some(_), false) => print_line(text)?,

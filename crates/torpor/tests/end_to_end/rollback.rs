@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use torpor_client::{Error, FeedEvent, FeedOptions, Timestamp};
+use torpor_client::{Error, FeedEvent, FeedOptions};
 use torpor_local::LocalCluster;
 use torpor_proto::timeline::MIN_OUTAGE_DURATION;
 
@@ -41,6 +41,10 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     wait_until("the history has diverged from the copy", has_diverged).await;
     let (abandoned_ts, abandoned_checkpoint) = write_and_consume(&cluster, "a/abandoned").await;
     cluster.run_json(&abandoned_command).await;
+    let export_path = cluster.directory.path().join("export.jsonl");
+    let export =
+        cluster.run_json_object(&format!("export --output {}", export_path.display())).await;
+    let export_checkpoint = export["checkpoint"].as_str().unwrap();
     let mut live_feed = client.subscribe(FeedOptions::default()).await.unwrap();
     live_feed.read_events().await.unwrap();
     cluster.local.down().await.unwrap();
@@ -53,11 +57,10 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     cluster.run(&abandoned_command).await.assert_error(&[cause, "new directory"]);
     for line in [
         format!("feed --from {abandoned_checkpoint} --until {new_ts}"),
-        format!("feed --from {abandoned_ts} --until {new_ts}"),
+        format!("feed --from {export_checkpoint} --until {new_ts}"),
         format!("feed --name mirror --from {abandoned_checkpoint} --until {new_ts}"),
         format!("feed seek mirror --to {abandoned_checkpoint}"),
         format!("feed create second --from {abandoned_checkpoint}"),
-        format!("export --at {abandoned_ts}"),
     ] {
         cluster.run(&line).await.assert_error(&["[invalid_argument]", cause]);
     }
@@ -70,8 +73,8 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     assert!(matches!(&error, Error::InvalidArgument(text) if text.contains(cause)), "{error}");
 
     assert_eq!(cluster.run_json_object(&earlier_command).await["rows"], 1);
-    let time_in_outage = Timestamp::from_physical_ms(Timestamp(abandoned_ts).physical_ms());
-    for start in [earlier_checkpoint, time_in_outage.to_string()] {
+    // A plain timestamp stands for a time, which can be in an outage.
+    for start in [earlier_checkpoint, abandoned_ts.to_string()] {
         let lines = cluster.run_json(&format!("feed --from {start} --until {new_ts}")).await;
         let keys = Vec::from_iter(lines.iter().filter_map(|line| line["changes"][0]["key"].as_str()));
         assert_eq!(keys, ["a/new"]);
