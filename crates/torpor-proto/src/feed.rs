@@ -114,7 +114,8 @@ pub struct FeedFrame {
 impl FeedFrame {
     /// Adds the frame of another worker of the same store.
     pub fn append_frame(&mut self, frame: Self) {
-        let Self { dropped, batches, joined, groups, has_more, newest_ts, incomplete_commits } = frame;
+        let Self { dropped, batches, joined, groups, has_more, newest_ts, incomplete_commits } =
+            frame;
         self.dropped.extend(dropped);
         self.batches.extend(batches);
         self.joined.extend(joined);
