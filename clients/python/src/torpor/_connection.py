@@ -99,7 +99,7 @@ class Connection:
     ) -> None:
         self.timeout = timeout
         self._addresses = addresses
-        # Every stub sends this list. It is empty until the cluster is known, and then never changes.
+        # Every stub sends this list. It is empty until the cluster is known, and then constant.
         self._metadata = [] if cluster_id is None else [(CLUSTER_HEADER, cluster_id)]
         self._tls_directory = tls_directory
         self._tls_files = self._read_tls_files()
