@@ -45,18 +45,20 @@ def probe_endpoints(
     channels: Mapping[str, grpc.Channel], timeout: float
 ) -> Generator[tuple[str, grpc.Call, str | None], None, None]:
     """Yields each address with its finished health check and its cluster ID, the fastest first."""
-    finished: queue.SimpleQueue[str] = queue.SimpleQueue()
+    finished: queue.SimpleQueue[object] = queue.SimpleQueue()
     with contextlib.ExitStack() as cleanup, contextlib.suppress(queue.Empty):
-        calls = {}
+        addresses: dict[grpc.Call, str] = {}
         for address, channel in channels.items():
-            call = channel.unary_unary(HEALTH_CHECK_METHOD).future(b"", timeout=timeout)
-            call.add_done_callback(lambda _, address=address: finished.put(address))
-            cleanup.callback(call.cancel)
-            calls[address] = call
+            method: grpc.UnaryUnaryMultiCallable[bytes, bytes]
+            method = channel.unary_unary(HEALTH_CHECK_METHOD)
+            future = method.future(b"", timeout=timeout)
+            future.add_done_callback(finished.put)
+            cleanup.callback(future.cancel)
+            addresses[future] = address
         silence_timeout = None
-        for _ in calls:
-            address = finished.get(timeout=silence_timeout)
-            headers = cast(Iterable[tuple[str, str]], calls[address].initial_metadata() or ())
+        for _ in addresses:
+            call = cast(grpc.Call, finished.get(timeout=silence_timeout))
+            headers = cast(Iterable[tuple[str, str]], call.initial_metadata() or ())
             if (cluster_id := dict(headers).get(CLUSTER_HEADER)) is not None:
                 silence_timeout = SILENCE_TIMEOUT_S
-            yield address, calls[address], cluster_id
+            yield addresses[call], call, cluster_id
