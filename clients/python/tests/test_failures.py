@@ -166,7 +166,8 @@ def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefi
         try:
             with pytest.raises(torpor.UnavailableError, match=cluster.stores["store-1"]):
                 single_store_client.get(prefix)
-            with pytest.raises(torpor.OutcomeUnknownError):
+            # The client has never reached a store, so it has sent no commit.
+            with pytest.raises(torpor.UnavailableError):
                 single_store_client.put(prefix, "value")
             with pytest.raises(torpor.UnavailableError):
                 next(feed)
