@@ -8,7 +8,9 @@ use futures::Stream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Checkpoint, Client, DirectNetwork, Error, FeedEvent, HistoryPosition, TimelineId, Timestamp};
+use crate::{
+    Checkpoint, Client, DirectNetwork, Error, FeedEvent, HistoryPosition, TimelineId, Timestamp,
+};
 
 /// The bytes of events that can wait for the application.
 const BUFFER_BYTES: usize = 64 << 20;

@@ -85,7 +85,8 @@ mod tests {
 
     #[test]
     fn urls_and_unexpanded_home_directories_are_refused() {
-        for path in ["s3://bucket/path", "gs:/bucket", "host:/backups", "file:///a", "~/data", "~"] {
+        for path in ["s3://bucket/path", "gs:/bucket", "host:/backups", "file:///a", "~/data", "~"]
+        {
             assert!(check_local_path(Path::new(path)).is_err(), "{path}");
         }
         for path in ["./s3://bucket", "/mnt/s3:/a", "backup-12:00:00/a", "~a.csv", "-", ".", ""] {

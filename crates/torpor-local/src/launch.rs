@@ -64,8 +64,9 @@ impl LocalCluster {
         let mut rollback = CreationRollback::default();
         let directory = &options.data_directory;
         rollback.directory = (!directory.exists()).then(|| directory.clone());
-        let directory = (torpor_files::create_directory(directory).and_then(|()| directory.canonicalize()))
-            .with_context(|| format!("cannot create --data-dir {}", directory.display()))?;
+        let directory = (torpor_files::create_directory(directory)
+            .and_then(|()| directory.canonicalize()))
+        .with_context(|| format!("cannot create --data-dir {}", directory.display()))?;
 
         let lock = DirectoryLock::acquire(&directory)?;
         let existing_manifest = Manifest::read(&directory)?;

@@ -140,7 +140,13 @@ impl Manifest {
             })
             .collect::<Result<_>>()?;
 
-        let mut manifest = Self { cluster_id: None, endpoints: Vec::new(), nodes, is_stopped: false, has_tls: false };
+        let mut manifest = Self {
+            cluster_id: None,
+            endpoints: Vec::new(),
+            nodes,
+            is_stopped: false,
+            has_tls: false,
+        };
         manifest.endpoints = manifest.list_addresses(Role::Store);
         let member_addresses = manifest.list_addresses(Role::Placement).join(",");
         let memory = get_default_memory(store_count);

@@ -38,7 +38,8 @@ impl LocalCluster {
     pub fn build_client_config(&self) -> Result<ClientConfig> {
         let credentials = self.get_admin_directory().map(Credentials::load).transpose()?;
         let cluster_id = self.manifest.cluster_id.as_deref().map(str::parse).transpose();
-        let cluster_id = cluster_id.context("cluster_id in cluster.json is malformed")?.map(ClusterId);
+        let cluster_id =
+            cluster_id.context("cluster_id in cluster.json is malformed")?.map(ClusterId);
         Ok(ClientConfig { cluster_id, credentials, ..ClientConfig::new(self.get_endpoints()) })
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, Outage, TimelineId, TimelineStatus};
+use torpor_proto::timeline::{
+    HistoryPosition, MIN_OUTAGE_DURATION, Outage, TimelineId, TimelineStatus,
+};
 use torpor_proto::{Error, Timestamp};
 
 /// Bounds the list's chunk of an image to about 80 KB.
@@ -42,7 +44,11 @@ impl Timelines {
     }
 
     /// Refuses a position that is provably from another history.
-    pub fn check_position(&self, position: HistoryPosition, current_ts: Timestamp) -> Result<(), Error> {
+    pub fn check_position(
+        &self,
+        position: HistoryPosition,
+        current_ts: Timestamp,
+    ) -> Result<(), Error> {
         let timestamp = position.timestamp;
         if self.is_timeline_abandoned(position.timeline) || self.is_timestamp_abandoned(position) {
             return Err(Error::InvalidArgument(format!(
@@ -68,15 +74,17 @@ impl Timelines {
     }
 
     fn is_timeline_abandoned(&self, id: TimelineId) -> bool {
-        let is_possible = |next: &Timeline| {
-            next.id == id || !next.is_contiguous && next.previous_end_ts < id.0
-        };
+        let is_possible =
+            |next: &Timeline| next.id == id || !next.is_contiguous && next.previous_end_ts < id.0;
         id != TimelineId::UNKNOWN && !self.list_from(id.0).next().is_some_and(is_possible)
     }
 
     /// The first timestamp of a millisecond stands for a time that a user chose, which can be in an
     /// outage. The service starts no batch at such a timestamp.
-    fn is_timestamp_abandoned(&self, HistoryPosition { timeline, timestamp }: HistoryPosition) -> bool {
+    fn is_timestamp_abandoned(
+        &self,
+        HistoryPosition { timeline, timestamp }: HistoryPosition,
+    ) -> bool {
         let outage = self.list_from(timestamp).next().and_then(Timeline::get_outage);
         timestamp > timeline.0
             && timestamp != Timestamp::from_physical_ms(timestamp.physical_ms())
@@ -109,13 +117,17 @@ mod tests {
 
     fn is_accepted(timelines: &Timelines, timeline_seconds: u64, timestamp: Timestamp) -> bool {
         let timeline = TimelineId(create_ts(timeline_seconds));
-        timelines.check_position(HistoryPosition { timeline, timestamp }, create_ts(100_000)).is_ok()
+        timelines
+            .check_position(HistoryPosition { timeline, timestamp }, create_ts(100_000))
+            .is_ok()
     }
 
     #[test]
     fn unknown_timeline_is_refused_at_any_timestamp() {
         let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
-        for (timeline_seconds, expected) in [(0, true), (10, true), (25, false), (30, true), (31, false)] {
+        for (timeline_seconds, expected) in
+            [(0, true), (10, true), (25, false), (30, true), (31, false)]
+        {
             assert_eq!(is_accepted(&timelines, timeline_seconds, create_ts(35)), expected);
         }
     }
@@ -124,7 +136,9 @@ mod tests {
     fn issued_timestamp_in_an_outage_is_refused_and_a_time_is_accepted() {
         let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
         for timeline_seconds in [0, 10] {
-            for (seconds, expected) in [(5, true), (20, true), (25, false), (30, true), (100_001, false)] {
+            for (seconds, expected) in
+                [(5, true), (20, true), (25, false), (30, true), (100_001, false)]
+            {
                 assert_eq!(is_accepted(&timelines, timeline_seconds, create_ts(seconds)), expected);
             }
             assert!(is_accepted(&timelines, timeline_seconds, Timestamp::from_physical_ms(25_000)));

@@ -53,7 +53,9 @@ impl ClusterVote {
 
     fn group_voters(&self) -> BTreeMap<ClusterId, Vec<usize>> {
         let mut voters = BTreeMap::<_, Vec<_>>::new();
-        self.votes.iter().for_each(|(index, cluster)| voters.entry(*cluster).or_default().push(*index));
+        self.votes
+            .iter()
+            .for_each(|(index, cluster)| voters.entry(*cluster).or_default().push(*index));
         voters
     }
 }

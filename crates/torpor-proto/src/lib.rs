@@ -25,8 +25,8 @@ pub mod request;
 mod retry_record;
 pub mod span_points;
 pub mod time;
-mod topology;
 pub mod timeline;
+mod topology;
 pub mod txn;
 
 pub use error::{Error, ErrorCode};

@@ -3,10 +3,10 @@
 //! Memtables of all families reach the disk together, so a crash keeps a prefix of the updates.
 //! RocksDB can flush them at any time, so every prefix must be a valid state.
 
+use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::mem;
 
 use rocksdb::{
     Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBPinnableSlice, ErrorKind, FlushOptions,
@@ -73,7 +73,8 @@ impl Database {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<(Self, Summary), OpenError> {
         let path = || directory.to_owned();
         let marker = read_marker(directory)?;
-        torpor_files::create_directory(directory).map_err(|source| OpenError::Io { path: path(), source })?;
+        torpor_files::create_directory(directory)
+            .map_err(|source| OpenError::Io { path: path(), source })?;
         let filter_state = Arc::new(FilterState::default());
         if let Some(marker) = &marker {
             filter_state.durable_point.raise_to(marker.collection_point);

@@ -232,7 +232,9 @@ impl DataDirectory {
     fn lock(path: &Path) -> Result<Self> {
         let name = path.display();
         ensure!(path.is_dir(), "data directory {name} is not a directory");
-        let handle = torpor_files::restrict_directory(path).and_then(|()| File::open(path)).with_context(|| format!("cannot open {name}"))?;
+        let handle = torpor_files::restrict_directory(path)
+            .and_then(|()| File::open(path))
+            .with_context(|| format!("cannot open {name}"))?;
         match handle.try_lock() {
             Ok(()) => Ok(Self { path: path.to_owned(), handle }),
             Err(TryLockError::WouldBlock) => bail!(

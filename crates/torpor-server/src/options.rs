@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use torpor_proto::{ClusterId, NodeId};
 use torpor_proto::limits::MAX_TXN_BYTES;
+use torpor_proto::{ClusterId, NodeId};
 use torpor_store::Tuning;
 use torpor_tls::Credentials;
 

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use torpor_client::{
-    Client, ClientConfig, ClusterId, CommitRequest, Error, Freshness, Key, Mutation, NodeId, Outcome,
-    ReadOptions, Timestamp,
+    Client, ClientConfig, ClusterId, CommitRequest, Error, Freshness, Key, Mutation, NodeId,
+    Outcome, ReadOptions, Timestamp,
 };
 use torpor_local::{
     DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster, PORTS_PER_NODE, ZONES,

@@ -9,9 +9,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::task::spawn_blocking;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tokio::task::spawn_blocking;
 use torpor_client::{Mutation, ScanRow};
 
 use crate::Progress;
@@ -70,7 +70,8 @@ impl ChunkEncoder {
         let Self { compressor, row_count, byte_count } = self;
         let contents = compressor.finish()?;
         let path = directory.join(format_file_name(number));
-torpor_files::write_synced(&path, &contents).with_context(|| format!("cannot write {}", path.display()))?;
+        torpor_files::write_synced(&path, &contents)
+            .with_context(|| format!("cannot write {}", path.display()))?;
         let (sha256, file_bytes) = (compute_sha256(&contents), contents.len() as u64);
         Ok(Chunk { number, sha256, file_bytes, row_count, byte_count })
     }
@@ -116,7 +117,11 @@ impl Chunk {
 }
 
 /// Checks the size and the checksum of every file of `chunks`.
-pub(super) async fn verify_chunks(directory: &Path, chunks: Vec<Chunk>, progress: &Progress) -> Result<()> {
+pub(super) async fn verify_chunks(
+    directory: &Path,
+    chunks: Vec<Chunk>,
+    progress: &Progress,
+) -> Result<()> {
     progress.start_stage("Verifying", Some(chunks.iter().map(|chunk| chunk.byte_count).sum()));
     let mut tasks = stream::iter(chunks)
         .map(|chunk| {

@@ -10,12 +10,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::task::{JoinHandle, spawn_blocking};
-use torpor_client::{Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, TimelineId, Timestamp};
+use torpor_client::{
+    Client, Error, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, TimelineId, Timestamp,
+};
 use torpor_proto::keys::get_successor;
 
-use super::{RESTORE_MARKER_KEY, read_feed_events};
 use super::chunk::{Chunk, ChunkEncoder, verify_chunks};
 use super::manifest::{Cursor, Layer, Manifest, TEMPORARY_FILE_NAME};
+use super::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::hold::{HistoryHold, MIN_LEASE};
 use crate::snapshot::SnapshotReader;
 use crate::writer::Window;
@@ -159,7 +161,8 @@ fn lock_directory(directory: &Path) -> Result<File> {
             "{name} holds {file_name:?} and no backup manifest; use a new or empty directory"
         )));
     }
-    let lock = torpor_files::restrict_directory(directory).and_then(|()| torpor_files::create_file(&directory.join(LOCK_FILE_NAME)))
+    let lock = torpor_files::restrict_directory(directory)
+        .and_then(|()| torpor_files::create_file(&directory.join(LOCK_FILE_NAME)))
         .with_context(|| format!("cannot write to {name}"))?;
     match lock.try_lock() {
         Err(TryLockError::WouldBlock) => {

@@ -148,7 +148,7 @@ mod tests {
     fn every_flipped_bit_is_detected() {
         let directory = tempfile::tempdir().unwrap();
         let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));
-let layer = Layer { timestamp, timeline, chunks: Vec::new(), cursor: None };
+        let layer = Layer { timestamp, timeline, chunks: Vec::new(), cursor: None };
         let manifest = Manifest { id: "1".into(), cluster_id: "2".into(), layers: vec![layer] };
         manifest.save(directory.path()).unwrap();
         let loaded = Manifest::load(directory.path()).unwrap().unwrap();

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use torpor_client::{
-    Client, CommitRequest, Condition, Error, Expected, Feed, FeedEvent, FeedOptions, FeedStart, Key,
-    KeyRange, Mutation, Outcome, ScanOptions, Timestamp,
+    Client, CommitRequest, Condition, Error, Expected, Feed, FeedEvent, FeedOptions, FeedStart,
+    Key, KeyRange, Mutation, Outcome, ScanOptions, Timestamp,
 };
 
 use super::manifest::Manifest;
@@ -79,7 +79,9 @@ impl Marker {
             && let Some(key) = find_any_key(client).await?
         {
             let cause = match row {
-                Some(_) => "the restore cannot resume, since another writer may have added rows, and ",
+                Some(_) => {
+                    "the restore cannot resume, since another writer may have added rows, and "
+                }
                 None => "",
             };
             return Err(invalid_argument(format!(

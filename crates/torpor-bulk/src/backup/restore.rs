@@ -69,7 +69,8 @@ pub async fn restore_backup(
     verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;
     let hold = HistoryHold::new(client, &format!("restore-{}", manifest.id), RESUME_LEASE);
     let held_ts = marker.get_checked_ts();
-    let result = hold.run_held(held_ts, write_layers(client, directory, &manifest, marker, progress)).await;
+    let result =
+        hold.run_held(held_ts, write_layers(client, directory, &manifest, marker, progress)).await;
     result.context("the restore is incomplete; run it again to resume")?;
     hold.release_history().await;
     Ok(summarize_layers(&manifest, is_resumed))

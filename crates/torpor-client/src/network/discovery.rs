@@ -44,7 +44,8 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
     let mut failures: Vec<Option<DialError>> = addresses.iter().map(|_| None).collect();
     let mut attempts = FuturesUnordered::new();
     let mut started_count = 0;
-    let mut due_count = if config.cluster_id.is_some() { 1 } else { MAX_REQUIRED_VOTES.min(addresses.len()) };
+    let mut due_count =
+        if config.cluster_id.is_some() { 1 } else { MAX_REQUIRED_VOTES.min(addresses.len()) };
     let mut silence_deadline = start_time + SILENCE_TIMEOUT;
     let cluster = loop {
         for index in (started_count..due_count).map(|number| number % addresses.len()) {
@@ -58,7 +59,8 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
         let is_refused = failures
             .iter()
             .all(|failure| failure.as_ref().is_some_and(|f| f.kind != FailureKind::Other));
-        let time_limit = if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
+        let time_limit =
+            if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
         let has_untried_endpoint = started_count < addresses.len();
         let mut is_silent = false;
         tokio::select! {
@@ -92,7 +94,9 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
         }
         let is_expired = start_time.elapsed() >= time_limit;
         let is_complete = !has_untried_endpoint && (is_silent || attempts.is_empty());
-        if (is_expired || is_complete) && let Some(cluster) = vote.get_final_result(&addresses)? {
+        if (is_expired || is_complete)
+            && let Some(cluster) = vote.get_final_result(&addresses)?
+        {
             break cluster;
         }
         if is_expired {

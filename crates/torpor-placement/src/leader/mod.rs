@@ -152,9 +152,7 @@ impl Leadership {
         if can_propose && let Some(timeline) = allocator.take_timeline(config.seed) {
             raft.propose(Command::StartTimeline(timeline).encode());
         }
-        if can_propose
-            && let Some(timestamp_bound) = allocator.take_renewal()
-        {
+        if can_propose && let Some(timestamp_bound) = allocator.take_renewal() {
             let collection_point =
                 allocator.get_last_issued().saturating_sub(config.tuning.decision_retention);
             raft.propose(Command::Advance { timestamp_bound, collection_point }.encode());

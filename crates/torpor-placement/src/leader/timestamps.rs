@@ -77,7 +77,8 @@ impl TimestampAllocator {
         if self.has_timeline && self.clock <= previous_end_ts.saturating_add(MAX_LAG) {
             return None;
         }
-        let base_ts = previous_end_ts.next().max(self.clock.saturating_sub(Duration::from_millis(1)));
+        let base_ts =
+            previous_end_ts.next().max(self.clock.saturating_sub(Duration::from_millis(1)));
         let start_ts = Timestamp(base_ts.0 + random % (1 << Timestamp::COUNTER_BITS));
         (self.has_timeline, self.last_issued, self.proposed_bound) = (true, start_ts, start_ts);
         Some(Timeline { id: TimelineId(start_ts), previous_end_ts, is_contiguous: true })

@@ -156,17 +156,18 @@ impl Endpoints {
 
     async fn choose_cluster(&self) -> Result<ClusterId, Error> {
         let mut vote = ClusterVote::new(self.list.len());
-        let mut calls = FuturesUnordered::from_iter(
-            (self.list.iter().enumerate())
-                .map(|(index, endpoint)| endpoint.describe_node().map(move |result| (index, result))),
-        );
+        let mut calls =
+            FuturesUnordered::from_iter((self.list.iter().enumerate()).map(|(index, endpoint)| {
+                endpoint.describe_node().map(move |result| (index, result))
+            }));
         let mut last_error = create_no_endpoints_error();
         while let Some((index, result)) = calls.next().await {
             match result {
                 Ok(NodeDescription { cluster: Some(cluster), .. }) => vote.add_vote(index, cluster),
                 Ok(description) => {
                     let reason = description.unavailable_reason.unwrap_or_default();
-                    last_error = Error::Unavailable(format!("{}: {reason}", self.list[index].address));
+                    last_error =
+                        Error::Unavailable(format!("{}: {reason}", self.list[index].address));
                 }
                 Err(error) => last_error = error,
             }

@@ -19,7 +19,8 @@ async fn no_request_runs_in_another_cluster() {
     cluster.run(&format!("{line} --timeout 1s")).await.assert_error(&["[unavailable]"]);
 
     let send_put = async |target: &TestCluster, header: &str| {
-        let mut request = tonic::Request::new(PutRequest { key: "grpc".into(), ..Default::default() });
+        let mut request =
+            tonic::Request::new(PutRequest { key: "grpc".into(), ..Default::default() });
         request.metadata_mut().insert("torpor-cluster-id", header.parse().unwrap());
         TorporClient::new(open_channel(target, 0).await).put(request).await
     };

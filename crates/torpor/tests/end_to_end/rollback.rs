@@ -17,7 +17,8 @@ fn copy_directory(source: &Path, destination: &Path) {
 /// Writes `key`, and returns its commit timestamp and a checkpoint that covers it.
 async fn write_and_consume(cluster: &TestCluster, key: &str) -> (u64, String) {
     let commit_ts = cluster.put(key, "1").await;
-    let lines = cluster.run_json(&format!("feed --from {} --until {commit_ts}", commit_ts - 1)).await;
+    let lines =
+        cluster.run_json(&format!("feed --from {} --until {commit_ts}", commit_ts - 1)).await;
     (commit_ts, get_checkpoint(&lines).to_owned())
 }
 
@@ -76,7 +77,8 @@ async fn backups_and_feeds_of_an_abandoned_history_are_refused_and_earlier_ones_
     // A plain timestamp stands for a time, which can be in an outage.
     for start in [earlier_checkpoint, abandoned_ts.to_string()] {
         let lines = cluster.run_json(&format!("feed --from {start} --until {new_ts}")).await;
-        let keys = Vec::from_iter(lines.iter().filter_map(|line| line["changes"][0]["key"].as_str()));
+        let keys =
+            Vec::from_iter(lines.iter().filter_map(|line| line["changes"][0]["key"].as_str()));
         assert_eq!(keys, ["a/new"]);
         // The catch-up has crossed the outage, and each of its checkpoints is valid.
         for checkpoint in lines.iter().filter_map(|line| line["checkpoint"].as_str()) {
