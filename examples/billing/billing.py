@@ -21,9 +21,9 @@ from torpor.v1 import torpor_pb2, torpor_pb2_grpc
 CHARGE_PREFIX = b"charge/"
 CALL_TIMEOUT_S = 10.0
 RECONNECT_DELAY_S = 0.2
+# A larger transaction arrives as several events, each within gRPC's default limit of 4 MiB.
+MAX_TXN_BYTES = 3 << 20
 CHANNEL_OPTIONS = [
-    # One transaction can be larger than the default limit of 4 MiB.
-    ("grpc.max_receive_message_length", 64 << 20),
     # A store that hangs, or has lost power, closes no connection.
     ("grpc.keepalive_time_ms", 2000),
     ("grpc.keepalive_timeout_ms", 5000),
@@ -65,11 +65,13 @@ class StalePositionError(Exception):
     """The totals have been rebuilt, so the open feed no longer continues them."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class FeedShard:
     name: str
     index: int
     count: int
+    session: int = 0
+    """A reconnect without it would fence a successor of this process, or undo a seek."""
 
 
 @dataclass(frozen=True)
@@ -205,7 +207,12 @@ def open_feed(
     stub: torpor_pb2_grpc.TorporStub, shard: FeedShard, start: Position, until_ts: int
 ) -> Iterable[torpor_pb2.FeedResponse]:
     request = torpor_pb2.FeedRequest(
-        name=shard.name, shard=shard.index, old_values=True, until_ts=until_ts
+        name=shard.name,
+        shard=shard.index,
+        session=shard.session,
+        old_values=True,
+        until_ts=until_ts,
+        max_txn_bytes=MAX_TXN_BYTES,
     )
     if start.checkpoint is not None:
         # The database's checkpoint is ahead of the cluster's after a crash between the two writes.
@@ -236,6 +243,7 @@ def consume_feed(
     batch = Batch()
     start = ledger.read_position()
     for response in open_feed(stub, shard, start, options.until_ts):
+        shard.session = response.session
         for event in response.events:
             match event.WhichOneof("event"):
                 case "row":

@@ -102,7 +102,7 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
         self.feed_call_count += 1
         for response in self.stub.Feed(request, timeout=TIMEOUT_S):
             for event in response.events:
-                yield type(response)(events=[event])
+                yield type(response)(events=[event], session=response.session)
                 if event.HasField("txn") and self.feed_call_count == 1:
                     context.abort(grpc.StatusCode.UNAVAILABLE, "the stream is broken")
 
@@ -178,3 +178,25 @@ def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefi
             with contextlib.suppress(torpor.UnavailableError):
                 transactions += next(feed).transactions
         assert [txn.commit_ts for txn in transactions] == [commit_ts]
+
+
+def test_reconnect_neither_fences_a_successor_nor_undoes_a_seek(cluster, client, prefix):
+    names = ["replaced", "repositioned"]
+    with torpor.Client(cluster.stores["store-1"], timeout=TIMEOUT_S) as single_store_client:
+        for name in names:
+            client.create_feed(name, [prefix])
+        old_consumers = [single_store_client.consume_feed(name) for name in names]
+        for consumer in old_consumers:
+            next(consumer)
+        cluster.run_command("kill", "store-1")
+        cluster.run_command("start", "store-1")
+        seek_ts = client.put(prefix, "skipped")
+        client.seek_feed("repositioned", seek_ts)
+        with client.consume_feed("replaced") as successor:
+            next(successor)
+            for consumer in old_consumers:
+                with pytest.raises(torpor.FencedError):
+                    next(batch for batch in consumer if batch.resolved_ts >= seek_ts)
+            successor.acknowledge()
+    for name in names:
+        client.drop_feed(name)

@@ -66,3 +66,13 @@ def test_named_feed_resumes_at_the_acknowledged_checkpoint(client, prefix):
     assert "orders" in [feed.name for feed in client.list_feeds()]
     client.drop_feed("orders")
     assert "orders" not in [feed.name for feed in client.list_feeds()]
+
+
+def test_transaction_above_the_message_limit_arrives_whole(client, prefix):
+    values = {prefix + b"%d" % index: b"%d" % index * 500_000 for index in range(10, 80)}
+    for key, value in values.items():
+        client.put(key, value)
+    commit_ts = client.commit(dict.fromkeys(values)).commit_ts
+    feed = client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts, old_values=True)
+    [txn] = [txn for batch in feed for txn in batch.transactions]
+    assert [it.key for it in txn.changes if it.old_value == values[it.key]] == list(values)

@@ -34,6 +34,26 @@ def test_role_and_prefix_of_the_certificate_apply(tls_cluster, tmp_path):
             reader.put("public/key", "other")
 
 
+def test_consumer_needs_the_right_to_its_feed_and_no_write_access(tls_cluster, tmp_path):
+    options = ["--role=read-only", "--prefix=charge/", "--feed=billing", "--feed=wider"]
+    run_torpor(
+        "cert", "client", tmp_path / "app", "--ca", tls_cluster.directory / "tls/ca", *options
+    )
+    with (
+        tls_cluster.create_client(tls_cluster.directory / "tls/admin") as admin,
+        tls_cluster.create_client(tmp_path / "app") as consumer,
+    ):
+        for name, prefix in [("billing", "charge/"), ("audit", "charge/"), ("wider", "c")]:
+            admin.create_feed(name, [prefix])
+        commit_ts = admin.put("charge/1", "5")
+        with consumer.consume_feed("billing") as feed:
+            assert next(txn for batch in feed for txn in batch.transactions).commit_ts == commit_ts
+            feed.acknowledge()
+        for name in ["audit", "wider"]:
+            with pytest.raises(torpor.PermissionDeniedError):
+                next(consumer.consume_feed(name))
+
+
 def test_foreign_certificate_fails_until_it_is_replaced(tls_cluster, tmp_path):
     tls_directory = tmp_path / "client"
     run_torpor("cert", "ca", tmp_path / "ca")

@@ -62,6 +62,7 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         skipped_origins: request.skip_origins,
         accepted_gaps: request.accept_gaps.into_iter().map(Timestamp).collect(),
         named: Some(named).filter(|named| !named.name.is_empty()),
+        resumed_session: (request.session != 0).then_some(Timestamp(request.session)),
         max_txn_bytes: Some(max_txn_bytes),
     };
     let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };

@@ -121,8 +121,31 @@ pub enum FeedRequest {
     GetStatus { name: String },
     /// Gives `Done`, or `Fenced` for a consumer that has been replaced.
     Report { name: String, consumer: ConsumerId, sent_ts: Timestamp },
+    /// Gives `Attached`.
+    Consume { name: String, request: Box<ConsumeRequest> },
     /// Gives `Feed` for `Create` and `Seek`, `Attached` for `Attach`, and otherwise `Done`.
     Update { name: String, update: FeedUpdate },
+}
+
+/// Starts a consumer, or continues one on a new stream.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumeRequest {
+    /// For a new consumer, the `request_ts` of its `Attach`.
+    pub session: Timestamp,
+    /// `session` has attached before. The request fences nobody, and gives `Fenced` if another
+    /// consumer or a seek has followed.
+    pub is_resumed: bool,
+    pub shard_index: Option<u32>,
+    pub start: Option<FeedTarget>,
+    /// Set by the node that receives the request, for a caller that may not read every key.
+    pub readable_ranges: Option<Vec<KeyRange>>,
+}
+
+impl ConsumeRequest {
+    pub fn build_attachment(&self) -> FeedUpdate {
+        let Self { session: request_ts, shard_index, .. } = *self;
+        FeedUpdate::Attach { request_ts, shard_index, start: self.start.clone() }
+    }
 }
 
 /// Each `request_ts` is a timestamp that was issued for this request alone, before its first try.
@@ -180,10 +203,11 @@ impl FeedRequest {
     pub fn validate(&self) -> Result<(), Error> {
         let (name, update) = match self {
             Self::List => return Ok(()),
-            Self::GetStatus { name } | Self::Report { name, .. } => return check_name(name),
+            Self::GetStatus { name } | Self::Report { name, .. } => return check_feed_name(name),
+            Self::Consume { name, request } => (name, &request.build_attachment()),
             Self::Update { name, update } => (name, update),
         };
-        check_name(name)?;
+        check_feed_name(name)?;
         let position = match update {
             FeedUpdate::Create { definition, .. } => return definition.validate(),
             FeedUpdate::Drop { .. } | FeedUpdate::Attach { start: None, .. } => return Ok(()),
@@ -217,7 +241,7 @@ impl FeedDefinition {
     }
 }
 
-fn check_name(name: &str) -> Result<(), Error> {
+pub fn check_feed_name(name: &str) -> Result<(), Error> {
     check_limit("feed name size in bytes", name.len(), MAX_NAME_BYTES)?;
     let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     if name.is_empty() || !name.bytes().all(is_valid) {

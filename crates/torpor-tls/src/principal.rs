@@ -1,7 +1,7 @@
-//! The role and the key prefixes in a certificate.
+//! The role, the key prefixes and the named feeds in a certificate.
 //!
-//! Both are in one URI among the subject alternative names, such as
-//! `torpor:read-only?prefix=billing/&prefix=shipment/`, so neither can be read without the other.
+//! All are in one URI among the subject alternative names, such as
+//! `torpor:read-only?prefix=charge/&feed=billing`, so none can be read without the others.
 
 use std::fmt;
 use std::str::FromStr;
@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::{check_key, check_limit};
+use torpor_proto::named_feed::check_feed_name;
 use torpor_proto::{Key, KeyRange};
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
@@ -35,20 +36,30 @@ pub struct Principal {
     prefixes: Vec<Key>,
     /// The keys with `prefixes`: sorted, and with a gap between any two ranges.
     ranges: Vec<KeyRange>,
+    feed_names: Vec<String>,
 }
 
 impl Principal {
     /// Without `prefixes`, the role applies to every key.
-    pub fn new(role: Role, prefixes: Vec<Key>) -> Result<Self> {
+    pub fn new(role: Role, prefixes: Vec<Key>, feed_names: Vec<String>) -> Result<Self> {
         ensure!(
             prefixes.is_empty() || role <= Role::ReadWrite,
             "role {role} cannot be limited to key prefixes; only read-write and read-only can"
         );
+        ensure!(
+            feed_names.is_empty() || role <= Role::ReadWrite,
+            "role {role} cannot be limited to named feeds; only read-write and read-only can"
+        );
+        feed_names.iter().try_for_each(|name| check_feed_name(name))?;
         prefixes.iter().try_for_each(|prefix| check_key(prefix)).context("invalid key prefix")?;
         let ranges = merge_ranges(prefixes.iter().map(|key| KeyRange::from_prefix(key)).collect());
-        let principal = Self { role, prefixes, ranges };
+        let principal = Self { role, prefixes, ranges, feed_names };
         let uri_bytes = principal.to_string().len();
-        check_limit("encoded size in bytes of the key prefixes", uri_bytes, MAX_URI_BYTES)?;
+        check_limit(
+            "encoded size in bytes of the prefixes and feed names",
+            uri_bytes,
+            MAX_URI_BYTES,
+        )?;
         Ok(principal)
     }
 
@@ -59,6 +70,11 @@ impl Principal {
     /// Returns the ranges that the principal is limited to, if it is.
     pub fn get_ranges(&self) -> Option<&[KeyRange]> {
         (!self.prefixes.is_empty()).then_some(&self.ranges)
+    }
+
+    /// Returns the named feeds that the principal may consume. `Role::Admin` may consume all.
+    pub fn get_feed_names(&self) -> &[String] {
+        &self.feed_names
     }
 
     pub(crate) fn from_certificate(certificate: &X509Certificate) -> Result<Self> {
@@ -82,7 +98,7 @@ impl Principal {
 
 impl From<Role> for Principal {
     fn from(role: Role) -> Self {
-        Self { role, prefixes: Vec::new(), ranges: Vec::new() }
+        Self { role, prefixes: Vec::new(), ranges: Vec::new(), feed_names: Vec::new() }
     }
 }
 
@@ -90,23 +106,32 @@ impl FromStr for Principal {
     type Err = anyhow::Error;
 
     fn from_str(uri: &str) -> Result<Self> {
-        let describe_error = || format!("{uri:?} is not of the form torpor:ROLE?prefix=P&prefix=Q");
+        let describe_error =
+            || format!("{uri:?} is not of the form torpor:ROLE?prefix=P&feed=NAME");
         let text = uri.strip_prefix(URI_SCHEME).with_context(describe_error)?;
         let (role, query) = text.split_once('?').map_or((text, None), |(l, r)| (l, Some(r)));
-        let prefixes = query.iter().flat_map(|query| query.split('&')).map(|parameter| {
-            let prefix = parameter.strip_prefix("prefix=").with_context(describe_error)?;
-            Ok(percent_decode_str(prefix).collect())
-        });
-        Self::new(role.parse().ok().with_context(describe_error)?, prefixes.collect::<Result<_>>()?)
+        let (mut prefixes, mut feed_names) = (Vec::new(), Vec::new());
+        for parameter in query.iter().flat_map(|query| query.split('&')) {
+            match parameter.split_once('=') {
+                Some(("prefix", prefix)) => prefixes.push(percent_decode_str(prefix).collect()),
+                Some(("feed", name)) => feed_names.push(name.into()),
+                _ => bail!(describe_error()),
+            }
+        }
+        Self::new(role.parse().ok().with_context(describe_error)?, prefixes, feed_names)
     }
 }
 
 impl fmt::Display for Principal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{URI_SCHEME}{}", self.role)?;
-        self.prefixes.iter().enumerate().try_for_each(|(index, prefix)| {
-            let separator = if index == 0 { '?' } else { '&' };
-            write!(formatter, "{separator}prefix={}", percent_encode(prefix, ESCAPED_BYTES))
+        let format_prefix =
+            |prefix: &Key| format!("prefix={}", percent_encode(prefix, ESCAPED_BYTES));
+        // A valid feed name needs no escaping.
+        let feeds = self.feed_names.iter().map(|name| format!("feed={name}"));
+        let parameters = self.prefixes.iter().map(format_prefix).chain(feeds);
+        parameters.enumerate().try_for_each(|(index, parameter)| {
+            write!(formatter, "{}{parameter}", if index == 0 { '?' } else { '&' })
         })
     }
 }
@@ -118,17 +143,24 @@ mod tests {
     #[test]
     fn prefix_with_uri_syntax_stays_one_prefix() {
         let prefixes = vec![Key::from("a/&prefix=b"), Key::from_static(b"%41 \xff")];
-        let principal = Principal::new(Role::ReadOnly, prefixes).unwrap();
+        let principal = Principal::new(Role::ReadOnly, prefixes, vec!["billing".into()]).unwrap();
         let uri = principal.to_string();
-        assert_eq!(uri, "torpor:read-only?prefix=a/%26prefix%3Db&prefix=%2541%20%FF");
+        assert_eq!(uri, "torpor:read-only?prefix=a/%26prefix%3Db&prefix=%2541%20%FF&feed=billing");
         assert_eq!(uri.parse::<Principal>().unwrap(), principal);
     }
 
     #[test]
     fn malformed_limit_is_refused_instead_of_ignored() {
-        for suffix in
-            ["root", "read-only?", "read-only?prefix=", "read-only?prefx=a", "admin?prefix=a"]
-        {
+        for suffix in [
+            "root",
+            "read-only?",
+            "read-only?prefix=",
+            "read-only?prefx=a",
+            "admin?prefix=a",
+            "admin?feed=a",
+            "read-only?feed=",
+            "read-only?feed=*",
+        ] {
             assert!(format!("torpor:{suffix}").parse::<Principal>().is_err(), "{suffix}");
         }
     }

@@ -106,6 +106,11 @@ class Feed:
             if self._call is not None:
                 self._call.cancel()
 
+    def _record_session(self, response: torpor_pb2.FeedResponse) -> torpor_pb2.FeedResponse:
+        """A later call without the session would be a new consumer, and fence a successor."""
+        self._request.session = response.session
+        return response
+
     def _receive_batches(self) -> Iterator[FeedBatch]:
         """Yields the batches of one call."""
         endpoint = self._connection.get_endpoint()
@@ -114,7 +119,7 @@ class Feed:
                 return
             self._call = call = endpoint.stub.Feed(self._request)
         try:
-            yield from group_events(call)
+            yield from group_events(map(self._record_session, call))
             error: TorporError = TransportError(f"unavailable: {endpoint.address} ended the feed")
         except grpc.RpcError as rpc_error:
             error = convert_rpc_error(rpc_error, endpoint.address)

@@ -15,8 +15,8 @@ use torpor_proto::feed::Shard;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::{
-    ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS, NamedFeed,
-    RECOVERY_FEED_NAME, ShardState,
+    ConsumeRequest, ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS,
+    NamedFeed, RECOVERY_FEED_NAME, ShardState,
 };
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
@@ -63,6 +63,30 @@ impl FeedTable {
                 "there is no feed named {name:?}; `torpor feed list` shows the feeds"
             ))
         })
+    }
+
+    /// Refuses a consumer before it fences another one. The attachment of a resumed session that
+    /// passes this check is a copy of the current consumer's, and changes nothing.
+    pub fn admit_consumer(
+        &self,
+        name: &str,
+        request: &ConsumeRequest,
+        history: &History,
+    ) -> Result<(), Error> {
+        let feed = self.get_feed(name)?;
+        if let Some(readable_ranges) = &request.readable_ranges {
+            let is_readable = |range| readable_ranges.iter().any(|it| it.contains_range(range));
+            if !list_held_ranges(&feed.definition).iter().all(is_readable) {
+                return Err(Error::PermissionDenied(format!(
+                    "feed {name:?} covers keys outside the prefixes of the certificate"
+                )));
+            }
+        }
+        if request.is_resumed {
+            check_consumer(feed, identify_consumer(feed, request.shard_index, request.session)?)?;
+        }
+        // A session in the future would fence every later consumer.
+        history.check_issued(request.session)
     }
 
     /// Returns `None` if the table already reflects `update`.

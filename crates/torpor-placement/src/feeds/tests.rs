@@ -206,3 +206,40 @@ fn feed_holds_only_its_own_keys() {
     assert_eq!(fixture.create_feed(499, FeedDefinition::default()), Err(ErrorCode::TooOld));
     assert_eq!(fixture.create_feed(100, define_feed(b"b1")), Ok(()));
 }
+
+fn admit_consumer(fixture: &Fixture, request: &ConsumeRequest) -> Result<(), ErrorCode> {
+    let result = fixture.state.feeds.admit_consumer(NAME, request, &fixture.state.get_history());
+    result.map_err(|error| error.get_code())
+}
+
+fn build_consume_request(session: Timestamp, is_resumed: bool) -> ConsumeRequest {
+    ConsumeRequest { session, is_resumed, shard_index: None, start: None, readable_ranges: None }
+}
+
+#[test]
+fn only_the_current_session_is_resumed() {
+    let mut fixture = Fixture::new();
+    fixture.create_feed(100, FeedDefinition::default()).unwrap();
+    let [first, second] = [(); 2].map(|()| fixture.attach_consumer(Shard::ALL, None).unwrap());
+    let [first, second, unattached] = [first.session, second.session, fixture.issue_request_ts()]
+        .map(|session| build_consume_request(session, true));
+    assert_eq!(admit_consumer(&fixture, &first), Err(ErrorCode::Fenced));
+    assert_eq!(admit_consumer(&fixture, &unattached), Err(ErrorCode::Fenced));
+    assert_eq!(admit_consumer(&fixture, &second), Ok(()));
+    fixture.seek_feed(200).unwrap();
+    assert_eq!(admit_consumer(&fixture, &second), Err(ErrorCode::Fenced));
+    let future = build_consume_request(Timestamp::MAX, false);
+    assert_eq!(admit_consumer(&fixture, &future), Err(ErrorCode::InvalidArgument));
+}
+
+#[test]
+fn consumer_must_be_able_to_read_every_key_of_its_feed() {
+    let mut fixture = Fixture::new();
+    let ranges = vec![KeyRange::new("a", "b"), KeyRange::new("c", "d")];
+    fixture.create_feed(100, FeedDefinition { ranges, ..Default::default() }).unwrap();
+    let mut request = build_consume_request(fixture.issue_request_ts(), false);
+    for (end, expected) in [("d", Ok(())), ("c5", Err(ErrorCode::PermissionDenied))] {
+        request.readable_ranges = Some(vec![KeyRange::new("a", end)]);
+        assert_eq!(admit_consumer(&fixture, &request), expected);
+    }
+}

@@ -9,7 +9,7 @@ use torpor_proto::{Error, LogIndex, Timestamp};
 use torpor_raft::RaftGroup;
 
 use super::{Answer, JobQueue, Origin};
-use crate::feeds::{FeedTable, check_consumer, identify_consumer};
+use crate::feeds::{check_consumer, identify_consumer};
 use crate::message::BatchResult;
 use crate::state::{Command, State};
 
@@ -42,9 +42,12 @@ impl FeedPipeline {
                     answers.push((origin, BatchResult::Directory(result)));
                     continue;
                 }
-                if let FeedRequest::Update { name, update } = request.clone() {
-                    index = raft.propose(Command::UpdateFeed { name, update }.encode());
-                }
+                let (name, update) = match request.clone() {
+                    FeedRequest::Update { name, update } => (name, update),
+                    FeedRequest::Consume { name, request } => (name, request.build_attachment()),
+                    request => unreachable!("{request:?} needs no log entry"),
+                };
+                index = raft.propose(Command::UpdateFeed { name, update }.encode());
             }
             waiting.push_back((origin, (request, index)));
         }
@@ -75,22 +78,27 @@ impl FeedPipeline {
                 self.progress.insert((name.clone(), consumer.shard.index), progress);
                 FeedResponse::Done
             }
+            FeedRequest::Consume { name, request } => {
+                feeds.admit_consumer(name, request, &state.get_history())?;
+                return self.try_finish_update(name, &request.build_attachment(), state);
+            }
             FeedRequest::Update { name, update } => {
-                if feeds.plan_update(name, update, &state.get_history())?.is_some() {
-                    return Ok(None);
-                }
-                self.finish_update(name, update, feeds)?
+                return self.try_finish_update(name, update, state);
             }
         }))
     }
 
-    fn finish_update(
+    fn try_finish_update(
         &mut self,
         name: &str,
         update: &FeedUpdate,
-        feeds: &FeedTable,
-    ) -> Result<FeedResponse, Error> {
-        Ok(match update {
+        state: &State,
+    ) -> Result<Option<FeedResponse>, Error> {
+        let feeds = &state.feeds;
+        if feeds.plan_update(name, update, &state.get_history())?.is_some() {
+            return Ok(None);
+        }
+        Ok(Some(match update {
             FeedUpdate::Create { .. } | FeedUpdate::Seek { .. } => {
                 FeedResponse::Feed(feeds.get_feed(name)?.clone())
             }
@@ -109,6 +117,6 @@ impl FeedPipeline {
                 FeedResponse::Done
             }
             FeedUpdate::Acknowledge { .. } => FeedResponse::Done,
-        })
+        }))
     }
 }

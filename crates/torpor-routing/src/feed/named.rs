@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::named_feed::{
-    ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget, FeedUpdate, NamedFeed,
+    ConsumeRequest, ConsumerId, FeedDefinition, FeedRequest, FeedResponse, FeedTarget, FeedUpdate,
+    NamedFeed,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
 use super::options::{Subscription, normalize_ranges};
-use super::{Checkpoint, FeedStart, NamedShard};
+use super::{Checkpoint, FeedStart};
 use crate::network::expect_response;
 use crate::{Network, Router};
 
@@ -98,18 +99,18 @@ impl<N: Network> Router<N> {
         self.update_feed(name, FeedUpdate::Drop { request_ts }, deadline).await.map(drop)
     }
 
-    /// Takes over the shard, and makes `subscription` follow the named feed.
+    /// Starts or resumes a session, and makes `subscription` follow the named feed.
     pub(super) async fn attach_consumer(
         &self,
-        NamedShard { name, shard_index }: NamedShard,
-        start: Option<FeedTarget>,
+        name: String,
+        request: ConsumeRequest,
         subscription: &mut Subscription,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
-        let request_ts = subscription.fresh_ts;
-        let update = FeedUpdate::Attach { request_ts, shard_index, start: start.clone() };
+        let start = request.start.clone();
+        let request = FeedRequest::Consume { name: name.clone(), request: request.into() };
         let FeedResponse::Attached { definition, consumer, acknowledged } =
-            self.update_feed(&name, update, deadline).await?
+            self.call_feeds(request, deadline).await?
         else {
             return Err(Error::Unavailable(
                 "a node's response is not the expected Attached".into(),
@@ -118,7 +119,7 @@ impl<N: Network> Router<N> {
         subscription.ranges = normalize_ranges(definition.ranges.clone())?;
         subscription.start = start.map_or(acknowledged, |start| start.position);
         // The previous consumer can have acknowledged a timestamp that was issued later.
-        subscription.fresh_ts = request_ts.max(subscription.start.timestamp);
+        subscription.fresh_ts = subscription.fresh_ts.max(subscription.start.timestamp);
         subscription.filter.shard = consumer.shard;
         subscription.session = Some((name, consumer));
         Ok(())

@@ -7,7 +7,7 @@ use torpor_proto::feed::{FeedFilter, Shard};
 use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
 };
-use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
+use torpor_proto::named_feed::{ConsumeRequest, ConsumerId, FeedPosition, FeedTarget};
 use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
@@ -34,6 +34,9 @@ pub struct FeedOptions {
     /// Consumes a shard of a named feed, and fences its previous consumer. The named feed defines
     /// the ranges and the initial scan, and its delivery is ordered.
     pub named: Option<NamedShard>,
+    /// Continues the consumer with this session, from [`Checkpoint::consumer`], and fences nobody.
+    /// Gives `Fenced` if another consumer or a seek has followed it.
+    pub resumed_session: Option<Timestamp>,
     /// The `to_ts` of each gap whose spans the feed rescans. It ends at any other gap.
     pub accepted_gaps: Vec<Timestamp>,
     /// Divides a transaction with more bytes of keys, values and old values into
@@ -90,12 +93,25 @@ impl FeedOptions {
         for origin in &self.skipped_origins {
             check_limit("skipped origin size in bytes", origin.len(), MAX_ORIGIN_BYTES)?;
         }
+        if self.named.is_none()
+            && let FeedStart::Checkpoint(Checkpoint { consumer: Some(consumer), .. }) = &self.start
+            && consumer.shard != Shard::ALL
+        {
+            let Shard { index, count, .. } = consumer.shard;
+            return Err(Error::InvalidArgument(format!(
+                "the checkpoint covers only shard {index} of {count}, so an unnamed feed would skip \
+                 changes of the other shards; give the feed's name and shard, or start at the lowest \
+                 timestamp of all shards"
+            )));
+        }
         let message = if self.skipped_origins.iter().any(Bytes::is_empty) {
             "a skipped origin is empty, which would skip every transaction without an origin"
         } else if self.named.is_some() && (!self.ranges.is_empty() || self.has_initial_scan) {
             "a named feed defines its keys and its initial scan; give them when you create it"
         } else if self.named.is_some() && self.delivery != Delivery::Ordered {
             "a named feed has only ordered delivery"
+        } else if self.named.is_none() && self.resumed_session.is_some() {
+            "a session requires the name of a feed"
         } else if !self.accepted_gaps.is_empty() && self.delivery != Delivery::Ordered {
             "only ordered delivery can accept a gap; resume per-region delivery after the gap"
         } else {
@@ -110,6 +126,16 @@ impl<N: Network> Router<N> {
     pub async fn subscribe(
         &self,
         options: FeedOptions,
+        timeout: Duration,
+    ) -> Result<Feed<N>, Error> {
+        self.subscribe_within(options, None, timeout).await
+    }
+
+    /// Is [`Self::subscribe`] for a caller whose named feed must lie within `readable_ranges`.
+    pub async fn subscribe_within(
+        &self,
+        options: FeedOptions,
+        readable_ranges: Option<Vec<KeyRange>>,
         timeout: Duration,
     ) -> Result<Feed<N>, Error> {
         options.validate()?;
@@ -135,8 +161,15 @@ impl<N: Network> Router<N> {
             session: None,
             max_txn_bytes: options.max_txn_bytes,
         };
-        if let Some(named) = options.named {
-            self.attach_consumer(named, target, &mut subscription, deadline).await?;
+        if let Some(NamedShard { name, shard_index }) = options.named {
+            let request = ConsumeRequest {
+                session: options.resumed_session.unwrap_or(fresh_ts),
+                is_resumed: options.resumed_session.is_some(),
+                shard_index,
+                start: target,
+                readable_ranges,
+            };
+            self.attach_consumer(name, request, &mut subscription, deadline).await?;
         }
         Ok(Feed::new(self.clone(), subscription))
     }

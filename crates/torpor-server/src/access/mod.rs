@@ -63,10 +63,23 @@ impl Caller {
         ranges.iter().try_for_each(|range| self.check_range(Role::ReadOnly, range))
     }
 
-    /// A consumer fences the previous one, and its acknowledgements release history, so it counts as
-    /// a writer. The feed's ranges are not known where the request enters, so it needs every key.
-    pub fn check_named_feed_consumer(&self) -> Result<(), Error> {
-        self.check_every_key(Role::ReadWrite)
+    /// A consumer fences the previous one, and its acknowledgements release history, so it needs the
+    /// right to that feed. The placement service compares the feed's keys with [`Self::get_ranges`].
+    pub fn check_named_feed_consumer(&self, name: &str) -> Result<(), Error> {
+        self.check_feed_right(|feed_name| feed_name == name)
+    }
+
+    fn check_feed_right(&self, predicate: impl Fn(&String) -> bool) -> Result<(), Error> {
+        match &self.0 {
+            Peer::Certified(principal) if principal.get_feed_names().iter().any(predicate) => {
+                Ok(())
+            }
+            _ => self.check_role(Role::Admin).map_err(|_| {
+                let message = "the certificate has no right to this named feed; create one with \
+                               `torpor cert client --role read-only --feed NAME`";
+                Error::PermissionDenied(message.into())
+            }),
+        }
     }
 
     fn check_every_key(&self, role: Role) -> Result<(), Error> {
@@ -97,7 +110,7 @@ impl Caller {
     }
 
     /// Returns the ranges that the caller is limited to, if it is.
-    fn get_ranges(&self) -> Option<&[KeyRange]> {
+    pub fn get_ranges(&self) -> Option<&[KeyRange]> {
         match &self.0 {
             Peer::Plaintext => None,
             Peer::Certified(principal) => principal.get_ranges(),

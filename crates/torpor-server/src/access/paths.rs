@@ -15,6 +15,7 @@ pub(super) enum Rule {
     Role(Role),
     /// The role, without a limit to prefixes.
     EveryKey(Role),
+    /// The right to any named feed. The handler must check the name in the request.
     NamedFeedConsumer,
 }
 
@@ -44,7 +45,7 @@ impl Caller {
         match find_grpc_rule(path) {
             Some(Rule::Role(role)) => self.check_role(role),
             Some(Rule::EveryKey(role)) => self.check_every_key(role),
-            Some(Rule::NamedFeedConsumer) => self.check_named_feed_consumer(),
+            Some(Rule::NamedFeedConsumer) => self.check_feed_right(|_| true),
             None if matches!(self.0, Peer::Plaintext) => Ok(()),
             None => Err(Error::PermissionDenied("no role may call this method".into())),
         }

@@ -114,7 +114,7 @@ impl Caller {
                         && range.ends_after(&allowed.start)
                 })
             }
-            PlacementRequest::Feed(request) => self.check_named_feed_request(request),
+            PlacementRequest::Feed(request) => self.authorize_named_feed_request(request),
             PlacementRequest::Operate(OperatorRequest::ListGaps(ranges)) => self.check_feed(ranges),
             PlacementRequest::StageSplitKeys { .. }
             | PlacementRequest::CreateRegions { .. }
@@ -126,16 +126,20 @@ impl Caller {
         }
     }
 
-    fn check_named_feed_request(&self, request: &FeedRequest) -> Result<(), Error> {
+    fn authorize_named_feed_request(&self, request: &mut FeedRequest) -> Result<(), Error> {
         match request {
             FeedRequest::List | FeedRequest::GetStatus { .. } => {
                 self.check_every_key(Role::ReadOnly)
             }
-            FeedRequest::Report { .. } => self.check_named_feed_consumer(),
-            FeedRequest::Update { name: _, update } => match update {
-                FeedUpdate::Attach { .. } | FeedUpdate::Acknowledge { .. } => {
-                    self.check_named_feed_consumer()
-                }
+            FeedRequest::Report { name, .. } => self.check_named_feed_consumer(name),
+            FeedRequest::Consume { name, request } => {
+                request.readable_ranges = self.get_ranges().map(Vec::from);
+                self.check_named_feed_consumer(name)
+            }
+            FeedRequest::Update { name, update } => match update {
+                FeedUpdate::Acknowledge { .. } => self.check_named_feed_consumer(name),
+                // It would bypass the checks of `Consume`.
+                FeedUpdate::Attach { .. } => self.check_role(Role::Node),
                 // These decide how much history the whole cluster keeps.
                 FeedUpdate::Create { .. } | FeedUpdate::Seek { .. } | FeedUpdate::Drop { .. } => {
                     self.check_role(Role::Admin)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use torpor_proto::inspection::{Inspection, SlowestReplica};
+use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedUpdate};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Request, Response};
@@ -103,4 +104,29 @@ fn inspection_shows_no_key_outside_the_prefixes() {
     };
     let masked = caller.mask_reply(&create_reply(KeyRange::new("a-secret", "b5")));
     assert_eq!(masked, Some(create_reply(KeyRange::new("b", "b5"))));
+}
+
+#[test]
+fn consumer_requests_need_the_right_to_their_own_feed() {
+    let (name, request_ts) = (String::from("billing"), Timestamp(1));
+    let consumer = ConsumerId { shard: Default::default(), session: request_ts };
+    let [acknowledge, attach] = [
+        FeedUpdate::Acknowledge { consumer, position: request_ts.into() },
+        FeedUpdate::Attach { request_ts, shard_index: None, start: None },
+    ]
+    .map(|update| FeedRequest::Update { name: name.clone(), update });
+    let requests =
+        [FeedRequest::Report { name, consumer, sent_ts: request_ts }, acknowledge, attach];
+    for (uri, has_right) in [
+        ("torpor:read-write", false),
+        ("torpor:read-write?feed=bill", false),
+        ("torpor:read-only?feed=audit&feed=billing", true),
+        ("torpor:admin", true),
+    ] {
+        let results = requests.clone().map(|request| {
+            let mut request = Request::Placement(PlacementRequest::Feed(request).into());
+            create_caller(uri).authorize_request(&mut request).is_ok()
+        });
+        assert_eq!(results, [has_right, has_right, false], "{uri}");
+    }
 }

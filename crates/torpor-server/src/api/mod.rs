@@ -162,7 +162,8 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::AcknowledgeFeedRequest>,
     ) -> GrpcResult<v1::AcknowledgeFeedResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let (Operations { router, timeout, caller }, request) = self.begin_call(request);
+        caller.check_named_feed_consumer(&request.name).map_err(to_status)?;
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let result = router.acknowledge_feed(&request.name, &checkpoint, timeout).await;
         build_response(result.map(|()| v1::AcknowledgeFeedResponse {}))

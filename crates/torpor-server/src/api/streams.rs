@@ -47,24 +47,28 @@ pub async fn serve_feed<N: Network>(
     let (Operations { router, timeout, caller }, is_auto_ack) = (operations, request.auto_ack);
     let (options, format) = parse_feed_request(request)?;
     let name = options.named.as_ref().map(|named| named.name.clone());
-    match name {
-        Some(_) => caller.check_named_feed_consumer()?,
+    match &name {
+        Some(name) => caller.check_named_feed_consumer(name)?,
         None => caller.check_feed(&options.ranges)?,
     }
-    let feed = router.subscribe(options, timeout).await?;
+    let feed =
+        router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout).await?;
     let recorder = name.map(|name| DeliveryRecorder { router, name, is_auto_ack, timeout });
     let start = feed.get_checkpoint(feed.get_start_ts());
+    let session = start.consumer.map_or(0, |consumer| consumer.session.0);
+    // A consumer needs its session even if the call fails before the first checkpoint.
+    let first_events = stream::iter(start.consumer.map(|_| Ok(Vec::new())));
     let source = stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
-    Ok(record_delivery(convert_feed(source, start, format)?, recorder)
+    let later_events = record_delivery(convert_feed(source, start, format)?, recorder)
         .map_err(to_status)
         .map_ok(move |mut events| {
             events.iter_mut().for_each(|event| caller.mask_feed_event(event));
             events.into_iter().map(|event| v1::FeedEvent { event: Some(event) })
         })
-        .map_ok(|events| stream::iter(split_by_size(events)))
-        .map_ok(|chunks| chunks.map(|events| Ok(v1::FeedResponse { events })))
-        .try_flatten()
-        .boxed())
+        .map_ok(|events| stream::iter(split_by_size(events)).map(Ok))
+        .try_flatten();
+    let build_response = move |events| v1::FeedResponse { events, session };
+    Ok(first_events.chain(later_events).map_ok(build_response).boxed())
 }
 
 pub fn serve_delete_prefix<N: Network>(

@@ -45,6 +45,9 @@ enum Action {
         /// Limit read-write or read-only to the keys with this prefix. It can be repeated
         #[arg(long = "prefix", value_name = "PREFIX")]
         prefixes: Vec<OsString>,
+        /// Let read-write or read-only consume and acknowledge this named feed. It can be repeated
+        #[arg(long = "feed", value_name = "NAME")]
+        feed_names: Vec<String>,
     },
 }
 
@@ -66,9 +69,9 @@ pub fn run(args: Args) -> Result<()> {
             print_line(format_args!("Created a certificate authority in {}", directory.display()))
         }
         Action::Node { issue, hosts } => issue.issue_credentials(Role::Node.into(), hosts),
-        Action::Client { issue, role, prefixes } => {
+        Action::Client { issue, role, prefixes, feed_names } => {
             let prefixes = prefixes.into_iter().map(|prefix| prefix.into_vec().into()).collect();
-            issue.issue_credentials(Principal::new(role, prefixes)?, Vec::new())
+            issue.issue_credentials(Principal::new(role, prefixes, feed_names)?, Vec::new())
         }
     }
 }

@@ -168,7 +168,8 @@ async fn check_shard_count(
     name: &str,
     checkpoint: &Checkpoint,
 ) -> Result<(), Error> {
-    let feed = client.list_feeds().await?.into_iter().find(|feed| feed.name == name);
+    // A consumer with key prefixes may not list the feeds, and must still get `fenced`.
+    let feed = client.list_feeds().await.into_iter().flatten().find(|feed| feed.name == name);
     let (Some(feed), Some(consumer)) = (feed, checkpoint.consumer) else { return Ok(()) };
     let (count, expected_count) = (consumer.shard.count, feed.definition.shard_count);
     if count != expected_count {

@@ -231,6 +231,7 @@ async fn bad_requests_and_foreign_checkpoints_are_refused() {
         (format!("feed seek billing --to {checkpoint}"), "from shard 1"),
         (format!("feed ack unsharded {checkpoint}"), "from another feed"),
         (format!("feed create copy --from {checkpoint}"), "only shard 1 of 2"),
+        (format!("feed --from {checkpoint} --until {until_ts}"), "only shard 1 of 2"),
     ] {
         cluster.run(&line).await.assert_error(&[fragment]);
     }

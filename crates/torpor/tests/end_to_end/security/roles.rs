@@ -3,6 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{self, Envelope, Handshake};
+use torpor_api::v1::AcknowledgeFeedRequest;
+use torpor_api::v1::torpor_client::TorporClient;
 use torpor_client::{
     CommitRequest, Condition, Expected, FeedEvent, FeedOptions, FeedStart, Key, KeyRange, Mutation,
     NodeId, ReadSet, ScanOptions, Timestamp, Txn,
@@ -16,6 +18,7 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, RegionId};
 
 use super::*;
+use crate::named_feeds::get_checkpoint;
 
 /// Sends `request` without the Rust client, whose routing would be refused first.
 async fn send_request(channel: &Channel, request: &Request) -> Reply {
@@ -207,16 +210,33 @@ async fn named_feeds_and_prefix_deletion_need_their_roles() {
     let limited = secure.issue_client("limited", LIMITED_ROLE).await;
     let reader = secure.issue_client("reader", "--role read-only").await;
     let writer = secure.issue_client("writer", "--role read-write").await;
+    let consumer =
+        secure.issue_client("consumer", "--role read-only --prefix a/ --feed billing").await;
+    let other_feed = secure.issue_client("other-feed", "--role read-write --feed audit").await;
+    let other_keys =
+        secure.issue_client("other-keys", "--role read-only --prefix b/ --feed billing").await;
     let run_as = async |credentials: &Credentials, line: &str| {
         let mut command = secure.cluster.build_command(line);
         run_command(command.env("TORPOR_TLS_DIR", credentials.get_directory()), b"").await
     };
-    secure.cluster.run("feed create billing").await.assert_success();
+    secure.cluster.run("feed create billing --prefix a/ --initial-scan").await.assert_success();
     let consume = format!("feed --name billing --until {}", secure.cluster.put("a/x", "1").await);
+    let output = run_as(&consumer, &consume).await;
+    let lines = output.assert_success().lines().map(|line| serde_json::from_str(line).unwrap());
+    let checkpoint = get_checkpoint(&Vec::from_iter(lines)).to_owned();
+    assert!(output.assert_success().contains("a/x"));
+    let acknowledge = format!("feed ack billing {checkpoint}");
     for (credentials, line) in [
         (&writer, "feed create other"),
         (&writer, "feed drop billing"),
         (&reader, &consume),
+        (&writer, &consume),
+        (&writer, &acknowledge),
+        (&other_feed, &consume),
+        (&other_feed, &acknowledge),
+        (&other_keys, &consume),
+        (&consumer, "put a/x 2"),
+        (&consumer, "feed seek billing --to now"),
         (&limited, &consume),
         (&limited, "feed list"),
         (&limited, "feed status billing"),
@@ -226,5 +246,10 @@ async fn named_feeds_and_prefix_deletion_need_their_roles() {
     }
     run_as(&reader, "feed status billing").await.assert_success();
     run_as(&limited, "delete --prefix b/ --yes").await.assert_success();
-    assert!(run_as(&writer, &consume).await.assert_success().contains("a/x"));
+    let mut stub = TorporClient::new(secure.open_channel(&other_feed).await);
+    let result =
+        stub.acknowledge_feed(AcknowledgeFeedRequest { name: "billing".into(), checkpoint }).await;
+    assert_eq!(result.unwrap_err().code(), tonic::Code::PermissionDenied);
+    // No refused request has fenced the consumer.
+    run_as(&consumer, &acknowledge).await.assert_success();
 }
