@@ -225,6 +225,8 @@ def open_feed(
         name=shard.name,
         prefixes=[CHARGE_PREFIX],
         shard_count=shard.count,
+        # Differences add up in any order, and the totals then never hold a part of a transaction.
+        shard_by=torpor_pb2.SHARD_BY_TRANSACTION,
         initial_scan=True,
         if_not_exists=True,
     )

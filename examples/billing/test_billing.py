@@ -145,7 +145,11 @@ class Writer:
 
 def create_feed_request():
     return torpor_pb2.CreateFeedRequest(
-        name="billing", prefixes=[b"charge/"], shard_count=SHARD_COUNT, initial_scan=True
+        name="billing",
+        prefixes=[b"charge/"],
+        shard_count=SHARD_COUNT,
+        shard_by=torpor_pb2.SHARD_BY_TRANSACTION,
+        initial_scan=True,
     )
 
 

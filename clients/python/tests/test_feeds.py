@@ -76,3 +76,14 @@ def test_transaction_above_the_message_limit_arrives_whole(client, prefix):
     feed = client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts, old_values=True)
     [txn] = [txn for batch in feed for txn in batch.transactions]
     assert [it.key for it in txn.changes if it.old_value == values[it.key]] == list(values)
+
+
+def test_shards_need_a_mode_and_sharding_by_key_keeps_a_key_in_one_shard(client, prefix):
+    with pytest.raises(torpor.InvalidArgumentError, match="shard_by"):
+        client.create_feed("mirror", [prefix + b"row"], shard_count=2)
+    client.create_feed("mirror", [prefix + b"row"], shard_count=2, shard_by="key")
+    writes = ({prefix + b"request/%d" % index: "", prefix + b"row": ""} for index in range(8))
+    timestamps = [client.commit(it).commit_ts for it in writes]
+    feeds = [client.consume_feed("mirror", shard=it, until_ts=timestamps[-1]) for it in range(2)]
+    assert sorted(map(collect_commit_timestamps, feeds)) == [[], timestamps]
+    client.drop_feed("mirror")

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_proto::feed::ShardBy;
 use torpor_proto::named_feed::{ConsumerProgress, FeedDefinition, NamedFeed, ShardState};
 use torpor_proto::{Error, Timestamp};
 use torpor_routing::{CreateFeedOptions, FeedStart, FeedStatus, RegionInfo};
@@ -10,18 +11,33 @@ use crate::error::invalid_argument;
 use crate::feed::join_ranges;
 use crate::v1::{self, seek_feed_request};
 
-impl From<v1::CreateFeedRequest> for CreateFeedOptions {
-    fn from(request: v1::CreateFeedRequest) -> Self {
+impl TryFrom<v1::CreateFeedRequest> for CreateFeedOptions {
+    type Error = Error;
+
+    fn try_from(request: v1::CreateFeedRequest) -> Result<Self, Error> {
+        let shard_by = v1::ShardBy::try_from(request.shard_by)
+            .map_err(|_| invalid_argument(format!("shard_by {} is unknown", request.shard_by)))?;
         let definition = FeedDefinition {
             ranges: join_ranges(&request.prefixes, request.ranges),
             shard_count: request.shard_count.max(1),
+            shard_by: shard_by.into(),
             has_initial_scan: request.initial_scan,
             retain: Duration::from_millis(request.retain_ms),
             max_hold: (request.max_hold_ms != 0)
                 .then(|| Duration::from_millis(request.max_hold_ms)),
         };
         let start_ts = request.from_ts.map(Timestamp);
-        Self { definition, start_ts, allows_existing: request.if_not_exists }
+        Ok(Self { definition, start_ts, allows_existing: request.if_not_exists })
+    }
+}
+
+impl From<v1::ShardBy> for Option<ShardBy> {
+    fn from(shard_by: v1::ShardBy) -> Self {
+        match shard_by {
+            v1::ShardBy::Unspecified => None,
+            v1::ShardBy::Key => Some(ShardBy::Key),
+            v1::ShardBy::Transaction => Some(ShardBy::Transaction),
+        }
     }
 }
 
@@ -38,7 +54,13 @@ pub fn parse_seek_target(target: Option<seek_feed_request::To>) -> Result<FeedSt
 
 impl From<NamedFeed> for v1::NamedFeed {
     fn from(NamedFeed { name, created_ts, definition, shards }: NamedFeed) -> Self {
+        let shard_by = match definition.shard_by {
+            None => v1::ShardBy::Unspecified,
+            Some(ShardBy::Key) => v1::ShardBy::Key,
+            Some(ShardBy::Transaction) => v1::ShardBy::Transaction,
+        };
         Self {
+            shard_by: shard_by.into(),
             name,
             created_ts: created_ts.0,
             ranges: definition.ranges.iter().cloned().map(Into::into).collect(),

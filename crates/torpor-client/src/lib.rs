@@ -32,6 +32,7 @@ pub use feed::Feed;
 pub use network::DirectNetwork;
 pub use torpor_proto::checksum::RowDigest;
 pub use torpor_proto::disaster::{Gap, GapSpan, Survivor};
+pub use torpor_proto::feed::ShardBy;
 pub use torpor_proto::named_feed::{FeedDefinition, NamedFeed};
 pub use torpor_proto::operator::{
     ClusterSettings, NodeList, NodeState, NodeSummary, Progress, Setting,

@@ -7,7 +7,7 @@ use torpor_raft::{DurableState, HardState, LogAppend};
 
 use crate::clock::Clock;
 use crate::config::{MEMBER_IDS, MemberConfig, Tuning};
-use crate::log::{FORMAT_VERSION, Record};
+use crate::log::{FORMAT_VERSION, MIN_FORMAT_VERSION, Record};
 use crate::member::Member;
 use crate::state::State;
 
@@ -16,7 +16,9 @@ const GENESIS_POSITION: LogPosition = LogPosition { index: LogIndex(1), term: Te
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
-    #[error("placement log record has format version {0}; this build reads {FORMAT_VERSION}")]
+    #[error(
+        "placement log record has format version {0}; this build reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+    )]
     UnsupportedVersion(u8),
     #[error("placement log record is corrupt: {0}")]
     Corrupt(#[from] codec::DecodeError),
@@ -71,7 +73,7 @@ impl Recovery {
     pub fn replay(&mut self, record: &[u8]) -> Result<(), RecoveryError> {
         self.log_bytes += record.len();
         let encoded_record = match record {
-            [FORMAT_VERSION, rest @ ..] => rest,
+            [MIN_FORMAT_VERSION..=FORMAT_VERSION, rest @ ..] => rest,
             [version, ..] => return Err(RecoveryError::UnsupportedVersion(*version)),
             [] => record,
         };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::shard::{Shard, ShardBy};
 use crate::txn::{CommittedWrite, TxnHeader};
 use crate::{Epoch, Error, KeyRange, RegionId, Timestamp};
 
@@ -24,28 +25,6 @@ pub struct SubscriptionId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
 
-/// The transactions whose partition hash is `index` modulo `count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shard {
-    pub index: u32,
-    pub count: u32,
-}
-
-impl Shard {
-    pub const ALL: Self = Self { index: 0, count: 1 };
-    pub const NONE: Self = Self { index: 1, count: 1 };
-
-    pub fn contains(self, partition_hash: u32) -> bool {
-        partition_hash.checked_rem(self.count) == Some(self.index)
-    }
-}
-
-impl Default for Shard {
-    fn default() -> Self {
-        Self::ALL
-    }
-}
-
 /// Which transactions a store sends, and with what content.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedFilter {
@@ -58,7 +37,8 @@ pub struct FeedFilter {
 impl FeedFilter {
     /// Depends only on the header, so all parts of a transaction get the same answer.
     pub fn is_selected(&self, header: &TxnHeader) -> bool {
-        self.shard.contains(header.partition_hash) && !self.skipped_origins.contains(&header.origin)
+        self.shard.may_contain_txn(header.partition_hash)
+            && !self.skipped_origins.contains(&header.origin)
     }
 }
 

@@ -23,6 +23,7 @@ pub mod read;
 pub mod region;
 pub mod request;
 mod retry_record;
+mod shard;
 pub mod span_points;
 pub mod time;
 pub mod timeline;

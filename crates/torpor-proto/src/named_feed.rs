@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::feed::Shard;
+use crate::feed::{Shard, ShardBy};
 use crate::limits::{check_limit, check_range};
 use crate::{Error, Key, KeyRange, Timestamp};
 
@@ -21,10 +21,13 @@ const MAX_DURATION: Duration = Duration::from_secs(3650 * 24 * 3600);
 
 /// What never changes about a named feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDefinition", into = "StoredDefinition")]
 pub struct FeedDefinition {
     /// No range at all means every key.
     pub ranges: Vec<KeyRange>,
     pub shard_count: u32,
+    /// Required for more than one shard. A stored feed with one shard has `None`.
+    pub shard_by: Option<ShardBy>,
     /// The feed begins with the rows that exist at its start timestamp.
     pub has_initial_scan: bool,
     /// How much history is kept behind each shard's acknowledged position.
@@ -38,10 +41,37 @@ impl Default for FeedDefinition {
         Self {
             ranges: Vec::new(),
             shard_count: 1,
+            shard_by: None,
             has_initial_scan: false,
             retain: Duration::ZERO,
             max_hold: None,
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredDefinition {
+    ranges: Vec<KeyRange>,
+    encoded_shard_count: u32,
+    has_initial_scan: bool,
+    retain: Duration,
+    max_hold: Option<Duration>,
+}
+
+impl From<FeedDefinition> for StoredDefinition {
+    fn from(definition: FeedDefinition) -> Self {
+        let (_, encoded_shard_count) = definition.get_shard(0).into();
+        let FeedDefinition { ranges, has_initial_scan, retain, max_hold, .. } = definition;
+        Self { ranges, encoded_shard_count, has_initial_scan, retain, max_hold }
+    }
+}
+
+impl From<StoredDefinition> for FeedDefinition {
+    fn from(stored: StoredDefinition) -> Self {
+        let (by, shard_count) = ShardBy::decode_count(stored.encoded_shard_count);
+        let shard_by = (shard_count > 1).then_some(by);
+        let StoredDefinition { ranges, has_initial_scan, retain, max_hold, .. } = stored;
+        Self { ranges, shard_count, shard_by, has_initial_scan, retain, max_hold }
     }
 }
 
@@ -221,6 +251,10 @@ impl FeedRequest {
 }
 
 impl FeedDefinition {
+    pub fn get_shard(&self, index: u32) -> Shard {
+        Shard { index, count: self.shard_count, by: self.shard_by.unwrap_or(Shard::ALL.by) }
+    }
+
     fn validate(&self) -> Result<(), Error> {
         if self.shard_count == 0 {
             return Err(Error::InvalidArgument(
@@ -228,6 +262,14 @@ impl FeedDefinition {
             ));
         }
         check_limit("shard count of the feed", self.shard_count as usize, MAX_SHARDS as usize)?;
+        if self.shard_count > 1 && self.shard_by.is_none() {
+            return Err(Error::InvalidArgument(format!(
+                "a feed with {} shards needs --shard-by (shard_by in the API): `key` keeps the order \
+                 of each key's changes; `transaction` keeps transactions whole, and orders only \
+                 those with the same partition key",
+                self.shard_count
+            )));
+        }
         check_limit("range count of the named feed", self.ranges.len(), MAX_RANGE_COUNT)?;
         let range_bytes = self.ranges.iter().map(|range| range.start.len() + range.end.len()).sum();
         check_limit("range bound bytes of the named feed", range_bytes, MAX_RANGE_BYTES)?;
@@ -255,6 +297,24 @@ pub fn check_feed_name(name: &str) -> Result<(), Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn definition_and_shard_of_placement_format_2_are_sharded_by_transaction() {
+        let mut definition: FeedDefinition = decode(&[0, 0x80, 2, 1, 7, 0, 0]).unwrap();
+        let expected = FeedDefinition {
+            shard_count: 256,
+            shard_by: Some(ShardBy::Transaction),
+            has_initial_scan: true,
+            retain: Duration::from_secs(7),
+            ..FeedDefinition::default()
+        };
+        assert_eq!(definition, expected);
+        assert_eq!(decode::<Shard>(&[3, 0x80, 2]).unwrap(), expected.get_shard(3));
+        definition.shard_by = Some(ShardBy::Key);
+        let by_key = (definition.get_shard(3), definition, FeedDefinition::default());
+        assert_eq!(by_key, decode(&encode(&by_key)).unwrap());
+    }
 
     #[test]
     fn scan_positions_precede_the_changes_of_their_timestamp() {

@@ -122,13 +122,15 @@ impl View<'_> {
 
     fn find_changes(&self, bounds: &Bounds, shard: Shard, versions: &mut EarliestVersions) {
         let directory = self.database.get_directory();
+        let get_user_key = |key: &[u8]| decode_user_key(key).or_abort(directory);
         let to_bucket = |timestamp: Timestamp| get_bucket(timestamp.physical_ms());
         let buckets = to_bucket(versions.from)..=to_bucket(versions.to);
         let mut reader = PackReader::new(self.database, Family::Changes, buckets);
         while reader.get_group().is_some_and(|(bucket, _)| bucket <= to_bucket(versions.to)) {
             reader.read_group(bounds, |key, value| {
                 let hash = value.try_into().map_err(|_| FormatError("change index entry"));
-                if shard.contains(u32::from_be_bytes(hash.or_abort(directory))) {
+                let get_hash = || u32::from_be_bytes(hash.or_abort(directory));
+                if shard.contains_change(|| get_user_key(key), get_hash) {
                     versions.add_version(key);
                 }
             });
@@ -140,8 +142,8 @@ impl View<'_> {
             }
             buffer.visit_versions(bounds, |key, version| {
                 let is_in_shard = || {
-                    shard == Shard::ALL
-                        || shard.contains(decode_partition_hash(version).or_abort(directory))
+                    let get_hash = || decode_partition_hash(version).or_abort(directory);
+                    shard == Shard::ALL || shard.contains_change(|| get_user_key(key), get_hash)
                 };
                 // Reading the version is a cache miss, so its timestamp is compared first.
                 if versions.is_in_interval(key) && is_in_shard() {

@@ -4,7 +4,7 @@ import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 
 from torpor._connection import Backoff, Connection, build_outcome_unknown_error
 from torpor._errors import ConflictError, OutcomeUnknownError, TorporError
@@ -131,7 +131,7 @@ class Client:
     ) -> CommitResult:
         """Applies `writes` atomically if all `conditions` hold. A value of None deletes its key.
 
-        Feeds deliver the tag `origin`, and `partition_key` selects the shard in named feeds.
+        Feeds deliver the tag `origin`. Those that are sharded by transaction use `partition_key`.
         """
         encoded_writes = {
             encode_data(key): None if value is None else encode_data(value)
@@ -231,17 +231,25 @@ class Client:
         *,
         ranges: Iterable[tuple[Data, Data]] = (),
         shard_count: int = 1,
+        shard_by: Literal["key", "transaction"] | None = None,
         after: int | None = None,
         initial_scan: bool = False,
         retain: float = 0,
         max_hold: float = 0,
     ) -> torpor_pb2.NamedFeed:
-        """Creates a named feed, unless it exists with the same definition."""
+        """Creates a named feed, unless it exists with the same definition.
+
+        A new feed with several shards needs `shard_by`. "key" keeps the order of each key's
+        changes. "transaction" keeps transactions whole, and orders those of one partition key.
+        """
+        if shard_by not in ("key", "transaction", None):
+            raise ValueError(f"shard_by is {shard_by!r}; expected 'key' or 'transaction'")
         request = torpor_pb2.CreateFeedRequest(
             name=name,
             prefixes=encode_keys(prefixes, "prefixes"),
             ranges=encode_ranges(ranges),
             shard_count=shard_count,
+            shard_by=torpor_pb2.ShardBy.Value(f"SHARD_BY_{shard_by or 'unspecified'}".upper()),
             from_ts=after,
             initial_scan=initial_scan,
             retain_ms=math.ceil(retain * 1000),

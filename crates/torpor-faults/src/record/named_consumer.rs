@@ -33,6 +33,7 @@ impl Recording {
         let definition = FeedDefinition {
             ranges: vec![encode_span(&self.key_space.build_whole_span())],
             shard_count: SHARD_COUNT,
+            shard_by: Some(api::ShardBy::Transaction),
             max_hold: Some(MAX_HOLD),
             ..FeedDefinition::default()
         };

@@ -331,18 +331,18 @@ pub(crate) fn identify_consumer(
             count - 1
         )));
     }
-    Ok(ConsumerId { shard: Shard { index: indexes.start, count }, session })
+    Ok(ConsumerId { shard: feed.definition.get_shard(indexes.start), session })
 }
 
 /// One shard's checkpoint says nothing about another shard, which could skip changes by using it.
 fn check_target_shard(feed: &NamedFeed, index: u32, target: &FeedTarget) -> Result<(), Error> {
-    let count = feed.definition.shard_count;
+    let expected = feed.definition.get_shard(index);
     match target.shard {
-        Some(shard) if shard != Shard::ALL && shard != (Shard { index, count }) => {
+        Some(shard) if shard != Shard::ALL && shard != expected => {
             Err(Error::InvalidArgument(format!(
-                "the checkpoint is from shard {} of {}, so it does not apply to shard {index} of \
-                 {count} of feed {:?}",
-                shard.index, shard.count, feed.name
+                "the checkpoint is from shard {} of {} by {}, so it does not apply to shard {index} \
+                 of {} by {} of feed {:?}",
+                shard.index, shard.count, shard.by, expected.count, expected.by, feed.name
             )))
         }
         _ => Ok(()),

@@ -104,8 +104,9 @@ fn slowest_shard_and_retain_hold_the_point_and_bound_a_seek() {
     fixture
         .create_feed(100, FeedDefinition { shard_count: 2, retain, ..Default::default() })
         .unwrap();
-    let [first, second] =
-        [0, 1].map(|index| fixture.attach_consumer(Shard { index, count: 2 }, None).unwrap());
+    let [first, second] = [0, 1].map(|index| {
+        fixture.attach_consumer(Shard { index, count: 2, ..Shard::ALL }, None).unwrap()
+    });
     fixture.acknowledge_ts(first, 400).unwrap();
     assert_eq!(fixture.collect_history(900), 100);
     fixture.acknowledge_ts(second, 300).unwrap();

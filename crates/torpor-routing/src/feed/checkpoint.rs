@@ -58,7 +58,7 @@ impl Checkpoint {
         let mut checkpoint = Self { timeline, ..Self::new(cluster, timestamp) };
         if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
             let index = parse_number(field.get(1..))?.try_into().ok()?;
-            let shard = Shard { index, count: parse_number(fields.next())?.try_into().ok()? };
+            let shard = Shard::from((index, parse_number(fields.next())?.try_into().ok()?));
             let session = Timestamp(parse_number(fields.next())?);
             checkpoint.consumer = Some(ConsumerId { shard, session });
         }
@@ -74,7 +74,8 @@ impl fmt::Display for Checkpoint {
         let Self { cluster, timeline: TimelineId(timeline), timestamp, scan_key, consumer } = self;
         let mut fields = format!("{:x}-{:x}-{:x}", cluster.0, timeline.0, timestamp.0);
         if let Some(ConsumerId { shard, session }) = consumer {
-            write!(fields, "-s{:x}-{:x}-{:x}", shard.index, shard.count, session.0)?;
+            let (index, encoded_count): (u32, u32) = (*shard).into();
+            write!(fields, "-s{index:x}-{encoded_count:x}-{:x}", session.0)?;
         }
         if let Some(scan_key) = scan_key {
             write!(fields, "-k{}", hex::encode(scan_key))?;
@@ -103,7 +104,10 @@ mod tests {
     use super::*;
 
     fn list_checkpoints() -> Vec<Checkpoint> {
-        let consumer = ConsumerId { shard: Shard { index: 2, count: 17 }, session: Timestamp(99) };
+        let consumer = ConsumerId {
+            shard: Shard { index: 2, count: 17, by: torpor_proto::feed::ShardBy::Key },
+            session: Timestamp(99),
+        };
         let scan_keys = [None, Some(Key::new()), Some(Key::from_static(b"\0-\xff"))];
         let variants = scan_keys.into_iter().flat_map(|scan_key| {
             [None, Some(consumer)].map(|consumer| Checkpoint {

@@ -21,6 +21,7 @@ pub struct CreateFeedOptions {
     /// The feed's first change is above this timestamp. By default a fresh one.
     pub start_ts: Option<Timestamp>,
     /// A feed with the same name and definition is left as it is, instead of giving an error.
+    /// A definition without `shard_by` then matches either mode.
     pub allows_existing: bool,
 }
 
@@ -35,6 +36,13 @@ impl<N: Network> Router<N> {
         let deadline = self.compute_deadline(timeout);
         let CreateFeedOptions { mut definition, start_ts, allows_existing } = options;
         definition.ranges = normalize_ranges(definition.ranges)?;
+        if definition.shard_count == 1 {
+            definition.shard_by = None;
+        } else if allows_existing && definition.shard_by.is_none() {
+            let mut feeds = self.list_feeds(timeout).await?.into_iter();
+            let existing = feeds.find(|feed| feed.name == name);
+            definition.shard_by = existing.and_then(|feed| feed.definition.shard_by);
+        }
         let request_ts = self.get_timestamp(timeout).await?;
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };

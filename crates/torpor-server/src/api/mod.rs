@@ -136,7 +136,8 @@ impl<N: Network> Torpor for PublicService<N> {
     ) -> GrpcResult<v1::NamedFeed> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let name = request.name.clone();
-        build_response(router.create_feed(&name, request.into(), timeout).await.map(Into::into))
+        let options = request.try_into().map_err(to_status)?;
+        build_response(router.create_feed(&name, options, timeout).await.map(Into::into))
     }
 
     async fn list_feeds(

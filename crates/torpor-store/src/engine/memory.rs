@@ -370,8 +370,10 @@ impl Engine for MemoryEngine {
         let mut writes = Vec::new();
         let mut page_bytes = 0;
         for (&commit_ts, write) in state.visible.writes.range((Excluded(from), Included(to))) {
-            let mutations = slice_mutations(&write.mutations, range).to_vec();
-            if mutations.is_empty() || !shard.contains(write.header.partition_hash) {
+            let mut mutations = slice_mutations(&write.mutations, range).to_vec();
+            mutations
+                .retain(|it| shard.contains_change(|| it.key(), || write.header.partition_hash));
+            if mutations.is_empty() {
                 continue;
             }
             let write = CommittedWrite::new(commit_ts, write.header.clone(), mutations);

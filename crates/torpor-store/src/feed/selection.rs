@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use torpor_proto::feed::FeedFilter;
+use torpor_proto::feed::{FeedFilter, ShardBy};
 use torpor_proto::txn::{CommittedWrite, slice_mutations};
 use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
@@ -51,11 +51,16 @@ impl Selection {
         writes.clone().for_each(|write| cpu_cache::prefetch(&**write));
         let writes = writes.filter(|write| self.filter.is_selected(&write.header));
         let ranges = self.get_overlapping_ranges(region_range);
-        if ranges.first().is_some_and(|range| range.contains_range(region_range)) {
+        let shard = self.filter.shard;
+        if shard.by == ShardBy::Transaction
+            && ranges.first().is_some_and(|range| range.contains_range(region_range))
+        {
             return writes.cloned().collect();
         }
         let select = |write: &Arc<CommittedWrite>| {
             let selected = ranges.iter().flat_map(|range| slice_mutations(&write.mutations, range));
+            let selected = selected
+                .filter(|it| shard.contains_change(|| it.key(), || write.header.partition_hash));
             let mutations: Vec<_> = selected.cloned().collect();
             (!mutations.is_empty()).then(|| {
                 Arc::new(CommittedWrite::new(write.commit_ts, write.header.clone(), mutations))

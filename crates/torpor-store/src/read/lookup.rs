@@ -89,8 +89,9 @@ impl Lookup {
     pub fn add_committed(&mut self, mutation: &Mutation, header: &TxnHeader, commit_ts: Timestamp) {
         if commit_ts <= self.get_upper_ts() {
             // Another shard's version reads as a deletion, so that it hides the older ones.
-            let value =
-                mutation.value().filter(|_| self.get_shard().contains(header.partition_hash));
+            let is_in_shard =
+                self.get_shard().contains_change(|| mutation.key(), || header.partition_hash);
+            let value = mutation.value().filter(|_| is_in_shard);
             let version = Version { commit_ts, value: value.cloned() };
             self.overlay.insert(mutation.key().clone(), version);
         }
@@ -174,10 +175,12 @@ impl Lookup {
         let shard = self.get_shard();
         engine.scan(range, self.get_upper_ts(), is_reverse, &mut |key, mut version| {
             if shard != Shard::ALL {
-                page.visited_count += SHARD_LOOKUP_COST;
-                // A collected version has no hash, and `check_response` then refuses the read.
-                let hash = engine.get_partition_hash(&key, version.commit_ts);
-                version.value.take_if(|_| !hash.is_some_and(|hash| shard.contains(hash)));
+                let get_hash = || {
+                    page.visited_count += SHARD_LOOKUP_COST;
+                    // A collected version has no hash, and `check_response` then refuses the read.
+                    engine.get_partition_hash(&key, version.commit_ts).unwrap_or_default()
+                };
+                version.value.take_if(|_| !shard.contains_change(|| &key, get_hash));
             }
             let is_before =
                 |(next, _): &mut (Key, _)| if is_reverse { *next > key } else { *next < key };

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use torpor_api::v1;
 use torpor_client::{
     Checkpoint, Client, CreateFeedOptions, Error, FeedDefinition, FeedStart, Key, KeyRange,
-    NamedFeed, Timestamp,
+    NamedFeed, ShardBy, Timestamp,
 };
 
 use super::feed::parse_start;
@@ -43,9 +44,14 @@ pub struct CreateArgs {
     /// Only keys that begin with this; can be repeated [default: every key]
     #[arg(long = "prefix", value_parser = create_bytes_parser(), value_name = "PREFIX")]
     prefixes: Vec<Key>,
-    /// The number of parallel consumers; a transaction's partition key chooses its shard
+    /// The number of parallel consumers; more than 1 requires --shard-by
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     shards: u32,
+    /// `key` keeps the order of each key's changes; `transaction` keeps transactions whole, and
+    /// orders only those with the same partition key
+    #[arg(long, value_name = "MODE", value_parser = PossibleValuesParser::new(["key", "transaction"])
+        .try_map(|name| name.parse::<ShardBy>()))]
+    shard_by: Option<ShardBy>,
     /// Start after this timestamp, RFC 3339 time or checkpoint [default: now]
     #[arg(long, value_parser = parse_start, value_name = "TS")]
     from: Option<FeedStart>,
@@ -121,6 +127,7 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
     let definition = FeedDefinition {
         ranges: args.prefixes.iter().map(|prefix| KeyRange::from_prefix(prefix)).collect(),
         shard_count: args.shards,
+        shard_by: args.shard_by,
         has_initial_scan: args.initial_scan,
         retain: args.retain.unwrap_or_default(),
         max_hold: args.max_hold,
@@ -219,7 +226,10 @@ fn print_feeds(feeds: Vec<NamedFeed>, client: &ClientArgs) -> Result<()> {
         [
             feed.name.clone(),
             state.map_or("", get_state).into(),
-            feed.shards.len().to_string(),
+            match describe_shard_by(&feed) {
+                Some(shard_by) => format!("{} by {shard_by}", feed.shards.len()),
+                None => feed.shards.len().to_string(),
+            },
             describe_timestamp(oldest_ts.unwrap_or_default()),
             describe_limit(feed.retain_ms),
             describe_limit(feed.max_hold_ms),
@@ -236,6 +246,10 @@ fn get_state(shard: &v1::FeedShard) -> &'static str {
         v1::FeedShard { scanning: true, .. } => "scanning",
         _ => "active",
     }
+}
+
+fn describe_shard_by(feed: &v1::NamedFeed) -> Option<String> {
+    Option::<ShardBy>::from(feed.shard_by()).map(|shard_by| shard_by.to_string())
 }
 
 fn describe_limit(milliseconds: u64) -> String {
@@ -256,6 +270,7 @@ fn format_definition(feed: &v1::NamedFeed) -> JsonObject {
         .add("name", feed.name.clone())
         .add_timestamp("created_ts", feed.created_ts)
         .add_list("ranges", ranges)
+        .add("shard_by", describe_shard_by(feed))
         .add("initial_scan", feed.initial_scan)
         .add("retain_ms", feed.retain_ms)
         .add("max_hold_ms", Some(feed.max_hold_ms).filter(|max_hold_ms| *max_hold_ms != 0))

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use serde_json::json;
 use torpor_client::{
     Client, CommitRequest, CreateFeedOptions, FeedDefinition, FeedEvent, FeedOptions, Key,
-    KeyRange, Mutation, NamedShard, Timestamp, Value,
+    KeyRange, Mutation, NamedShard, ShardBy, Timestamp, Value,
 };
 
 use crate::feed_command::{filter_lines, list_changes};
@@ -17,14 +17,14 @@ const SHARD_COUNT: u32 = 3;
 /// Each shard's part of a subscribed range then takes several pages.
 const VALUE_BYTES: usize = 100_000;
 
-/// Writes one key in each of three regions, partitioned by `customer`.
-async fn write_customer(client: &Client, customer: u32, version: u8) {
+/// Writes one key in each of three regions, partitioned by `partition`.
+async fn write_customer(client: &Client, customer: u32, partition: u32, version: u8) {
     let value = Value::from(vec![version; VALUE_BYTES]);
     let mutations = ["a", "b", "d"].map(|prefix| Mutation::Put {
         key: format!("{prefix}/{customer}").into(),
         value: value.clone(),
     });
-    let partition_key = Some(customer.to_string().into());
+    let partition_key = Some(partition.to_string().into());
     let request =
         CommitRequest { mutations: mutations.into(), partition_key, ..Default::default() };
     client.commit_txn(&client.prepare_txn(request).unwrap()).await.unwrap();
@@ -32,7 +32,12 @@ async fn write_customer(client: &Client, customer: u32, version: u8) {
 
 /// Builds a shard's copy of its rows. Each consumer ends after one page of the scan, and the next
 /// one continues from the acknowledged checkpoint.
-async fn replicate_shard(client: &Client, index: u32, end_ts: Timestamp) -> BTreeMap<Key, Value> {
+async fn replicate_shard(
+    client: &Client,
+    index: u32,
+    by: ShardBy,
+    end_ts: Timestamp,
+) -> BTreeMap<Key, Value> {
     let named = Some(NamedShard { name: "copy".into(), shard_index: Some(index) });
     let options = FeedOptions { named, has_old_values: true, ..FeedOptions::default() };
     let mut copy = BTreeMap::new();
@@ -47,7 +52,10 @@ async fn replicate_shard(client: &Client, index: u32, end_ts: Timestamp) -> BTre
                 feed = client.subscribe(options.clone()).await.unwrap();
             }
             FeedEvent::Txn(write) => {
-                assert_eq!(write.mutations.len(), 2, "the transaction is not whole");
+                assert!(
+                    by == ShardBy::Key || write.mutations.len() == 2,
+                    "the transaction is not whole"
+                );
                 for mutation in &write.mutations {
                     let (key, value) = (mutation.key(), mutation.value().unwrap());
                     let previous = copy.insert(key.clone(), value.clone());
@@ -60,25 +68,52 @@ async fn replicate_shard(client: &Client, index: u32, end_ts: Timestamp) -> BTre
     }
 }
 
+async fn create_copy_feed(client: &Client, by: ShardBy) {
+    let definition = FeedDefinition {
+        ranges: vec![KeyRange::from_prefix(b"a"), KeyRange::from_prefix(b"d")],
+        shard_count: SHARD_COUNT,
+        shard_by: Some(by),
+        has_initial_scan: true,
+        ..FeedDefinition::default()
+    };
+    let options = CreateFeedOptions { definition, ..Default::default() };
+    client.create_feed("copy", options).await.unwrap();
+}
+
+/// Every transaction has another partition key, as when its smallest key is a request ID.
+#[tokio::test]
+async fn shards_by_key_keep_each_keys_changes_in_one_shard_and_in_order() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    for version in 0..4 {
+        for customer in 0..20 {
+            write_customer(&client, customer, customer * 4 + u32::from(version), version).await;
+        }
+        if version == 0 {
+            create_copy_feed(&client, ShardBy::Key).await;
+        }
+    }
+    let end_ts = client.get_timestamp().await.unwrap();
+    for index in 0..SHARD_COUNT {
+        let keys =
+            (0..20).flat_map(|i| ["a", "d"].map(|prefix| Key::from(format!("{prefix}/{i}"))));
+        let expected = keys.filter(|key| crc32fast::hash(key) % SHARD_COUNT == index);
+        let copy = replicate_shard(&client, index, ShardBy::Key, end_ts).await;
+        let versions = BTreeMap::from_iter(copy.into_iter().map(|(key, value)| (key, value[0])));
+        assert_eq!(versions, BTreeMap::from_iter(expected.map(|key| (key, 3))));
+    }
+}
+
 #[tokio::test]
 async fn shards_divide_the_scan_and_the_changes_by_partition_key_without_a_gap() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     for customer in 0..100 {
-        write_customer(&client, customer, 1).await;
+        write_customer(&client, customer, customer, 1).await;
     }
-    let definition = FeedDefinition {
-        ranges: vec![KeyRange::from_prefix(b"a"), KeyRange::from_prefix(b"d")],
-        shard_count: SHARD_COUNT,
-        has_initial_scan: true,
-        ..FeedDefinition::default()
-    };
-    client
-        .create_feed("copy", CreateFeedOptions { definition, ..Default::default() })
-        .await
-        .unwrap();
+    create_copy_feed(&client, ShardBy::Transaction).await;
     for customer in 80..120 {
-        write_customer(&client, customer, 2).await;
+        write_customer(&client, customer, customer, 2).await;
     }
     let end_ts = client.get_timestamp().await.unwrap();
     for index in 0..SHARD_COUNT {
@@ -89,7 +124,7 @@ async fn shards_divide_the_scan_and_the_changes_by_partition_key_without_a_gap()
             let version = if customer < 80 { 1 } else { 2 };
             ["a", "d"].map(|prefix| (Key::from(format!("{prefix}/{customer}")), version))
         });
-        let copy = replicate_shard(&client, index, end_ts).await;
+        let copy = replicate_shard(&client, index, ShardBy::Transaction, end_ts).await;
         let versions = BTreeMap::from_iter(copy.into_iter().map(|(key, value)| (key, value[0])));
         assert_eq!(versions, BTreeMap::from_iter(expected));
     }

@@ -207,17 +207,27 @@ async fn feed_is_created_at_a_checkpoint_and_its_size_is_marked_as_an_upper_boun
 async fn bad_requests_and_foreign_checkpoints_are_refused() {
     let cluster = TestCluster::start().await;
     let other_cluster = TestCluster::start_additional().await;
-    cluster.run_json("feed create billing --shards 2").await;
+    cluster.run_json("feed create billing --shards 2 --shard-by key").await;
     cluster.run_json("feed create billing --shards 2 --if-not-exists").await;
     cluster.run_json("feed create unsharded").await;
-    other_cluster.run_json("feed create billing --shards 2").await;
+    let created =
+        cluster.run_json_object("feed create whole --shards 2 --shard-by transaction").await;
+    assert_eq!(created["shard_by"], "transaction");
+    other_cluster.run_json("feed create billing --shards 2 --shard-by key").await;
     let until_ts = cluster.put("a1", "1").await;
     let lines =
         cluster.run_json(&format!("feed --name billing --shard 1 --until {until_ts}")).await;
     let checkpoint = get_checkpoint(&lines);
     for (line, fragment) in [
-        ("feed create billing --shards 2".to_owned(), "already exists"),
+        ("feed create billing --shards 2 --shard-by key".to_owned(), "already exists"),
         ("feed create billing --if-not-exists".into(), "another definition"),
+        ("feed create new --shards 2".into(), "needs --shard-by"),
+        ("feed create new --shards 2 --if-not-exists".into(), "needs --shard-by"),
+        (
+            "feed create whole --shards 2 --shard-by key --if-not-exists".into(),
+            "another definition",
+        ),
+        (format!("feed --name whole --shard 1 --from {checkpoint}"), "from shard 1 of 2 by key"),
         ("feed create a/b".into(), "is invalid"),
         ("feed create wide --shards 257".into(), "limit of 256"),
         ("feed create empty --shards 0".into(), "at least 1"),

@@ -7,7 +7,7 @@ use serde::Serialize;
 use torpor_api::v1::feed_event::Event;
 use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
-use torpor_client::{Client, CreateFeedOptions, FeedDefinition, NodeRole, Timestamp};
+use torpor_client::{Client, CreateFeedOptions, FeedDefinition, NodeRole, ShardBy, Timestamp};
 
 use super::replay::{Backlog, Digest, DigestBuilder, Outage, ReplayFigures};
 use crate::scenario::phases::{Experiment, PhasePlan, PhasedReport, run_prepared_phases};
@@ -79,7 +79,11 @@ async fn replay_shards(
     backlog: &Backlog,
     shard_count: u32,
 ) -> Result<ReplayFigures> {
-    let definition = FeedDefinition { shard_count, ..FeedDefinition::default() };
+    let definition = FeedDefinition {
+        shard_count,
+        shard_by: Some(ShardBy::Transaction),
+        ..FeedDefinition::default()
+    };
     let options =
         CreateFeedOptions { definition, start_ts: Some(backlog.start_ts), allows_existing: false };
     client.create_feed(SHARDED_FEED_NAME, options).await?;
