@@ -42,9 +42,10 @@ fuzz: prerequisites
 	$(CARGO) fuzz run --fuzz-dir crates/torpor-fuzz/fuzz --target-dir target/fuzz --sanitizer none decoders -- \
 		-max_total_time=$(FUZZ_SECONDS)
 
-# Replaces the committed cluster that the tests open with one in this build's formats.
+# Adds a cluster that the released BINARY writes to those that the tests open.
 upgrade-fixture: prerequisites
-	TORPOR_WRITE_FIXTURE=1 $(CARGO) test --release --locked -p torpor --test end_to_end committed_cluster
+	$(if $(BINARY),,$(error pass the released binary, as in: make upgrade-fixture BINARY=bin/torpor))
+	TORPOR_FIXTURE_BINARY=$(abspath $(BINARY)) $(CARGO) test --release --locked -p torpor --test end_to_end cluster_of_each_release
 
 lint: prerequisites
 	cargo fmt --all --check

@@ -33,8 +33,8 @@ pub(crate) enum Command {
         finalized: Vec<AttemptId>,
     },
     Directory(DirectoryCommand),
-    /// Each named feed lowers the point of every key. Only a log of an earlier release has it.
-    Collect(CollectionPoint),
+    /// Keeps the stored indexes of the later variants.
+    Reserved(Uninhabited),
     UpdateFeed {
         name: String,
         update: FeedUpdate,
@@ -44,6 +44,9 @@ pub(crate) enum Command {
     /// Precedes the `Advance` that lets the timeline issue its first timestamp.
     StartTimeline(Timeline),
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Uninhabited {}
 
 impl Command {
     pub fn encode(&self) -> Bytes {
@@ -109,7 +112,6 @@ impl State {
             }
             Command::StartTimeline(timeline) => self.start_timeline(timeline),
             Command::Directory(command) => self.directory.apply_command(command),
-            Command::Collect(point) => self.raise_store_point(point),
             Command::CollectSpans(point) => {
                 self.raise_store_point(point);
                 let span_points = self.feeds.limit_span_points(point.history_ts);

@@ -16,8 +16,6 @@ use torpor_proto::span_points::SpanPoints;
 use crate::OpenError;
 
 pub const FORMAT_VERSION: u32 = 4;
-/// It differs only in a marker without span points.
-const PREVIOUS_FORMAT_VERSION: u32 = 3;
 const FILE_NAME: &str = "TORPOR-ENGINE";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -43,13 +41,6 @@ pub fn read_marker(directory: &Path) -> Result<Option<Marker>, OpenError> {
         .map(|(version, marker)| (u32::from_be_bytes(*version), marker));
     let marker = match fields {
         Some((FORMAT_VERSION, marker)) => codec::decode(marker),
-        Some((PREVIOUS_FORMAT_VERSION, marker)) => {
-            codec::decode(marker).map(|(flush_number, collection_point)| Marker {
-                flush_number,
-                collection_point,
-                span_points: SpanPoints::default(),
-            })
-        }
         Some((version, _)) => return Err(OpenError::UnsupportedFormat { path, version }),
         None => return Err(OpenError::Corrupt { path, cause: "checksum mismatch".into() }),
     };

@@ -117,7 +117,14 @@ impl TestCluster {
 }
 
 pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-    let mut command = Command::new(BINARY);
+    build_binary_command(BINARY, arguments)
+}
+
+pub fn build_binary_command(
+    binary: &str,
+    arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
+) -> Command {
+    let mut command = Command::new(binary);
     command.args(arguments).env_remove("TORPOR_ENDPOINTS").env_remove("TORPOR_ZONE");
     command.env_remove("TORPOR_TLS_DIR").env_remove("TORPOR_CLUSTER_ID");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);

@@ -1,6 +1,7 @@
 //! Stored formats and protocol versions across releases.
 //!
-//! `make upgrade-fixture` replaces the committed cluster with one that this build writes.
+//! `fixtures/` has one cluster for each release, written by that release's binary. None is ever
+//! replaced. `make upgrade-fixture BINARY=PATH` adds one.
 
 use std::fs;
 use std::net::TcpListener;
@@ -18,12 +19,12 @@ use torpor_proto::{ClusterId, NodeId, codec};
 use torpor_tls::{Connection, Service};
 
 use crate::harness::{
-    Output, TEST_TIMEOUT, TestCluster, acquire_cluster_slot, build_command, limit_time,
-    parse_timestamp, run_command, wait_until,
+    BINARY, Output, TEST_TIMEOUT, TestCluster, acquire_cluster_slot, build_binary_command,
+    limit_time, parse_timestamp, run_command, wait_until,
 };
 use crate::security::run_in_directory;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/cluster.tar.gz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const MAX_FIXTURE_BYTES: u64 = 200_000;
 /// A placement member's addresses are part of its data, so the fixture cannot pick other ports. It
 /// has a loopback address of its own instead.
@@ -33,6 +34,7 @@ const NODE_NAMES: [&str; 6] =
     ["placement-a", "placement-b", "placement-c", "store-a", "store-b", "store-c"];
 
 struct FixtureCluster {
+    binary: String,
     nodes: Vec<Child>,
     directory: TempDir,
     /// Excludes other runs of this test from the ports.
@@ -44,7 +46,7 @@ fn format_address(node_index: usize, offset: u16) -> String {
 }
 
 impl FixtureCluster {
-    async fn reserve_ports() -> Self {
+    async fn reserve_ports(binary: &str) -> Self {
         let mut lock = None;
         wait_until("the fixture's ports are free", async || {
             lock = lock.take().or_else(|| TcpListener::bind((HOST, BASE_PORT - 1)).ok());
@@ -52,7 +54,12 @@ impl FixtureCluster {
             lock.is_some() && ports.all(|port| TcpListener::bind((HOST, port)).is_ok())
         })
         .await;
-        Self { nodes: Vec::new(), directory: tempfile::tempdir().unwrap(), _lock: lock.unwrap() }
+        Self {
+            binary: binary.into(),
+            nodes: Vec::new(),
+            directory: tempfile::tempdir().unwrap(),
+            _lock: lock.unwrap(),
+        }
     }
 
     fn get_endpoints() -> String {
@@ -62,7 +69,8 @@ impl FixtureCluster {
     fn start_nodes(&mut self) {
         for (index, name) in NODE_NAMES.into_iter().enumerate() {
             let (role, zone) = name.split_once('-').unwrap();
-            let mut command = build_command([role, "--zone", zone, "--data-dir", name]);
+            let mut command =
+                build_binary_command(&self.binary, [role, "--zone", zone, "--data-dir", name]);
             for (offset, flag) in (0..).zip(["--listen", "--peer-listen", "--http-listen"]) {
                 command.args([flag, &format_address(index, offset)]);
             }
@@ -84,7 +92,7 @@ impl FixtureCluster {
     }
 
     async fn run_with_input(&self, line: &str, input: &str) -> Vec<Value> {
-        let mut command = build_command(line.split_whitespace());
+        let mut command = build_binary_command(&self.binary, line.split_whitespace());
         command.args(["--json", "--endpoints", &Self::get_endpoints()]);
         command.arg(format!("--timeout={}s", TEST_TIMEOUT.as_secs()));
         run_command(&mut command, input.as_bytes()).await.parse_json_lines()
@@ -110,14 +118,26 @@ impl FixtureCluster {
         assert!(status.success());
     }
 
-    fn get_timestamps_path(&self) -> PathBuf {
-        self.directory.path().join("commit-timestamps.json")
+    /// The file holds the commit timestamps, and the feed checkpoint after the second.
+    fn get_positions_path(&self) -> PathBuf {
+        self.directory.path().join("positions.json")
+    }
+
+    async fn read_changes(&self, flags: &str) -> Vec<Value> {
+        let lines = self.run(&format!("feed {flags}")).await;
+        lines.iter().filter_map(|line| line.get("changes").cloned()).collect()
     }
 }
 
 /// A checkpoint puts the first two transactions in the engine. The third is only in the log.
-async fn write_fixture() {
-    let mut cluster = FixtureCluster::reserve_ports().await;
+async fn write_fixture(binary: &str) {
+    let version = run_command(&mut build_binary_command(binary, ["--version"]), b"").await.stdout;
+    let path = format!("{FIXTURE_DIRECTORY}/{}.tar.gz", version.trim().replace(' ', "-"));
+    assert!(
+        !fs::exists(&path).unwrap(),
+        "{path} exists, and a release's fixture is never replaced"
+    );
+    let mut cluster = FixtureCluster::reserve_ports(binary).await;
     cluster.start_nodes();
     cluster.run("init").await;
     // The longest retention: the fixture's history is readable for ten years.
@@ -127,25 +147,46 @@ async fn write_fixture() {
         cluster.commit_mutations(json!([put("a", "1"), put("b", "1"), put("x", "1")])).await;
     cluster.run("split m").await;
     let second = cluster.commit_mutations(json!([{ "delete": "b" }, put("x", "2")])).await;
+    cluster.run(&format!("feed create audit --from {first}")).await;
+    let lines = cluster.run(&format!("feed --from {first} --until {second}")).await;
+    let checkpoint = &lines.last().unwrap()["checkpoint"];
+    cluster.run(&format!("backup {}", cluster.directory.path().join("backup").display())).await;
     cluster.stop_nodes(Signal::INT).await;
     cluster.start_nodes();
     let third = cluster.commit_mutations(json!([put("c", ""), put("y", "3")])).await;
     cluster.stop_nodes(Signal::KILL).await;
-    fs::write(cluster.get_timestamps_path(), json!([first, second, third]).to_string()).unwrap();
-    cluster.run_tar(&["-czf", FIXTURE, "--numeric-owner", "--exclude=LOG*", "."]).await;
+    fs::write(
+        cluster.get_positions_path(),
+        json!([[first, second, third], checkpoint]).to_string(),
+    )
+    .unwrap();
+    cluster.run_tar(&["-czf", &path, "--numeric-owner", "--exclude=LOG*", "."]).await;
 }
 
 #[tokio::test]
-async fn committed_cluster_opens_with_its_rows_history_and_regions() {
+async fn cluster_of_each_release_opens_with_its_rows_history_regions_and_feeds() {
     let _slot = acquire_cluster_slot().await;
-    if std::env::var_os("TORPOR_WRITE_FIXTURE").is_some() {
-        write_fixture().await;
+    if let Ok(binary) = std::env::var("TORPOR_FIXTURE_BINARY") {
+        write_fixture(&binary).await;
     }
-    assert!(fs::metadata(FIXTURE).unwrap().len() <= MAX_FIXTURE_BYTES);
-    let mut cluster = FixtureCluster::reserve_ports().await;
-    cluster.run_tar(&["-xzf", FIXTURE, "--no-same-owner"]).await;
-    let [first, _, third]: [u64; 3] =
-        serde_json::from_slice(&fs::read(cluster.get_timestamps_path()).unwrap()).unwrap();
+    let paths =
+        Vec::from_iter(fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(|it| it.unwrap().path()));
+    assert!(!paths.is_empty(), "{FIXTURE_DIRECTORY} is empty");
+    for path in paths {
+        println!("opening {}", path.display());
+        check_fixture(path.to_str().unwrap()).await;
+    }
+}
+
+async fn check_fixture(path: &str) {
+    assert!(fs::metadata(path).unwrap().len() <= MAX_FIXTURE_BYTES);
+    let mut cluster = FixtureCluster::reserve_ports(BINARY).await;
+    cluster.run_tar(&["-xzf", path, "--no-same-owner"]).await;
+    let ([first, _, third], checkpoint): ([u64; 3], String) =
+        serde_json::from_slice(&fs::read(cluster.get_positions_path()).unwrap()).unwrap();
+    cluster
+        .run(&format!("restore --dry-run {}", cluster.directory.path().join("backup").display()))
+        .await;
     cluster.start_nodes();
 
     for store in 4..=6 {
@@ -155,13 +196,14 @@ async fn committed_cluster_opens_with_its_rows_history_and_regions() {
         assert_eq!(cluster.scan_rows(&format!("--store {store} --at {first}")).await, oldest);
     }
     assert_eq!(cluster.run("region x").await[0]["start"], "m");
-    let lines = cluster.run(&format!("feed --from {first} --until {third}")).await;
-    let changes: Value = lines.iter().filter_map(|line| line.get("changes").cloned()).collect();
-    let expected = json!([
-        [{ "key": "b", "value": null }, { "key": "x", "value": "2" }],
-        [{ "key": "c", "value": "" }, { "key": "y", "value": "3" }],
-    ]);
-    assert_eq!(changes, expected);
+    let expected = [
+        json!([{ "key": "b", "value": null }, { "key": "x", "value": "2" }]),
+        json!([{ "key": "c", "value": "" }, { "key": "y", "value": "3" }]),
+    ];
+    assert_eq!(cluster.read_changes(&format!("--from {first} --until {third}")).await, expected);
+    assert_eq!(cluster.read_changes(&format!("--name audit --until {third}")).await, expected);
+    let resumed = cluster.read_changes(&format!("--from {checkpoint} --until {third}")).await;
+    assert_eq!(resumed, expected[1..]);
     assert!(cluster.commit_mutations(json!([{ "delete": "a" }, { "delete": "y" }])).await > third);
     cluster.stop_nodes(Signal::KILL).await;
 }
