@@ -123,3 +123,14 @@ pub(crate) fn summarize_feeds<'a>(
     }
     summary
 }
+
+/// Returns the name of a feed that keeps `point` from rising.
+pub(crate) fn find_holding_feed<'a>(
+    mut feeds: impl Iterator<Item = &'a NamedFeed>,
+    point: CollectionPoint,
+) -> Option<Box<str>> {
+    let is_holding = |feed: &&NamedFeed| {
+        feed.shards.iter().any(|it| it.failed_ts.is_none() && it.retained_ts <= point.history_ts)
+    };
+    feeds.find(is_holding).map(|feed| feed.name.as_str().into())
+}

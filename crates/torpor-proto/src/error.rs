@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::keys::escape_bytes;
+use crate::placement::describe_holding_feed;
 use crate::{Key, NodeId, RegionId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -35,9 +36,10 @@ pub enum Error {
     StaleRoute(RegionId),
     /// The request was refused before it had any effect.
     #[error(
-        "the disk of store {0} is nearly full, so its regions take no new data; free space, delete keys or add a store"
+        "the disk of store {store} is nearly full, so its regions take no new data; {}",
+        holding_feed.as_deref().map_or("free space, delete keys or add a store".into(), describe_holding_feed)
     )]
-    DiskFull(NodeId),
+    DiskFull { store: NodeId, holding_feed: Option<Box<str>> },
     /// A later consumer, or a seek, has taken over the shard of a named feed.
     #[error("{0}")]
     Fenced(String),
@@ -82,7 +84,7 @@ impl Error {
                 ErrorCode::Unavailable
             }
             Self::Overloaded(_) | Self::Contended(_) => ErrorCode::Overloaded,
-            Self::DiskFull(_) => ErrorCode::DiskFull,
+            Self::DiskFull { .. } => ErrorCode::DiskFull,
             Self::Fenced(_) => ErrorCode::Fenced,
             Self::PermissionDenied(_) => ErrorCode::PermissionDenied,
             Self::TooOld(_) => ErrorCode::TooOld,

@@ -113,6 +113,16 @@ pub enum FromPlacement {
     CollectionPoint(CollectionPoint),
     /// Follows a collection point that a named feed holds back.
     SpanPoints(SpanPoints),
+    /// Follows every collection point: the named feed that holds it back, if any.
+    HoldingFeed(Option<Box<str>>),
+}
+
+/// Returns the cause and the remedy of a full disk whose history the feed `name` holds.
+pub fn describe_holding_feed(name: &str) -> String {
+    format!(
+        "the named feed {name:?} holds history beyond the retention, deleted values included; \
+         consume or drop it (`torpor feed status {name}` shows the size), or add space"
+    )
 }
 
 /// Never reused by one store, also across restarts.
@@ -286,6 +296,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     pub regions: RegionCounts,
     pub feeds: FeedSummary,
+    /// The named feed that holds the collection point back.
+    pub holding_feed: Option<Box<str>>,
     /// By how much each live member's wall clock is ahead of the timestamps. Empty without a leader.
     pub clock_offsets_ms: Vec<(NodeId, i64)>,
 }

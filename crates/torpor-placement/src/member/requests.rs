@@ -15,7 +15,7 @@ use crate::counters::Counter;
 use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
-use crate::status::{Liveness, summarize_feeds};
+use crate::status::{Liveness, find_holding_feed, summarize_feeds};
 
 impl Member {
     /// Returns the nodes that this member knows of, which can be stale.
@@ -55,7 +55,10 @@ impl Member {
             let span_points = &self.state.span_points;
             let span_message = (span_points.get_max_ts() > point.history_ts)
                 .then(|| FromPlacement::SpanPoints(span_points.clone()));
-            for message in [FromPlacement::CollectionPoint(point)].into_iter().chain(span_message) {
+            let holding_feed =
+                FromPlacement::HoldingFeed(find_holding_feed(self.list_feeds(), point));
+            let messages = [FromPlacement::CollectionPoint(point), holding_feed];
+            for message in messages.into_iter().chain(span_message) {
                 let message = NodeMessage::FromPlacement(message);
                 self.actions.push(Action::Send { to: store, lane: Lane::Interactive, message });
             }
@@ -176,6 +179,7 @@ impl Member {
             nodes: nodes.collect(),
             regions: liveness.count_regions(directory),
             feeds: summarize_feeds(self.list_feeds(), current_ts),
+            holding_feed: find_holding_feed(self.list_feeds(), self.state.store_collection_point),
             clock_offsets_ms: clocks.map(|(id, unix_ms)| (id, get_offset_ms(unix_ms))).collect(),
         }
     }

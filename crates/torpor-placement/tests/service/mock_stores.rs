@@ -273,7 +273,7 @@ impl MockCluster {
             FromPlacement::Commands(commands) => {
                 commands.into_iter().for_each(|it| self.handle_command(to, it))
             }
-            FromPlacement::SpanPoints(_) => {}
+            FromPlacement::SpanPoints(_) | FromPlacement::HoldingFeed(_) => {}
             FromPlacement::CollectionPoint(point) => {
                 store.collection_point = store.collection_point.merge(point)
             }

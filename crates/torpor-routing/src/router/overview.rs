@@ -125,6 +125,7 @@ impl<N: Network> Router<N> {
             nodes,
             regions,
             feeds: Default::default(),
+            holding_feed: None,
             clock_offsets_ms: Vec::new(),
         })
     }

@@ -1,6 +1,7 @@
 //! Decides whether a cluster is healthy. `status`, its gRPC call and the status page all show this.
 
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
+use torpor_proto::placement::describe_holding_feed;
 
 use super::ClusterOverview;
 
@@ -10,7 +11,7 @@ const MAX_CLOCK_OFFSET_MS: u64 = 5000;
 /// The most nodes that one message names.
 const MAX_LISTED_NODES: usize = 5;
 
-/// A reason why the cluster is not healthy. It holds no key and no name, so every role may see it.
+/// A reason why the cluster is not healthy. It holds no key, so every role may see it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
     /// Stable, for programs.
@@ -55,6 +56,9 @@ impl ClusterOverview {
         });
         let late_feed = (feeds.lag_ms > MAX_FEED_LAG_MS)
             .then(|| format!("a named feed's acknowledgement is {} s old", feeds.lag_ms / 1000));
+        let has_full_disk =
+            status.nodes.iter().any(|node| node.report.is_some_and(|it| it.is_disk_full));
+        let holding_feed = status.holding_feed.as_deref().filter(|_| has_full_disk);
         let clocks = status.clock_offsets_ms.iter().filter_map(|&(id, offset_ms)| {
             let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
             let seconds = offset_ms.unsigned_abs() / 1000;
@@ -71,6 +75,7 @@ impl ClusterOverview {
             ("no_majority", describe_count(regions.without_majority, "regions without a majority")),
             ("region_blocked", blocked),
             ("node_state", join_messages(states)),
+            ("feed_holds_disk", holding_feed.map(describe_holding_feed)),
             ("resolved_lag", join_messages(lags)),
             (
                 "under_replicated",
@@ -119,6 +124,7 @@ mod tests {
             ],
             regions: RegionCounts { total: 9, hibernated: 9, ..RegionCounts::default() },
             feeds: Default::default(),
+            holding_feed: Some("audit".into()),
             clock_offsets_ms: vec![(NodeId(1), 100)],
         };
         ClusterOverview { status, blocking_region: None }

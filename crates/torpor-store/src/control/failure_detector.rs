@@ -56,6 +56,7 @@ pub(super) struct FailureDetector {
     /// Since when neither timestamps nor log syncs have been late.
     stable_since: Duration,
     pub is_disk_full: bool,
+    pub holding_feed: Option<Box<str>>,
     pub is_stopping: bool,
 }
 
@@ -75,6 +76,7 @@ impl FailureDetector {
             sync_wait: Duration::ZERO,
             stable_since: Duration::ZERO,
             is_disk_full: false,
+            holding_feed: None,
             is_stopping: false,
         }
     }
@@ -223,6 +225,7 @@ impl FailureDetector {
             store: self.store,
             health: self.get_health(),
             is_disk_full: self.is_disk_full,
+            holding_feed: self.holding_feed.clone(),
             is_stable: self.running_time - self.stable_since >= self.tuning.leader_timeout,
             neighbors: neighbors.collect(),
             stalled_stores: self.stalled_stores.keys().copied().collect(),

@@ -296,6 +296,7 @@ impl Control {
                 }
             }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
+            FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
             FromPlacement::Timestamps { id, first } => {
                 let served =

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use torpor_proto::NodeId;
 use torpor_proto::check::Health;
 use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{Error, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct NeighborLiveness {
@@ -24,6 +24,8 @@ pub(crate) struct Liveness {
     pub store: NodeId,
     pub health: Health,
     pub is_disk_full: bool,
+    /// The named feed that keeps deletes from freeing a full disk.
+    pub holding_feed: Option<Box<str>>,
     /// This store has had timestamps and log syncs throughout the last `leader_timeout`.
     pub is_stable: bool,
     /// `None` for a neighbor that does not answer.
@@ -49,6 +51,10 @@ impl Liveness {
     pub fn has_full_disk(&self, store: NodeId) -> bool {
         self.find_answering(store)
             .map_or(store == self.store && self.is_disk_full, |it| it.is_disk_full)
+    }
+
+    pub fn build_disk_full_error(&self, store: NodeId) -> Error {
+        Error::DiskFull { store, holding_feed: self.holding_feed.clone() }
     }
 
     pub fn is_suspected(&self, store: NodeId) -> bool {

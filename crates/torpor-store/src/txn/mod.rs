@@ -151,7 +151,7 @@ impl Replica {
         if let Some(store) = voters.find(|store| context.liveness.has_full_disk(*store))
             && proposal.has_puts()
         {
-            return Err(Error::DiskFull(store));
+            return Err(context.liveness.build_disk_full_error(store));
         }
         // A leader that suspects itself stops appending, so that a follower can catch up and win.
         if self.is_leader() && context.is_self_suspected() {
