@@ -4,7 +4,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-use crate::MonotonicTime;
+use crate::{MonotonicTime, Timestamp};
+
+/// A node that has seen no new timestamp for this long may have missed a step of the cluster's time.
+const OBSERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns by how much timestamps advance at least during `duration`. They run this slowly while
 /// they are ahead of the members' clocks, which therefore catch up.
@@ -18,6 +21,9 @@ pub struct ClusterClock {
     /// The observed time minus each local clock, modulo 2^64. Zero before the first observation.
     monotonic_offset_ms: AtomicU64,
     wall_offset_ms: AtomicU64,
+    /// The physical part of the latest argument of `observe_timestamp`.
+    newest_ms: AtomicU64,
+    confirmed_until_us: AtomicU64,
 }
 
 impl ClusterClock {
@@ -25,6 +31,21 @@ impl ClusterClock {
     pub fn record_time(&self, cluster_ms: u64, now: MonotonicTime, unix_ms: u64) {
         self.wall_offset_ms.store(cluster_ms.wrapping_sub(unix_ms), Relaxed);
         self.monotonic_offset_ms.store(cluster_ms.wrapping_sub(now.0 / 1000), Release);
+    }
+
+    /// Takes the newest timestamp that a node knows. The first one can come from its disk, so only an
+    /// increase tells the current time.
+    pub fn observe_timestamp(&self, newest_ts: Timestamp, now: MonotonicTime, unix_ms: u64) {
+        let newest_ms = newest_ts.physical_ms();
+        if (1..newest_ms).contains(&self.newest_ms.swap(newest_ms, Relaxed)) {
+            self.record_time(newest_ms, now, unix_ms);
+            self.confirmed_until_us.store((now + OBSERVATION_TIMEOUT).0, Release);
+        }
+    }
+
+    /// Returns the time that a node may pass to its clients, if its timestamps have risen recently.
+    pub fn find_confirmed_time_ms(&self, now: MonotonicTime, unix_ms: u64) -> Option<u64> {
+        (now.0 < self.confirmed_until_us.load(Acquire)).then(|| self.estimate_time_ms(now, unix_ms))
     }
 
     /// Returns `unix_ms` before the first observation. The wall clock can step back, and the monotonic
@@ -40,6 +61,16 @@ impl ClusterClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_recent_increase_of_the_timestamps_confirms_the_time() {
+        let (clock, now) = (ClusterClock::default(), MonotonicTime(1000));
+        for (newest_ms, expected) in [(0, None), (500, None), (500, None), (9000, Some(9000))] {
+            clock.observe_timestamp(Timestamp::from_physical_ms(newest_ms), now, 7);
+            assert_eq!(clock.find_confirmed_time_ms(now, 7), expected);
+        }
+        assert_eq!(clock.find_confirmed_time_ms(now + OBSERVATION_TIMEOUT, 7), None);
+    }
 
     #[test]
     fn estimate_survives_a_wrong_wall_clock_a_step_back_and_a_suspension() {

@@ -8,13 +8,8 @@ use tokio::sync::Notify;
 use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::{MonotonicTime, Timestamp};
 
-/// A node that has seen no new timestamp for this long may have missed a step of the cluster's time.
-const OBSERVATION_TIMEOUT: Duration = Duration::from_secs(2);
-
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
 static CLUSTER_CLOCK: LazyLock<ClusterClock> = LazyLock::new(ClusterClock::default);
-static OBSERVED_MS: AtomicU64 = AtomicU64::new(0);
-static OBSERVATION_EXPIRY_US: AtomicU64 = AtomicU64::new(0);
 
 pub fn get_time() -> MonotonicTime {
     MonotonicTime(ORIGIN.elapsed().as_micros() as u64)
@@ -24,23 +19,16 @@ pub fn get_unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
-/// Takes the newest timestamp that this node knows. The first one can come from its disk, so only an
-/// increase tells the current time.
 pub fn observe_timestamp(now: MonotonicTime, newest_ts: Timestamp) {
-    let newest_ms = newest_ts.physical_ms();
-    if (1..newest_ms).contains(&OBSERVED_MS.swap(newest_ms, Ordering::Relaxed)) {
-        CLUSTER_CLOCK.record_time(newest_ms, now, get_unix_ms());
-        OBSERVATION_EXPIRY_US.store((now + OBSERVATION_TIMEOUT).0, Ordering::Release);
-    }
+    CLUSTER_CLOCK.observe_timestamp(newest_ts, now, get_unix_ms());
 }
 
 pub fn get_cluster_ms() -> u64 {
     CLUSTER_CLOCK.estimate_time_ms(get_time(), get_unix_ms())
 }
 
-/// Returns the cluster's time, if this node has observed it within `OBSERVATION_TIMEOUT`.
 pub fn find_confirmed_cluster_ms() -> Option<u64> {
-    (get_time().0 < OBSERVATION_EXPIRY_US.load(Ordering::Acquire)).then(get_cluster_ms)
+    CLUSTER_CLOCK.find_confirmed_time_ms(get_time(), get_unix_ms())
 }
 
 pub fn convert_to_instant(time: MonotonicTime) -> Instant {
