@@ -18,7 +18,6 @@ use crate::node::Runtime;
 use crate::node_set::NodeSet;
 use crate::regions::get_voter_stores;
 use crate::session::{ConsumerOptions, FeedProgress, Session, TxnDraft};
-use crate::time::VirtualTime;
 use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse, Setting};
 
 /// The time after the last repair by which every node serves, and then the timeout of each probe.
@@ -45,7 +44,6 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
     let settle_start = cluster.get_time();
     wait_until_settled(cluster, SETTLE_TIMEOUT)?;
     let remaining_timeout = SETTLE_TIMEOUT.saturating_sub(cluster.get_time() - settle_start);
-    wait_for_clocks(cluster);
     let regions = cluster.get_regions();
     probe_regions(cluster, probe_writes)?;
     // A region without a leader can hold a change that no one has applied or reported. The writes
@@ -138,15 +136,6 @@ fn wait_until_settled(cluster: &mut Cluster, timeout: Duration) -> CheckResult {
 fn is_replacement_pending(cluster: &Cluster) -> bool {
     let successor = cluster.get_members().iter().last().expect("the service has members");
     cluster.is_replacing_member() && !cluster.get_old_disk_nodes().contains(successor)
-}
-
-/// Wrong clocks on two members can have put timestamps, and with them the retry window, ahead.
-fn wait_for_clocks(cluster: &mut Cluster) {
-    let timestamp = cluster.execute(AUDITOR, async |session| {
-        session.get_router().get_timestamp(RECOVERY_TIMEOUT).await
-    });
-    cluster
-        .advance(VirtualTime::from_timestamp(timestamp.unwrap_or_default()) - cluster.get_time());
 }
 
 fn get_first_key(region: &RegionDescriptor) -> Key {

@@ -4,8 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use torpor_log::Stream;
+use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::{MonotonicTime, NodeId};
+use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 use torpor_witness::Witness;
 
 use super::log_writer::LogWriter;
@@ -25,6 +26,7 @@ pub(super) struct Machine {
     pub started_at: VirtualTime,
     pub conditions: Conditions,
     pub is_disk_old: bool,
+    pub cluster_clock: ClusterClock,
     /// `None` in a client.
     pub server: Option<ServerState>,
 }
@@ -62,6 +64,14 @@ impl Context<'_> {
         self.environment.now.to_unix_ms().saturating_add_signed(offset_ms)
     }
 
+    pub fn get_cluster_ms(&self) -> u64 {
+        self.machine.cluster_clock.estimate_time_ms(self.get_now(), self.get_unix_ms())
+    }
+
+    pub fn observe_timestamp(&self, newest_ts: Timestamp) {
+        self.machine.cluster_clock.observe_timestamp(newest_ts, self.get_now(), self.get_unix_ms());
+    }
+
     pub fn get_server(&mut self) -> &mut ServerState {
         self.machine.server.as_mut().expect("the process is a store or a member")
     }
@@ -95,9 +105,16 @@ impl Context<'_> {
         if let Some(server) = server.filter(|_| !greeted_peers.contains(to)) {
             *greeted_peers = *greeted_peers | to;
             let message = NodeMessage::Witness(server.witness.create_greeting(to));
-            self.environment.send_payload(from, to, Payload::Message { stamp, message });
+            self.environment.send_payload(
+                from,
+                to,
+                Payload::Message { stamp, message, cluster_ms: None },
+            );
         }
-        self.environment.send_payload(from, to, Payload::Message { stamp, message });
+        let cluster_ms =
+            self.machine.cluster_clock.find_confirmed_time_ms(self.get_now(), self.get_unix_ms());
+        let cluster_ms = cluster_ms.filter(|_| is_client(to));
+        self.environment.send_payload(from, to, Payload::Message { stamp, message, cluster_ms });
     }
 
     /// The log reports `sequence` to the writer with this index once the record is durable.

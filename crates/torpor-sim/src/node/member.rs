@@ -104,6 +104,7 @@ impl MemberDriver {
         let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
         self.thread.take_inputs().for_each(|input| self.member.handle_input(now, unix_ms, input));
         self.member.flush(now, unix_ms);
+        context.observe_timestamp(self.member.estimate_current_ts());
         let mut is_topology_changed = false;
         for action in self.member.drain_actions() {
             match action {

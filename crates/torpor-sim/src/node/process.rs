@@ -62,6 +62,7 @@ impl Process {
         let mut machine = Machine {
             node: node.id,
             generation: node.generation,
+            cluster_clock: Default::default(),
             started_at: environment.now,
             conditions: node.conditions,
             is_disk_old: node.storage.is_old,
@@ -196,7 +197,12 @@ impl Process {
 
     pub fn handle_packet(&mut self, environment: &mut Environment, packet: Packet) {
         match (packet.payload, self.get_runtime_driver()) {
-            (Payload::Message { stamp, message }, _) => {
+            (Payload::Message { stamp, message, cluster_ms }, _) => {
+                if let Some(cluster_ms) = cluster_ms {
+                    let context = Context { environment, machine: &mut self.machine };
+                    let (now, unix_ms) = (context.get_now(), context.get_unix_ms());
+                    self.machine.cluster_clock.record_time(cluster_ms, now, unix_ms);
+                }
                 if stamp.is_none_or(|stamp| self.admit(environment, packet.from, stamp, &message)) {
                     self.handle_message(environment, packet.from, message);
                 }

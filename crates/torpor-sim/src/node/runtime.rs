@@ -38,6 +38,7 @@ struct Shared {
 struct State {
     now: MonotonicTime,
     unix_ms: u64,
+    cluster_ms: u64,
     random: Random,
     commands: Vec<Command>,
 }
@@ -109,6 +110,10 @@ impl Network for Runtime {
         self.0.state.lock().unix_ms
     }
 
+    fn get_cluster_ms(&self) -> u64 {
+        self.0.state.lock().cluster_ms
+    }
+
     fn get_random(&self) -> u64 {
         self.0.state.lock().random.draw_u64()
     }
@@ -173,6 +178,7 @@ impl RuntimeDriver {
         let state = Mutex::new(State {
             now: context.get_now(),
             unix_ms: context.get_unix_ms(),
+            cluster_ms: context.get_cluster_ms(),
             random: context.environment.random.fork(),
             commands: Vec::new(),
         });
@@ -209,6 +215,7 @@ impl RuntimeDriver {
         while self.executor.has_ready_tasks() {
             let mut state = self.runtime.0.state.lock();
             (state.now, state.unix_ms) = (context.get_now(), context.get_unix_ms());
+            state.cluster_ms = context.get_cluster_ms();
             drop(state);
             self.executor.run_until_stalled();
             let commands = std::mem::take(&mut self.runtime.0.state.lock().commands);

@@ -221,6 +221,7 @@ impl StoreDriver {
         let now = context.get_now();
         self.control_thread.take_inputs().for_each(|input| self.control.handle_input(now, input));
         self.control.flush(now);
+        context.observe_timestamp(self.control.get_newest_timestamp());
         for action in self.control.drain_actions() {
             match action {
                 ControlAction::Send { to, message } => context.send_message(to, message),

@@ -37,8 +37,6 @@ const TRIGGERS: [MessageFilter; 17] = [
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Witnesses detect a copy once they have been in contact with the node for about 2 s after it.
 const OLD_DISK_CONTACT: Duration = Duration::from_millis(2500);
-/// Two clocks that are further off move the service past the retry window of every client.
-const MAX_MAJORITY_CLOCK_OFFSET_MS: i64 = 20_000;
 
 pub(super) struct FaultSchedule {
     random: Random,
@@ -55,8 +53,6 @@ pub(super) struct FaultSchedule {
     trigger: Option<MessageFilter>,
     /// The target that the trigger has chosen.
     target: Option<NodeId>,
-    /// The only member whose clock can be far off.
-    drifting_member: NodeId,
     old_disk: Option<OldDiskPlan>,
 }
 
@@ -90,7 +86,6 @@ impl FaultSchedule {
             next_fault: now + random.draw_duration(Duration::from_secs(6)),
             trigger: None,
             target: None,
-            drifting_member: random.choose(&cluster.get_members().to_vec()),
             old_disk,
             random,
         }
@@ -149,14 +144,7 @@ impl FaultSchedule {
         let target = self.target.unwrap_or_else(|| self.draw_target(cluster));
         let end = cluster.get_time() + self.random.draw_log_uniform_ms(100, self.max_duration_ms);
         let mut group = Vec::new();
-        for mut fault in draw_faults(&mut self.random, cluster, kind, target) {
-            if let Fault::StepClock { node, offset_ms } = &mut fault
-                && *node != self.drifting_member
-                && cluster.is_member(*node)
-            {
-                *offset_ms =
-                    (*offset_ms).clamp(-MAX_MAJORITY_CLOCK_OFFSET_MS, MAX_MAJORITY_CLOCK_OFFSET_MS);
-            }
+        for fault in draw_faults(&mut self.random, cluster, kind, target) {
             let stagger =
                 self.random.draw_duration(Duration::from_millis(300) * group.len() as u32);
             group.push((cluster.inject(fault), end + stagger));
