@@ -35,3 +35,17 @@ executes nothing below its collection point.
 
 A gRPC program that dates its identities by its own clock is refused if that clock is 10 minutes behind, or after two
 members were ahead for longer than the retry window. Its record may then have been collected, so it needs `GetTimestamp`.
+
+## Checks
+
+Six real processes, with a preloaded library that offsets `CLOCK_REALTIME`. (Nodes did not start under libfaketime.)
+
+| Case | 0.1.0 | Now |
+| --- | --- | --- |
+| Two members 2 h ahead for 5 s, and then corrected | `outcome_unknown`; a 10 s old snapshot is `too_old` | Writes and the snapshot work; timestamps stay on time |
+| All members restarted with two 2 h ahead, and again corrected | The same | Writes and the snapshot work; `status` reports the lead |
+| A client one day behind, or ahead, of that cluster | `outcome_unknown` | Writes work |
+
+The simulator had limited a majority's clock error to 20 s, and its recovery check waited for the clocks. Without both,
+1 of 1,500 seeds failed, because simulated clients still used their wall clock. They now run `ClusterClock` too,
+and all 1,500 pass.

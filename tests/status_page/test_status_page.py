@@ -83,6 +83,19 @@ def test_key_that_looks_like_html_stays_text(cluster, page):
     assert page.title() == "Torpor"
 
 
+def test_contended_key_that_looks_like_html_stays_text(cluster, page):
+    def add_contended_key(route):
+        document = route.fetch().json()
+        document["cluster"]["contended_keys"] = [{"key": MARKUP_KEY, "conflicts": 7}]
+        route.fulfill(json=document)
+
+    page.route("**/status.json", add_contended_key)
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("#contended-keys")).to_contain_text(MARKUP_KEY)
+    assert page.locator("body img, body script").count() == 0
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_page_names_the_region_without_a_majority(cluster, page):
     page.goto(cluster.get_url("store-1"))
     for name in ["store-2", "store-3"]:

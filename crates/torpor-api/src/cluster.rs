@@ -1,5 +1,6 @@
 //! Conversions of the cluster's status and of a region's description.
 
+use torpor_proto::inspection::ContendedKey;
 use torpor_proto::placement::{NodeRole, NodeStatus};
 use torpor_proto::region::{ReplicaMove, ReplicaStatus};
 use torpor_routing::{BlockingRegion, ClusterOverview, Problem, RegionInfo};
@@ -15,6 +16,8 @@ impl From<ClusterOverview> for v1::GetStatusResponse {
         Self {
             confirmed,
             health,
+            contended_keys: overview.contention.keys.into_iter().map(Into::into).collect(),
+            contended_keys_incomplete: overview.contention.is_incomplete,
             problems: problems.into_iter().map(Into::into).collect(),
             blocking_region: overview.blocking_region.map(Into::into),
             cluster_id: status.cluster.0,
@@ -30,6 +33,12 @@ impl From<ClusterOverview> for v1::GetStatusResponse {
                 leaderless: status.regions.leaderless,
             }),
         }
+    }
+}
+
+impl From<ContendedKey> for v1::ContendedKey {
+    fn from(ContendedKey { key, conflict_count }: ContendedKey) -> Self {
+        Self { key, conflict_count }
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a store tells an operator about itself. No answer needs a majority or the placement service.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,8 @@ pub enum Inspection {
     /// Gives `PlacementResponse::Regions` with the descriptors of the local replicas that hold this
     /// key. Its cost follows the store's replica count.
     LocateKey(Key),
+    /// Gives `Response::ContendedKeys`.
+    GetContendedKeys,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,4 +71,32 @@ pub struct ContendedKey {
     /// The requests that found the key in use or overwritten, in the last one to two
     /// [`CONTENTION_WINDOW`]s.
     pub conflict_count: u64,
+}
+
+/// Returns the [`MAX_CONTENDED_KEYS`] most contended of `keys`, the most contended first. A key whose
+/// leader has moved occurs twice, so the counts of equal keys are summed.
+pub fn rank_contended_keys(keys: impl IntoIterator<Item = ContendedKey>) -> Vec<ContendedKey> {
+    let mut counts = BTreeMap::<Key, u64>::new();
+    for ContendedKey { key, conflict_count } in keys {
+        *counts.entry(key).or_default() += conflict_count;
+    }
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|(_, conflict_count)| Reverse(*conflict_count));
+    counts.truncate(MAX_CONTENDED_KEYS);
+    counts.into_iter().map(|(key, conflict_count)| ContendedKey { key, conflict_count }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contended_keys_are_summed_ranked_and_bounded() {
+        let build_key =
+            |byte: u8, conflict_count| ContendedKey { key: vec![byte].into(), conflict_count };
+        let keys = (1..=50).map(|byte| build_key(byte, byte.into())).chain([build_key(30, 25)]);
+        let ranked = rank_contended_keys(keys);
+        assert_eq!(ranked[..2], [build_key(30, 55), build_key(50, 50)]);
+        assert_eq!(ranked.len(), MAX_CONTENDED_KEYS);
+    }
 }

@@ -170,6 +170,8 @@ pub struct StoreReport {
     pub slowest_replica: Option<SlowestReplica>,
     /// The age of that replica's resolved timestamp.
     pub resolved_lag_ms: u64,
+    /// The conflict count of the store's most contended key.
+    pub max_conflict_count: u64,
 }
 
 /// A request that any member answers, by itself or through the leader.

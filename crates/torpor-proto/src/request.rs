@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::checksum::{Checksum, ChecksumRequest};
 use crate::disaster::Survivor;
 use crate::feed::{FeedFrame, FeedPoll};
-use crate::inspection::{Inspection, SlowestReplica, StoreActivity};
+use crate::inspection::{ContendedKey, Inspection, SlowestReplica, StoreActivity};
 use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
@@ -132,6 +132,7 @@ pub enum Response {
     Report(Box<StoreReport>),
     Slowest(Option<Box<(SlowestReplica, RegionDescriptor)>>),
     Activity(Box<StoreActivity>),
+    ContendedKeys(Vec<ContendedKey>),
     Survivor(Box<Survivor>),
     /// Replaces `Feed` once the placement service has been recovered. The consumer must have listed
     /// the gaps in this generation before it uses the frame.

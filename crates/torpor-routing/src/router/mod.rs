@@ -39,7 +39,7 @@ pub(crate) use self::hedge::Hedging;
 pub(crate) use self::nodes::Location;
 use self::nodes::NodeTable;
 pub use self::operate::ClusterChange;
-pub use self::overview::{BlockingRegion, ClusterOverview};
+pub use self::overview::{BlockingRegion, ClusterOverview, Contention};
 pub use self::problems::{MAX_FEED_LAG_MS, Problem};
 pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::reserve::MAX_RESERVED_KEYS;

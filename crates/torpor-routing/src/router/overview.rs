@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use futures::future::join_all;
-use torpor_proto::inspection::Inspection;
+use futures::future::{join, join_all};
+use torpor_proto::inspection::{ContendedKey, Inspection, MAX_CONTENDED_KEYS, rank_contended_keys};
 use torpor_proto::placement::{
-    ClusterStatus, NodeRole, NodeStatus, PlacementResponse, RegionCounts,
+    ClusterStatus, NodeRole, NodeStatus, PlacementResponse, RegionCounts, StoreReport,
 };
 use torpor_proto::region::{RegionDescriptor, ResolvedBlocker};
 use torpor_proto::request::{Request, Response};
@@ -19,6 +19,8 @@ use crate::Network;
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A replica of a late region often has a busy worker, and the report does without its answer.
 const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
+/// The report does without the contended keys of a store that takes longer.
+const CONTENTION_TIMEOUT: Duration = Duration::from_millis(400);
 /// How many of the stores' slowest regions are compared.
 const MAX_INSPECTED_REGIONS: usize = 8;
 
@@ -26,6 +28,15 @@ const MAX_INSPECTED_REGIONS: usize = 8;
 pub struct ClusterOverview {
     pub status: ClusterStatus,
     pub blocking_region: Option<BlockingRegion>,
+    pub contention: Contention,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Contention {
+    /// The most contended first.
+    pub keys: Vec<ContendedKey>,
+    /// A store that has reported conflicts did not answer, so its keys are missing.
+    pub is_incomplete: bool,
 }
 
 /// The region that holds the resolved timestamp back, as its most advanced replica sees it.
@@ -53,7 +64,7 @@ impl ClusterOverview {
 }
 
 impl<N: Network> Router<N> {
-    /// Costs one request to a placement member, unless a store reports a late replica.
+    /// Costs one request to a placement member, unless a store reports a late replica or conflicts.
     pub async fn get_overview(&self, timeout: Duration) -> Result<ClusterOverview, Error> {
         let step_timeout = get_step_timeout(timeout);
         let status = match self.get_status(step_timeout).await {
@@ -66,9 +77,34 @@ impl<N: Network> Router<N> {
         let deadline = self.compute_deadline(step_timeout);
         let inspections = list_late_stores(&status)
             .map(|store| self.inspect_late_store(&status, store, deadline));
-        let regions = join_all(inspections).await.into_iter().flatten();
-        let blocking_region = regions.min_by_key(|region| region.resolved_ts);
-        Ok(ClusterOverview { status, blocking_region })
+        let (regions, contention) =
+            join(join_all(inspections), self.collect_contention(&status, deadline)).await;
+        let blocking_region = regions.into_iter().flatten().min_by_key(|region| region.resolved_ts);
+        Ok(ClusterOverview { status, blocking_region, contention })
+    }
+
+    /// The most contended keys are on at most as many stores, so the cost does not follow the store count.
+    async fn collect_contention(
+        &self,
+        status: &ClusterStatus,
+        deadline: MonotonicTime,
+    ) -> Contention {
+        let deadline = deadline.min(self.compute_deadline(CONTENTION_TIMEOUT));
+        let stores = rank_stores(status, |report| {
+            Some(report.max_conflict_count).filter(|count| *count > 0)
+        });
+        let calls = stores.take(MAX_CONTENDED_KEYS).map(|store| async move {
+            match self.inspect_store(store, Inspection::GetContendedKeys, deadline).await? {
+                Response::ContendedKeys(keys) => Some(keys),
+                _ => None,
+            }
+        });
+        let answers = join_all(calls).await;
+        let is_incomplete = answers.contains(&None);
+        Contention {
+            keys: rank_contended_keys(answers.into_iter().flatten().flatten()),
+            is_incomplete,
+        }
     }
 
     /// Returns `None` if `store` does not answer by `deadline`.
@@ -159,11 +195,19 @@ pub(super) fn get_step_timeout(timeout: Duration) -> Duration {
 }
 
 fn list_late_stores(status: &ClusterStatus) -> impl Iterator<Item = NodeId> {
-    let mut stores =
-        Vec::from_iter(status.nodes.iter().filter(|node| node.is_up).filter_map(|node| {
-            let report = node.report?;
-            report.slowest_replica?.blocker.map(|_| (Reverse(report.resolved_lag_ms), node.info.id))
-        }));
+    rank_stores(status, |report| report.slowest_replica?.blocker.map(|_| report.resolved_lag_ms))
+        .take(MAX_INSPECTED_REGIONS)
+}
+
+/// Lists the live stores whose report has a score, the highest first.
+fn rank_stores(
+    status: &ClusterStatus,
+    get_score: fn(StoreReport) -> Option<u64>,
+) -> impl Iterator<Item = NodeId> {
+    let live_nodes = status.nodes.iter().filter(|node| node.is_up);
+    let mut stores = Vec::from_iter(
+        live_nodes.filter_map(|node| Some((Reverse(get_score(node.report?)?), node.info.id))),
+    );
     stores.sort_unstable();
-    stores.into_iter().take(MAX_INSPECTED_REGIONS).map(|(_, store)| store)
+    stores.into_iter().map(|(_, store)| store)
 }

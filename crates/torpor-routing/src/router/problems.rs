@@ -127,7 +127,7 @@ mod tests {
             holding_feed: Some("audit".into()),
             clock_offsets_ms: vec![(NodeId(1), 100)],
         };
-        ClusterOverview { status, blocking_region: None }
+        ClusterOverview { status, blocking_region: None, contention: Default::default() }
     }
 
     #[test]

@@ -2,10 +2,11 @@
 
 use torpor_api::v1::feed_event::Event;
 use torpor_proto::KeyRange;
+use torpor_proto::inspection::ContendedKey;
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::request::{Reply, Response};
 
-use super::Caller;
+use super::{Caller, Role};
 
 impl Caller {
     /// Shrinks a region's `range` to the smallest one that holds all of the caller's keys in it. The
@@ -18,6 +19,10 @@ impl Caller {
             (Some(only), None) => only,
             (None, _) => KeyRange::new(&b"\0"[..], &b"\0"[..]),
         };
+    }
+
+    pub fn mask_contended_keys(&self, keys: &mut Vec<ContendedKey>) {
+        keys.retain(|contended| self.check_key(Role::ReadOnly, &contended.key).is_ok());
     }
 
     pub fn mask_feed_event(&self, event: &mut Event) {
@@ -33,9 +38,14 @@ impl Caller {
         });
     }
 
-    /// Returns the reply to send instead of `reply`, if that holds boundaries to hide.
+    /// Returns the reply to send instead of `reply`, if that holds keys to hide.
     pub fn mask_reply(&self, reply: &Reply) -> Option<Reply> {
         self.get_ranges()?;
+        if let Ok(Response::ContendedKeys(keys)) = reply {
+            let mut keys = keys.clone();
+            self.mask_contended_keys(&mut keys);
+            return Some(Ok(Response::ContendedKeys(keys)));
+        }
         if let Ok(Response::Slowest(Some(slowest))) = reply {
             let mut slowest = slowest.clone();
             self.mask_region_range(&mut slowest.1.range);

@@ -31,6 +31,8 @@ impl Caller {
                 Inspection::GetReport | Inspection::GetSlowestReplica => {
                     self.check_role(Role::ReadOnly)
                 }
+                // The reply holds only the keys that the caller may read.
+                Inspection::GetContendedKeys => self.check_role(Role::ReadOnly),
                 Inspection::LocateKey(key) => self.check_key(Role::ReadOnly, key),
                 Inspection::GetActivity => self.check_role(Role::Admin),
             },

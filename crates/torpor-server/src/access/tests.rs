@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
-use torpor_proto::inspection::{Inspection, SlowestReplica};
+use torpor_proto::inspection::{ContendedKey, Inspection, SlowestReplica};
 use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedUpdate};
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::region::RegionDescriptor;
@@ -129,4 +129,15 @@ fn consumer_requests_need_the_right_to_their_own_feed() {
         });
         assert_eq!(results, [has_right, has_right, false], "{uri}");
     }
+}
+
+#[test]
+fn contended_keys_outside_the_prefixes_are_hidden() {
+    let build_reply = |keys: &[&'static str]| {
+        let keys = keys.iter().map(|key| ContendedKey { key: (*key).into(), conflict_count: 1 });
+        Ok(Response::ContendedKeys(keys.collect()))
+    };
+    let masked =
+        create_caller("torpor:read-only?prefix=b").mask_reply(&build_reply(&["a1", "b1", "c"]));
+    assert_eq!(masked, Some(build_reply(&["b1"])));
 }

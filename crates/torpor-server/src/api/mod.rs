@@ -206,6 +206,7 @@ impl<N: Network> Torpor for PublicService<N> {
             if let Some(region) = &mut overview.blocking_region {
                 caller.mask_region_range(&mut region.descriptor.range);
             }
+            caller.mask_contended_keys(&mut overview.contention.keys);
             overview.into()
         }))
     }

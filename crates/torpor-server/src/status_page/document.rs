@@ -26,12 +26,16 @@ pub fn describe_cluster(overview: &ClusterOverview) -> Value {
             "blocker": region.blocker.to_string(),
         })
     });
+    let contended_keys = (overview.contention.keys.iter())
+        .map(|it| json!({ "key": describe_key(&it.key), "conflicts": it.conflict_count }));
     let problems = (overview.list_problems().into_iter())
         .map(|problem| json!({ "code": problem.code, "message": problem.message }));
     json!({
         "id": status.cluster.to_string(),
         "confirmed": overview.is_confirmed(),
         "health": overview.get_health(),
+        "contended_keys": Vec::from_iter(contended_keys),
+        "contended_keys_incomplete": overview.contention.is_incomplete,
         "problems": Vec::from_iter(problems),
         "placement_leader": status.placement_leader.map(|leader| leader.0),
         "regions": status.regions,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::oneshot;
 use torpor_proto::check::Health;
-use torpor_proto::inspection::{Inspection, StoreActivity};
+use torpor_proto::inspection::{Inspection, StoreActivity, rank_contended_keys};
 use torpor_proto::inventory::Inventory;
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
 use torpor_proto::placement::PlacementResponse;
@@ -90,6 +90,10 @@ impl Store {
                 Response::Activity(
                     StoreActivity { latency_counts, failure_count, awake_leaders }.into(),
                 )
+            }
+            Inspection::GetContendedKeys => {
+                let keys = self.query_workers(Worker::list_contended_keys).await?;
+                Response::ContendedKeys(rank_contended_keys(keys))
             }
             Inspection::LocateKey(key) => {
                 let descriptors = self.query_workers(move |worker| {

@@ -147,6 +147,10 @@ impl Worker {
             leader_count: context.leader_count,
             awake_replica_count: context.awake_regions.len() as u64,
             awake_leader_count,
+            max_conflict_count: self
+                .list_contended_keys()
+                .first()
+                .map_or(0, |key| key.conflict_count),
             ..StoreReport::default()
         }
     }

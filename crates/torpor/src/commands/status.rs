@@ -58,6 +58,11 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
     let problems = status.problems.iter().map(|problem| {
         JsonObject::default().add("code", &*problem.code).add("message", &*problem.message)
     });
+    let contended_keys = status.contended_keys.iter().map(|contended| {
+        JsonObject::default()
+            .add_bytes("key", Some(&contended.key))
+            .add("conflicts", contended.conflict_count)
+    });
     let object = JsonObject::default()
         .add("cluster_id", status.cluster_id.to_string())
         .add_list("stores", stores)
@@ -65,6 +70,8 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
         .add_object("regions", regions)
         .add("health", &*status.health)
         .add_list("problems", problems)
+        .add_list("contended_keys", contended_keys)
+        .add("contended_keys_incomplete", status.contended_keys_incomplete)
         .add("confirmed", status.confirmed);
     let Some(region) = &status.blocking_region else {
         return object.add("blocking_region", None::<u64>);
@@ -111,6 +118,21 @@ fn describe_blocking_region(region: &v1::BlockingRegion) -> String {
     )
 }
 
+/// Returns a section to append to the text, which is empty without conflicts.
+fn describe_contention(status: &v1::GetStatusResponse) -> String {
+    if status.contended_keys.is_empty() && !status.contended_keys_incomplete {
+        return String::new();
+    }
+    let note =
+        if status.contended_keys_incomplete { " (incomplete: a store did not answer)" } else { "" };
+    let rows = status
+        .contended_keys
+        .iter()
+        .map(|it| [it.conflict_count.to_string(), escape_bytes(&it.key)]);
+    let table = format_table(["CONFLICTS", "KEY"], rows);
+    format!("\n\nMost contended keys of the last 10 to 20 s{note}:\n{table}")
+}
+
 fn format_text(status: &v1::GetStatusResponse) -> String {
     let format_node = |node: &v1::Node, role: &str, [replicas, leaders, lag]: [String; 3]| {
         let [zone, address] = [&node.zone, &node.address].map(|text| escape_bytes(text.as_bytes()));
@@ -146,10 +168,11 @@ fn format_text(status: &v1::GetStatusResponse) -> String {
     let no_region = if down_count < 3 { "nothing" } else { "no region on a live store" };
     format!(
         "Cluster {}{}\nHealth: {health}{problems}\nRegions: {regions}\n\
-         Resolved timestamp held back by: {}\n\n{}",
+         Resolved timestamp held back by: {}\n\n{}{}",
         status.cluster_id,
         if status.confirmed { "" } else { UNCONFIRMED_NOTE },
         status.blocking_region.as_ref().map_or(no_region.into(), describe_blocking_region),
-        format_table(header, members.chain(stores))
+        format_table(header, members.chain(stores)),
+        describe_contention(status)
     )
 }

@@ -93,6 +93,25 @@ async fn each_kind_of_request_is_measured() {
 }
 
 #[tokio::test]
+async fn contended_key_is_listed_by_status_and_the_page() {
+    let cluster = TestCluster::start().await;
+    wait_until("every view names the key", async || {
+        // A client that has seen the conflict would reserve the key.
+        let client = cluster.connect().await;
+        let mut txn = client.begin();
+        txn.get("b<hot>\n".into()).await.unwrap();
+        client.put("b<hot>\n", "1").await.unwrap();
+        txn.put("b<hot>\n", "2");
+        assert!(txn.commit().await.is_err());
+        let document = fetch_document(&cluster, "placement-1").await;
+        document["cluster"]["contended_keys"][0]["key"] == r"b<hot>\n"
+            && cluster.run_json_object("status").await["contended_keys"][0]["key"] == "b<hot>\n"
+            && cluster.run("status").await.assert_success().contains(r"b<hot>\n")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn hibernated_region_without_a_majority_is_named_until_it_recovers() {
     let mut cluster = TestCluster::start().await;
     wait_until("every region hibernates", async || {

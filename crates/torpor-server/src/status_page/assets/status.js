@@ -183,6 +183,12 @@ function drawFeeds(feeds) {
   fillTable(getElement("feeds"), header, rows, emptyText);
 }
 
+function drawContendedKeys({ contended_keys: keys, contended_keys_incomplete: isIncomplete }) {
+  getElement("contention-scope").textContent = isIncomplete ? "incomplete: a store did not answer" : "last 10 to 20 s";
+  const rows = keys.map(({ key, conflicts }) => [createElement("code", "", key), formatCount(conflicts)]);
+  fillTable(getElement("contended-keys"), ["Key", "Conflicts"], rows, isIncomplete ? "Unknown." : "No conflicts.");
+}
+
 function showVerdict(text, color, notice) {
   Object.assign(getElement("verdict"), { textContent: text, className: `badge ${color}` });
   Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
@@ -220,6 +226,7 @@ function drawPage(status) {
   drawKeyMap(status);
   drawZones(status.cluster, status.max_lag_ms);
   drawFeeds(status.feeds);
+  drawContendedKeys(status.cluster);
 }
 
 let expiryTimer;
