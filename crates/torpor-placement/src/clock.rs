@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_proto::disaster::PLACEMENT_CONTACT_TIMEOUT;
 use torpor_proto::{MonotonicTime, NodeId};
 
 /// The time for which this process has been running, without its pauses.
@@ -12,22 +13,34 @@ pub(crate) type RunningTime = Duration;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(60);
 /// The part of a gap between two calls that counts as running time. The rest was a pause.
 const MAX_RUNNING_GAP: Duration = Duration::from_millis(80);
+/// Covers several attempts of a store to connect to its neighbors.
+const RESUMPTION_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Clock {
     pub monotonic: MonotonicTime,
     pub running: RunningTime,
     pub unix_ms: u64,
+    resumption_end: RunningTime,
 }
 
 impl Clock {
     pub fn new(monotonic: MonotonicTime, unix_ms: u64) -> Self {
-        Self { monotonic, running: RunningTime::ZERO, unix_ms }
+        Self { monotonic, running: RunningTime::ZERO, unix_ms, resumption_end: RunningTime::ZERO }
     }
 
     pub fn advance(&mut self, monotonic: MonotonicTime, unix_ms: u64) {
         self.running += (monotonic - self.monotonic).min(MAX_RUNNING_GAP);
+        if monotonic - self.monotonic >= PLACEMENT_CONTACT_TIMEOUT {
+            self.resumption_end = self.running + RESUMPTION_DELAY;
+        }
         self.monotonic = self.monotonic.max(monotonic);
         self.unix_ms = unix_ms;
+    }
+
+    /// Returns whether a pause has just ended that was long enough for a disaster recovery. Stores that
+    /// were paused and replaced with this member need that time to learn of their removal.
+    pub fn is_resuming(&self) -> bool {
+        self.running < self.resumption_end
     }
 
     /// Returns when the driver must call again for `deadline` to be met.
@@ -63,6 +76,8 @@ impl PeerSample {
 #[derive(Default)]
 pub(crate) struct PeerSamples {
     samples: BTreeMap<NodeId, PeerSample>,
+    /// When another member last said that it had heard each store.
+    pub store_contacts: BTreeMap<NodeId, MonotonicTime>,
     /// The voters of the other two zones. Only their clocks and disks count.
     pub voters: [NodeId; 2],
 }

@@ -1,5 +1,6 @@
 //! Messages between members. Enum variants are encoded by position: append, and never reorder.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +25,8 @@ pub(crate) struct Envelope {
     pub term: Term,
     pub unix_ms: u64,
     pub sync_latency: Duration,
+    /// The stores that have reported to a follower since its previous message to the leader.
+    pub heard_stores: BTreeSet<NodeId>,
     pub body: Body,
 }
 

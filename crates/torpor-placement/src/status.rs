@@ -74,6 +74,12 @@ impl<'a> Liveness<'a> {
         Some(self.now - received_at)
     }
 
+    /// Also counts the reports to other members, through which a store can get its timestamps.
+    pub fn get_service_silence(self, store: NodeId) -> Option<Duration> {
+        let relayed = self.members.store_contacts.get(&store).map(|time| self.now - *time);
+        relayed.into_iter().chain(self.get_silence(store)).min()
+    }
+
     pub fn is_up(self, node: NodeId) -> bool {
         self.get_silence(node).is_some_and(|silence| silence < NODE_TIMEOUT)
     }

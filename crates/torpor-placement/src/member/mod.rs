@@ -5,6 +5,7 @@ mod peers;
 mod replication;
 mod requests;
 
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 
 use torpor_proto::message::{Lane, NodeMessage};
@@ -51,6 +52,8 @@ pub struct Member {
     /// When each member is due to get a message.
     presence_deadlines: BTreeMap<NodeId, RunningTime>,
     store_reports: StoreReports,
+    /// The stores that have reported since the previous message to the leader.
+    heard_stores: BTreeSet<NodeId>,
     /// Another member has applied the removal of this one.
     is_removal_reported: bool,
     /// Set once the process is stopping: when a leader next asks a follower to take over.
@@ -89,6 +92,7 @@ impl Member {
             batcher: Batcher::new(config.incarnation),
             peer_samples: PeerSamples::default(),
             presence_deadlines: Default::default(),
+            heard_stores: BTreeSet::new(),
             store_reports: StoreReports::default(),
             is_removal_reported: false,
             hand_over_at: None,

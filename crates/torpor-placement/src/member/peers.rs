@@ -27,7 +27,7 @@ impl Member {
             Ok(envelope) if from != self.config.id => envelope,
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        let Envelope { term, unix_ms, sync_latency, body } = envelope;
+        let Envelope { term, unix_ms, sync_latency, heard_stores, body } = envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
         if matches!(body, Body::Removal) {
             self.is_removal_reported = true;
@@ -36,6 +36,8 @@ impl Member {
         }
         let sample = PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency };
         self.peer_samples.record(from, sample);
+        let contacts = heard_stores.into_iter().map(|store| (store, sample.received_at));
+        self.peer_samples.store_contacts.extend(contacts);
         if term > self.get_term() {
             self.raft.observe_term(term);
             self.leadership = None;
@@ -243,9 +245,15 @@ impl Member {
         let (term, unix_ms) = (self.get_term(), self.clock.unix_ms);
         let sync_latency = self.log.get_sync_latency(now);
         self.counters.add(Counter::MemberMessagesSent, self.outbox.len() as u64);
+        let leader = self.get_leader();
         for (to, body) in self.outbox.drain(..) {
+            let heard_stores = match Some(to) == leader {
+                true => std::mem::take(&mut self.heard_stores),
+                false => Default::default(),
+            };
             let lane = body.get_lane();
-            let payload = codec::encode(&Envelope { term, unix_ms, sync_latency, body });
+            let payload =
+                codec::encode(&Envelope { term, unix_ms, sync_latency, heard_stores, body });
             self.actions.push(Action::Send {
                 to,
                 lane,

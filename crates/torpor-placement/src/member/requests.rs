@@ -25,7 +25,7 @@ impl Member {
 
     pub(super) fn handle_store_message(&mut self, store: NodeId, message: ToPlacement) {
         let (id, request) = match message {
-            _ if self.state.directory.is_store_fenced(store) => return,
+            _ if self.state.directory.is_store_fenced(store) || self.clock.is_resuming() => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, report),
             ToPlacement::Regions { id, .. } if self.batcher.has_region_reports(store, id) => return,
             ToPlacement::Regions { id, reports }
@@ -49,6 +49,9 @@ impl Member {
 
     /// A collection point that is lost is made up for by the next one.
     fn handle_store_report(&mut self, store: NodeId, report: StoreReport) {
+        if !self.is_leader() {
+            self.heard_stores.insert(store);
+        }
         let point = self.state.store_collection_point;
         let reported = self.store_reports.record(self.clock.monotonic, store, report);
         if std::mem::replace(&mut reported.sent_collection_point, point) != point {

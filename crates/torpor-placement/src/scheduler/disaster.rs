@@ -140,7 +140,7 @@ fn make_progress(remaining_count: u64) -> Step {
 
 fn check_down(store: NodeId, context: &Context) -> Result<(), Error> {
     find_store(store, context)?;
-    let silence = context.liveness.get_silence(store).unwrap_or(context.now);
+    let silence = context.liveness.get_service_silence(store).unwrap_or(context.now);
     if silence < MIN_DOWN_DURATION {
         return Err(Error::InvalidArgument(format!(
             "store {store} may have been running {} s ago; a lost store must have been down for {} s",

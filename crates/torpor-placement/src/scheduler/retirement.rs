@@ -21,7 +21,7 @@ pub(super) fn check_retirement(node: NodeId, context: &Context) -> Step {
 /// Returns `None` if `node` is down, and every Raft group that names it has a live majority without it.
 fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String> {
     let Context { now, directory, liveness, .. } = *context;
-    let silence = liveness.get_silence(node).unwrap_or(now);
+    let silence = liveness.get_service_silence(node).unwrap_or(now);
     if silence < NODE_TIMEOUT {
         return Some(format!("another process may still be running as node {node}"));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_placement::{Counter, Tuning};
 use torpor_proto::disaster::RecoveryStep;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Setting};
-use torpor_proto::placement::PlacementResponse;
+use torpor_proto::placement::{PlacementResponse, ToPlacement};
 use torpor_proto::{Error, NodeId};
 
 use crate::balancing::{assert_balanced, start_loaded_cluster};
@@ -213,4 +213,22 @@ fn recovery_admits_the_stores_that_wait_at_the_lost_addresses() {
     assert_eq!(join_stores(&mut mock), [true; 2]);
     mock.run_for_seconds(2);
     mock.send_operator_request(removal).unwrap();
+}
+
+#[test]
+fn store_that_reaches_only_a_follower_is_neither_lost_nor_retired() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    mock.get_store(4).is_down = true;
+    let (follower, report) = (mock.cluster.get_roles()[1], mock.get_store(4).report);
+    for _ in 0..16 {
+        mock.cluster.send_store_message(NodeId(4), follower, ToPlacement::Report(report));
+        mock.run_for_seconds(1);
+    }
+    let (lost, step) = (vec![NodeId(4)], RecoveryStep::ListRegions(Default::default()));
+    let recovery = OperatorRequest::Recover { lost, step };
+    for expected in [false, true] {
+        assert_eq!(mock.send_operator_request(recovery.clone()).is_ok(), expected);
+        assert_eq!(can_retire(&mut mock, 4), expected);
+        mock.run_for_seconds(15);
+    }
 }

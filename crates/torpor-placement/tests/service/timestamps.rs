@@ -236,3 +236,16 @@ fn reelected_leader_continues_above_its_successor() {
     }
     assert_eq!(cluster.sum_counter(Counter::ElectionsWon), 10);
 }
+
+#[test]
+fn members_that_were_paused_for_long_answer_no_store_at_first() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let leader = cluster.get_roles()[0];
+    MEMBER_IDS.into_iter().for_each(|member| cluster.pause_member(member));
+    cluster.run_for_ms(15_000);
+    MEMBER_IDS.into_iter().for_each(|member| cluster.resume_member(member));
+    for expected in [false, true] {
+        let sequence = cluster.send_batch(leader, |id| ToPlacement::Timestamps { id, count: 1 });
+        assert_eq!(cluster.wait_for_answer(sequence, 1100).is_some(), expected);
+    }
+}

@@ -368,7 +368,7 @@ impl Control {
                 round_ts,
                 running_time,
                 liveness: Arc::clone(&self.liveness),
-                placement_contact: self.placement_contact.clone(),
+                placement_contact: self.placement_contact,
                 collection_point: self.new_collection_point.take(),
                 span_points: self.new_span_points.take(),
                 vacancy_request: vacancy_request.clone(),

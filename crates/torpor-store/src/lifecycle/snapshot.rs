@@ -91,7 +91,9 @@ impl Offer {
         let mut other_voters = descriptor.voters.iter().filter(|it| it.replica != self.recipient);
         descriptor.has_voter(self.recipient)
             && (other_voters.any(|voter| liveness.is_suspected(voter.store))
-                || liveness.is_local_voter_needed(descriptor))
+                || liveness.is_local_voter_needed(descriptor)
+                // A recovery can leave one replica, which cannot lead without a second.
+                || (self.leader_term.is_none() && descriptor.epoch.may_follow_recovery()))
     }
 }
 

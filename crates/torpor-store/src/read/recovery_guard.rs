@@ -8,7 +8,6 @@
 //! - Every voter answers, after the read began, with no higher term. A recovery keeps one voter, and
 //!   raises its term.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use torpor_proto::disaster::PLACEMENT_CONTACT_TIMEOUT;
@@ -20,27 +19,18 @@ use super::{Awaiting, ReadId};
 use crate::replica::Replica;
 use crate::worker::Context;
 
-/// After an interruption, timestamps can come from replaced members that were paused with this store.
-/// They count only after this delay, in which a surviving neighbor tells the store of its removal.
-const RESUMPTION_DELAY: Duration = Duration::from_secs(2);
-
-/// The interval in which no recovery can have replaced this store.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct PlacementContact(Option<Range<MonotonicTime>>);
+/// The time until which no recovery can have replaced this store.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PlacementContact(MonotonicTime);
 
 impl PlacementContact {
     /// A timestamp proves contact only as of its request, since the answer may have waited in a socket.
     pub fn record_timestamp(&mut self, now: MonotonicTime, latency: Duration) {
-        let start = match &self.0 {
-            None => now,
-            Some(interval) if now < interval.end => interval.start,
-            Some(_) => now + RESUMPTION_DELAY,
-        };
-        self.0 = Some(start..now + PLACEMENT_CONTACT_TIMEOUT.saturating_sub(latency));
+        self.0 = now + PLACEMENT_CONTACT_TIMEOUT.saturating_sub(latency);
     }
 
-    fn is_current(&self, now: MonotonicTime) -> bool {
-        self.0.as_ref().is_some_and(|interval| interval.contains(&now))
+    fn is_current(self, now: MonotonicTime) -> bool {
+        now < self.0
     }
 }
 
@@ -90,14 +80,10 @@ mod tests {
     }
 
     #[test]
-    fn contact_lasts_from_the_request_and_resumes_only_after_a_delay() {
+    fn contact_lasts_from_the_request() {
         let mut contact = PlacementContact::default();
         assert!(!contact.is_current(get_time(0)));
         contact.record_timestamp(get_time(4), Duration::from_secs(3));
         assert_eq!([4, 10, 11].map(|it| contact.is_current(get_time(it))), [true, true, false]);
-        for second in [30, 31] {
-            contact.record_timestamp(get_time(second), Duration::ZERO);
-        }
-        assert_eq!([31, 32, 41].map(|it| contact.is_current(get_time(it))), [false, true, false]);
     }
 }

@@ -100,5 +100,6 @@ async fn restored_cluster_waits_and_then_continues_from_its_most_recent_copies()
     let workload = Workload::start(&cluster).await;
     workload.wait_for_progress().await;
     workload.check_results().await;
+    run_line("verify").await.unwrap();
     assert_contains(&run_line("recover --restored --yes").await.unwrap_err(), "no recovery");
 }
