@@ -42,6 +42,8 @@ frames a second each way for a member at 1,000 stores.
 **Silence is counted in rounds of requests**, not by the clock. A node paused just after its start would
 otherwise wake with the timeout expired and its witnesses unasked.
 
+[A later entry](retiring-old-disks.md) raises a store's required answer to two members, and changes what follows a verdict.
+
 ## Cost
 
 For one member with 1,000 stores, on a 32-core virtual machine, three runs:
