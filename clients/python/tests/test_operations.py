@@ -3,6 +3,7 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 import torpor
@@ -23,8 +24,9 @@ def test_reads_return_current_and_past_values(client, prefix):
 
 
 def test_client_whose_clock_is_behind_can_write(client, prefix, monkeypatch):
-    monkeypatch.setattr(time, "time", lambda: 1.0)
-    monkeypatch.setattr(time, "time_ns", lambda: 1_000_000_000)
+    # gRPC computes its deadlines from `time.time`, so only the client's module gets this clock.
+    clock = SimpleNamespace(**vars(time) | {"time": lambda: 1.0, "time_ns": lambda: 10**9})
+    monkeypatch.setattr("torpor._connection.time", clock)
     client.put(prefix, "1")
     assert client.get(prefix) == b"1"
 
