@@ -145,6 +145,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn layer_of_the_first_release_has_an_unknown_timeline() {
+        let text = r#"{"timestamp":"471697349084708864","chunks":[],"cursor":null}"#;
+        let position = serde_json::from_str::<Layer>(text).unwrap().get_position();
+        assert_eq!(position.timeline, TimelineId::UNKNOWN);
+    }
+
+    #[test]
     fn every_flipped_bit_is_detected() {
         let directory = tempfile::tempdir().unwrap();
         let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));

@@ -190,7 +190,6 @@ async fn silent_endpoint_is_skipped_or_reported() {
     assert!(error.to_string().contains(&format!("{silent_address}: no answer")), "{error}");
 }
 
-/// The nodes share the test's only thread, so a slow machine makes none of them silent.
 #[tokio::test]
 async fn endpoint_of_another_cluster_is_outvoted_or_reported() {
     let nodes = [ClusterId(9), CLUSTER, CLUSTER].map(MockNode::start_in_cluster);
