@@ -10,6 +10,7 @@ mod initial_scan;
 mod named;
 mod options;
 mod order;
+mod polling;
 mod status;
 mod timeline;
 
@@ -26,7 +27,7 @@ use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::placement::PlacementRequest;
-use torpor_proto::request::{Reply, Request, Response};
+use torpor_proto::request::{Reply, Response};
 use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
@@ -55,7 +56,6 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The delay before a failed read of rows or old values is repeated.
 const READ_RETRY_DELAY: Duration = Duration::from_millis(50);
-const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most calls whose results go into one batch of events.
 const MAX_COMPLETIONS_PER_READ: usize = 16;
 /// The bytes that ordered delivery aims to hold: over a second of 150,000 transactions a second.
@@ -302,76 +302,6 @@ impl<N: Network> Feed<N> {
         Ok(())
     }
 
-    fn handle_poll_result(
-        &mut self,
-        store: NodeId,
-        result: Result<Reply, CallError>,
-    ) -> Result<(), Error> {
-        let connection = self.connections.get_mut(&store).expect("it is kept while it polls");
-        let is_refused = match result {
-            Ok(Ok(Response::FeedAfterRecovery { generation, frame }))
-                if generation > self.generation =>
-            {
-                let (router, ranges) = (self.router.clone(), self.ranges.clone());
-                self.calls.push(Box::pin(async move {
-                    let gaps = router.list_gaps(&ranges, ROUTE_LOAD_TIMEOUT).await;
-                    Completion::Gaps { store, generation, frame, gaps }
-                }));
-                return Ok(());
-            }
-            Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })) => {
-                if !self.timeline_guard.admit_frame(&frame) {
-                    self.hold_frame(store, frame);
-                    return Ok(());
-                }
-                let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
-                if connection.is_direct() {
-                    self.router.record_contact(store);
-                }
-                self.assembler.add_incomplete_commits(&frame.incomplete_commits);
-                return self.frontier.apply_frame(store, *frame, ceiling);
-            }
-            Ok(Err(error)) if !error.is_retryable() => return Err(error),
-            result => result.is_ok(),
-        };
-        // An established subscription is refused when it has expired. The store itself is healthy.
-        let is_store_down = !(is_refused && connection.is_established());
-        self.frontier.reset_stream(store, is_store_down);
-        let proxies = if is_store_down { self.list_proxies(store) } else { Vec::new() };
-        let now = self.router.get_network().now();
-        self.connections.entry(store).and_modify(|it| it.handle_failure(now, &proxies));
-        if !self.connections.values().any(Connection::has_subscription) {
-            self.timeline_guard.handle_loss_of_all_subscriptions();
-        }
-        let router = self.router.clone();
-        self.calls.push(Box::pin(async move {
-            router.refresh_addresses(router.compute_deadline(ROUTE_LOAD_TIMEOUT)).await;
-            Completion::AddressRefresh
-        }));
-        Ok(())
-    }
-
-    fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) {
-        let Some(position) = self.timeline_guard.hold_frame(store, frame) else { return };
-        let router = self.router.clone();
-        self.calls.push(Box::pin(async move {
-            Completion::HistoryCheck(router.check_history(position, HISTORY_CHECK_TIMEOUT).await)
-        }));
-    }
-
-    /// Lists the stores to try, in order, as proxies for `store`: its neighbors that answer polls,
-    /// another store that does, and then any store.
-    fn list_proxies(&self, store: NodeId) -> Vec<NodeId> {
-        let is_usable = |proxy: &NodeId| {
-            *proxy != store && self.connections.get(proxy).is_some_and(Connection::is_direct)
-        };
-        let mut proxies = Vec::from_iter(self.frontier.list_neighbors(store).filter(is_usable));
-        let mut others = self.connections.keys().copied().filter(is_usable);
-        proxies.extend(others.find(|other| !proxies.contains(other)));
-        proxies.extend(self.router.choose_proxy(store));
-        proxies
-    }
-
     fn collect_events(&mut self) {
         let minimum = self.frontier.get_minimum();
         let newest_ts = self.frontier.get_newest_ts();
@@ -512,45 +442,5 @@ impl<N: Network> Feed<N> {
             };
             self.calls.push(load.boxed());
         }
-    }
-
-    /// Keeps one poll in progress at each store that the frontier needs. They are independent, so
-    /// a silent store delays no other.
-    fn start_polls(&mut self) {
-        if self.is_polling_paused() {
-            return;
-        }
-        for store in self.frontier.drain_new_stores() {
-            self.connections.entry(store).or_insert_with(|| Connection::new(store));
-        }
-        let ceiling = self.get_ceiling();
-        let now = self.router.get_network().now();
-        self.connections.retain(|&store, connection| {
-            if !connection.is_ready(now) {
-                return true;
-            }
-            // The store lets a subscription expire once it is no longer polled.
-            if self.frontier.remove_unused_stream(store) {
-                return false;
-            }
-            let router = self.router.clone();
-            let (path, poll, deadline) = connection.build_poll(
-                router.get_network(),
-                &mut self.frontier,
-                &self.filter,
-                ceiling,
-            );
-            self.calls.push(Box::pin(async move {
-                let request = Request::PollFeed(Box::new(poll));
-                Completion::Poll(store, router.call_path(path, request, deadline).await)
-            }));
-            if connection.is_probe_due() {
-                let router = self.router.clone();
-                self.calls.push(Box::pin(async move {
-                    Completion::Probe(store, router.probe_store(store, deadline).await)
-                }));
-            }
-            true
-        });
     }
 }
