@@ -34,6 +34,9 @@ Only the last was built. The others were rejected by a counterexample, not by a 
   placement service into each failover, and a periodic one costs messages when idle. The feed checks when it has lost every
   subscription, or its timestamps jump by 1 s. The first guess was to take the jump from the batches, but a ceiling
   cuts it into small steps, so the frame now carries the store's newest resolved timestamp.
+- **That check is on the path of the resolved timestamp.** With sequential tries, 1 of 1,200 seeds stalled above 3 s: the
+  consumer reached no member, and a store's relayed answer came just after each try's timeout, for 2.2 s. The check is now
+  hedged, as a route load is.
 - **A full backup marked itself complete with its last chunk,** before any final check could fail. Only `finish` does now.
 
 ## What it cannot see

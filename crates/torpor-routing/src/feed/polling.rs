@@ -9,7 +9,7 @@ use torpor_proto::{Error, NodeId};
 use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::{CallError, Network};
 
-const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl<N: Network> Feed<N> {
     /// Keeps one poll in progress at each store that the frontier needs. They are independent, so

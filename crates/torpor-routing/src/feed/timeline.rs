@@ -1,27 +1,8 @@
-//! Keeps a feed from continuing an abandoned history, at its start and while it runs.
-
-use std::time::Duration;
+//! Keeps a running feed from continuing an abandoned history.
 
 use torpor_proto::feed::FeedFrame;
-use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::timeline::{HistoryPosition, MIN_OUTAGE_DURATION, TimelineStatus};
 use torpor_proto::{Error, NodeId, Timestamp};
-
-use crate::network::expect_response;
-use crate::{Network, Router};
-
-impl<N: Network> Router<N> {
-    /// Refuses a `position` in the future, or in a history that a rollback has abandoned.
-    pub async fn check_history(
-        &self,
-        position: HistoryPosition,
-        timeout: Duration,
-    ) -> Result<TimelineStatus, Error> {
-        let response =
-            self.call_placement(PlacementRequest::CheckHistory(position), timeout).await?;
-        expect_response!(response, PlacementResponse::Timeline)
-    }
-}
 
 /// Holds back the frames that may follow a rollback, until the placement service has confirmed the
 /// feed's position.

@@ -14,11 +14,12 @@ use torpor_proto::placement::{
 use torpor_proto::read::{Consistency, ReadTarget};
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
 use super::overview::get_step_timeout;
-use super::{Path, Retry, Router};
+use super::{Hedging, Path, Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
 
@@ -64,6 +65,19 @@ impl<N: Network> Router<N> {
     pub async fn get_status(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
         let response = self.call_placement(PlacementRequest::GetStatus, timeout).await?;
         expect_response!(response, PlacementResponse::Status)
+    }
+
+    /// Refuses a `position` in the future, or in a history that a rollback has abandoned. A feed
+    /// waits for this call after an outage, so it is hedged.
+    pub async fn check_history(
+        &self,
+        position: HistoryPosition,
+        timeout: Duration,
+    ) -> Result<TimelineStatus, Error> {
+        let request = PlacementRequest::CheckHistory(position);
+        let mut retry = Retry::new(self.compute_deadline(timeout));
+        let response = self.read_placement(&request, Hedging::Enabled, &mut retry).await?;
+        expect_response!(response, PlacementResponse::Timeline)
     }
 
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<Arc<Topology>, Error> {
