@@ -8,6 +8,8 @@ use crate::v1;
 
 /// The trailer that holds the [`ErrorCode`] of a failed call.
 pub const ERROR_CODE_TRAILER: &str = "torpor-error-code";
+/// Marks an `overloaded` that one key's queue caused. Sending the request again only adds to it.
+pub const CONTENDED_TRAILER: &str = "torpor-contended";
 
 pub fn to_status(error: Error) -> Status {
     let code = error.get_code();
@@ -25,6 +27,9 @@ pub fn to_status(error: Error) -> Status {
     let mut status = Status::new(grpc_code, format!("{code}: {error}"));
     let trailer = MetadataValue::try_from(code.to_string()).expect("error codes are ASCII");
     status.metadata_mut().insert(ERROR_CODE_TRAILER, trailer);
+    if let Error::Contended(_) = error {
+        status.metadata_mut().insert(CONTENDED_TRAILER, MetadataValue::from_static("true"));
+    }
     status
 }
 
@@ -36,4 +41,20 @@ impl From<Error> for v1::OperationError {
 
 pub(crate) fn invalid_argument(message: impl Into<String>) -> Error {
     Error::InvalidArgument(message.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::limits::MAX_KEY_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn status_of_the_longest_contended_key_is_marked_and_fits_the_trailers() {
+        let status = to_status(Error::Contended(vec![0xff; MAX_KEY_BYTES].into()));
+        assert!(status.metadata().contains_key(CONTENDED_TRAILER));
+        assert!(status.message().len() < 2000, "{status}");
+        let status = to_status(Error::Overloaded(String::new()));
+        assert!(!status.metadata().contains_key(CONTENDED_TRAILER));
+    }
 }

@@ -53,9 +53,17 @@ pub enum Error {
     /// The request was refused before it had any effect.
     #[error(
         "key \"{}\" has more transactions waiting than it can commit in time; write it less often, or spread its writes over several keys",
-        escape_bytes(.0)
+        abbreviate_key(.0)
     )]
     Contended(Key),
+}
+
+/// A gRPC status travels in trailers, which clients limit to 8 KiB.
+fn abbreviate_key(key: &[u8]) -> String {
+    match key.split_at_checked(256) {
+        Some((prefix, [_, ..])) => escape_bytes(prefix) + "...",
+        _ => escape_bytes(key),
+    }
 }
 
 /// The stable code of an [`Error`], as users see it.

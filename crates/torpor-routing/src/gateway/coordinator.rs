@@ -285,9 +285,13 @@ impl<H: Host> Coordinator<'_, H> {
         };
         let mut retry = Retry::new(self.deadline);
         retry.holds_keys = holds_other_keys;
-        let reply =
-            self.call_leader(&part.range.start, part.route, &mut retry, build_operation).await;
-        expect_response!(reply?, Response::Lock)
+        match self.call_leader(&part.range.start, part.route, &mut retry, build_operation).await {
+            // An unanswered copy of the request can still take the lock, so the part needs a release.
+            Err(error @ (Error::Busy(_) | Error::Contended(_))) if retry.may_have_effect => {
+                Err(Error::Unavailable(error.to_string()))
+            }
+            reply => expect_response!(reply?, Response::Lock),
+        }
     }
 
     async fn decide_commit(&mut self, attempt: AttemptId) -> Verdict {

@@ -107,11 +107,14 @@ impl<N: Network> Transaction<N> {
         // Readers of a key should not take turns, so they make the router forget it.
         let unwritten_keys = reservation.keys.iter().filter(|key| !self.writes.contains_key(*key));
         unwritten_keys.for_each(|key| contended_keys.remove(key));
-        // A commit ends the reservation in each region that it reads or writes.
+        // A validated commit ends its identity's reservation in each region that it reads or writes.
+        let is_validated = matches!(result, Ok(_) | Err(Error::Conflict))
+            && owner.is_some()
+            && !self.writes.is_empty();
         let is_used = |key: &Key| {
             self.writes.contains_key(key) || self.read_spans.iter().any(|it| it.contains(key))
         };
-        self.release_keys(|key| self.writes.is_empty() || !is_used(key)).await;
+        self.release_keys(|key| !is_validated || !is_used(key)).await;
         result
     }
 

@@ -7,8 +7,6 @@ use torpor_proto::MonotonicTime;
 
 use super::request::Request;
 
-/// A request that is expected to wait longer is refused on arrival.
-const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(2);
 /// The service time is a moving average over about this many requests.
 const AVERAGED_REQUEST_COUNT: u32 = 16;
 /// No request holds a key for less. It bounds the length of a queue that has not moved yet.
@@ -26,10 +24,12 @@ impl<T> KeyQueue<T> {
         Self { requests: VecDeque::new(), service_time: Duration::ZERO, head_since: now }
     }
 
-    /// Returns whether a request that arrives `now` can expect to be served before `deadline`.
+    /// Returns whether a request that arrives `now` can expect its turn within two thirds of its time.
+    /// A full queue serves every request at that limit. If the limit were `deadline` itself, each
+    /// caller would leave just after its grant, and the key would stay idle until that expires.
     pub fn can_serve(&self, deadline: MonotonicTime, now: MonotonicTime) -> bool {
         let expected_wait = self.service_time.max(MIN_SERVICE_TIME) * self.requests.len() as u32;
-        expected_wait <= MAX_EXPECTED_WAIT.min(deadline - now)
+        expected_wait <= (deadline - now) * 2 / 3
     }
 
     pub fn pop_head(&mut self, now: MonotonicTime) -> Option<Request<T>> {

@@ -201,6 +201,20 @@ fn excess_over_the_service_rate_is_refused_on_arrival() {
     assert_eq!(late_refusal_count, 0);
 }
 
+#[test]
+fn admitted_request_has_time_left_after_its_expected_wait() {
+    let mut fixture = Fixture::default();
+    (0..=200).for_each(|number| _ = fixture.request(number, "A", LOCK));
+    for holder in 0..100 {
+        fixture.advance(Duration::from_millis(10));
+        fixture.release(holder, LOCK);
+    }
+    // The remaining 100 requests take 1 s.
+    let (queue, now) = (&fixture.table.queues[&Key::from("A")], fixture.now);
+    assert!(!queue.can_serve(now + Duration::from_millis(1100), now));
+    assert!(queue.can_serve(now + Duration::from_millis(1600), now));
+}
+
 /// Transactions lock two regions as a coordinator does, with their steps in random order. No time
 /// passes, so a deadlock would not be broken by a timeout.
 #[test]
