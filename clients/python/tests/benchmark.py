@@ -1,18 +1,22 @@
-"""Times the client and the generated stubs alone, alternately, at one store."""
+"""Times the client and the generated stubs alone, alternately, and a contended counter."""
 
 import os
 import statistics
+import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
 from local_cluster import TIMEOUT_S, LocalCluster
-from torpor import Client
+from torpor import Client, ContendedError, Transaction
 from torpor.v1 import torpor_pb2, torpor_pb2_grpc
 
 ROUND_COUNT = 3
+COUNTER_DURATION_S = 4.0
 SCAN_ROW_COUNT = 200_000
 SMALL_VALUE = os.urandom(256)
 LARGE_VALUE = os.urandom(1 << 20)
@@ -78,6 +82,42 @@ def compare_clients(client: Client, stub_client: StubClient) -> None:
         print(f"| {name} | {', '.join(medians[0])} | {', '.join(medians[1])} |")
 
 
+def measure_counter(client: Client, thread_count: int) -> None:
+    """Each thread increments one shared counter in a closed loop."""
+    key, barrier = b"counter/%d" % thread_count, threading.Barrier(thread_count + 1)
+
+    def run_increments() -> tuple[int, int, int]:
+        attempt_count = commit_count = refusal_count = 0
+
+        def increment_counter(txn: Transaction) -> None:
+            nonlocal attempt_count
+            attempt_count += 1
+            txn.put(key, str(int(txn.get(key) or 0) + 1))
+
+        barrier.wait()
+        end_time = time.monotonic() + COUNTER_DURATION_S
+        while time.monotonic() < end_time:
+            try:
+                client.run_transaction(increment_counter)
+                commit_count += 1
+            except ContendedError:
+                refusal_count += 1
+                time.sleep(1)
+        return attempt_count, commit_count, refusal_count
+
+    with ThreadPoolExecutor(thread_count) as pool:
+        tasks = [pool.submit(run_increments) for _ in range(thread_count)]
+        start_time = time.monotonic()
+        barrier.wait()
+        attempts, commits, refusals = zip(*(task.result() for task in tasks), strict=True)
+        rate = sum(commits) / (time.monotonic() - start_time)
+    assert client.get(key) == b"%d" % sum(commits), "the counter differs from the commit count"
+    print(
+        f"| {thread_count} | {rate:.0f} | {sum(attempts) / sum(commits):.2f} "
+        f"| {min(commits)} | {sum(refusals)} |"
+    )
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory, LocalCluster(Path(directory)) as cluster:
         address = cluster.stores["store-1"]
@@ -86,7 +126,11 @@ def main() -> None:
             Client(address, timeout=TIMEOUT_S) as client,
             grpc.insecure_channel(address, options) as channel,
         ):
-            compare_clients(client, StubClient(torpor_pb2_grpc.TorporStub(channel)))
+            if "--counter-only" not in sys.argv:
+                compare_clients(client, StubClient(torpor_pb2_grpc.TorporStub(channel)))
+            print("| Threads | Commits/s | Attempts per commit | Least of a thread | Refusals |")
+            for thread_count in (1, 64, 1000):
+                measure_counter(client, thread_count)
 
 
 if __name__ == "__main__":

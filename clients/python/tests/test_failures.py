@@ -78,9 +78,12 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
         self.stub = stub
         self.commit_faults = []
         self.txn_ids = []
+        self.reserved_ids = []
         self.feed_call_count = 0
 
     def MultiGet(self, request, context):
+        if request.HasField("reserve_for"):
+            self.reserved_ids.append(request.reserve_for.id)
         return self.stub.MultiGet(request, timeout=TIMEOUT_S)
 
     def GetTimestamp(self, request, context):
@@ -89,8 +92,13 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
     def Commit(self, request, context):
         self.txn_ids.append(request.identity.id)
         fault = self.commit_faults.pop(0) if self.commit_faults else None
-        if fault not in (None, "lost"):
-            context.set_trailing_metadata([("torpor-error-code", fault)])
+        if fault == "waiting":
+            time.sleep(2.2)
+        elif fault not in (None, "lost"):
+            trailers = [("torpor-error-code", fault)]
+            if fault == "contended":
+                trailers = [("torpor-error-code", "overloaded"), ("torpor-contended", "true")]
+            context.set_trailing_metadata(trailers)
             context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, fault)
         response = self.stub.Commit(request, timeout=TIMEOUT_S)
         if fault == "lost":
@@ -147,6 +155,30 @@ def test_refusal_of_the_first_attempt_keeps_its_code(proxy, prefix):
     with pytest.raises(torpor.TorporError) as raised:
         proxy.client.put(prefix, "")
     assert raised.value.code == "code_of_a_later_version"
+
+
+def test_commit_is_not_resent_while_it_waits_or_if_its_key_is_contended(proxy, prefix):
+    proxy.commit_faults = ["waiting", "contended"]
+    proxy.client.put(prefix, "")
+    with pytest.raises(torpor.ContendedError):
+        proxy.client.put(prefix, "")
+    assert len(proxy.txn_ids) == 2
+
+
+def test_key_is_reserved_from_a_conflict_until_it_is_only_read(client, proxy, prefix):
+    def increment_after_other_write(txn):
+        increment_counter(txn, prefix)
+        if not proxy.txn_ids:
+            client.put(prefix, "10")
+
+    proxy.client.run_transaction(increment_after_other_write)
+    proxy.client.run_transaction(increment_after_other_write)
+    for _ in range(2):
+        assert proxy.client.run_transaction(lambda txn: txn.get(prefix)) == b"12"
+    # The rerun, the next transaction and the first reader reserve, and a commit ends each of those.
+    reserved_ids = list(dict.fromkeys(proxy.reserved_ids))
+    assert len(reserved_ids) == 3 and list(dict.fromkeys(proxy.txn_ids))[1:] == reserved_ids
+    assert client.get(prefix) == b"12"
 
 
 def test_events_after_the_last_checkpoint_are_delivered_once(client, proxy, prefix):

@@ -3,6 +3,7 @@
 from torpor._client import Client
 from torpor._errors import (
     ConflictError,
+    ContendedError,
     DiskFullError,
     FencedError,
     GapError,
@@ -25,6 +26,7 @@ __all__ = [
     "CommitResult",
     "Condition",
     "ConflictError",
+    "ContendedError",
     "DiskFullError",
     "FailedCondition",
     "Feed",

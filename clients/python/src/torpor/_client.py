@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
-from torpor._connection import Backoff, Connection, build_outcome_unknown_error
+from torpor._connection import Connection, build_outcome_unknown_error
 from torpor._errors import ConflictError, OutcomeUnknownError, TorporError
 from torpor._feed import Feed
 from torpor._messages import (
@@ -23,6 +23,7 @@ from torpor._messages import (
     encode_keys,
     encode_ranges,
 )
+from torpor._runner import Runner
 from torpor._transaction import Transaction
 from torpor.v1 import torpor_pb2
 
@@ -58,6 +59,7 @@ class Client:
             raise ValueError(f"cluster_id is {cluster_id!r}; expected the ID in `torpor status`")
         expected_id = None if cluster_id is None else str(int(cluster_id))
         self._connection = Connection(addresses, tls_directory, timeout, expected_id)
+        self._runner = Runner(self._connection)
 
     def __enter__(self) -> Self:
         return self
@@ -164,18 +166,10 @@ class Client:
 
         After a conflict `body` runs again, until the client's timeout, so it must have no other
         effects. Any other failure resends the same commit. If `body` raises, nothing is written.
+        Keys that have conflicted are reserved, so that their writers take turns. `ContendedError`
+        means that a written key has too many of those.
         """
-        backoff = Backoff(self._connection.timeout)
-        while True:
-            transaction = Transaction(self._connection)
-            result = body(transaction)
-            try:
-                if (request := transaction._finish(origin, partition_key)) is not None:
-                    self._connection.send_commit(request)
-                return result
-            except ConflictError:
-                if not backoff.wait_for_retry():
-                    raise
+        return self._runner.run_transaction(body, origin, partition_key)
 
     def subscribe(
         self,

@@ -15,6 +15,7 @@ from torpor._discovery import CLUSTER_HEADER, discover_cluster_id
 from torpor._errors import (
     RETRYABLE_ERRORS,
     ConflictError,
+    ContendedError,
     OutcomeUnknownError,
     TorporError,
     TransportError,
@@ -29,6 +30,9 @@ Response = TypeVar("Response")
 # A store that hangs must not use up the whole timeout. Each further attempt gets twice as long, so
 # that a slow request still completes.
 FIRST_ATTEMPT_TIMEOUT_S = 2.0
+# A commit or a reservation can wait for a key for 4 s, and a resend would join the queue again. The
+# keepalive pings detect a store that hangs sooner than this.
+FIRST_WAITING_ATTEMPT_TIMEOUT_S = 5.0
 FIRST_RETRY_DELAY_S = 0.005
 MAX_RETRY_DELAY_S = 0.25
 # For how long one answer of GetTimestamp is extrapolated.
@@ -36,9 +40,9 @@ TIME_SAMPLE_LIFETIME_S = 10.0
 CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 64 << 20),
     # A store that hangs, or has lost power, closes no connection.
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 3000),
-    ("grpc.http2.ping_timeout_ms", 3000),
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 2000),
+    ("grpc.http2.ping_timeout_ms", 2000),
     ("grpc.http2.max_pings_without_data", 0),
     # Despite its name, this is the timeout of connecting.
     ("grpc.min_reconnect_backoff_ms", 3000),
@@ -138,11 +142,16 @@ class Connection:
                     self._endpoints = self._create_endpoints()
 
     def send_request(
-        self, call: Callable[[TorporStub, float], Response], errors: list[TorporError] | None = None
+        self,
+        call: Callable[[TorporStub, float], Response],
+        errors: list[TorporError] | None = None,
+        may_wait_for_keys: bool = False,
     ) -> Response:
         """Repeats `call(stub, attempt_timeout)`, and appends each failure to `errors`."""
         backoff = Backoff(self.timeout)
-        attempt_timeout = FIRST_ATTEMPT_TIMEOUT_S
+        attempt_timeout = (
+            FIRST_WAITING_ATTEMPT_TIMEOUT_S if may_wait_for_keys else FIRST_ATTEMPT_TIMEOUT_S
+        )
         while True:
             try:
                 endpoint = self.get_endpoint(min(attempt_timeout, backoff.get_remaining_time()))
@@ -155,7 +164,7 @@ class Connection:
                 error = discovery_error
             if errors is not None:
                 errors.append(error)
-            if not isinstance(error, RETRYABLE_ERRORS):
+            if isinstance(error, ContendedError) or not isinstance(error, RETRYABLE_ERRORS):
                 raise error
             if not backoff.wait_for_retry():
                 raise error
@@ -164,10 +173,12 @@ class Connection:
     def send_commit(self, request: torpor_pb2.CommitRequest) -> torpor_pb2.CommitResponse:
         """Every attempt has the identity of `request`, so at most one of them takes effect."""
         if not request.identity.first_try_ms:
-            request.identity.first_try_ms = self._fetch_cluster_time_ms()
+            request.identity.first_try_ms = self.fetch_cluster_time_ms()
         errors: list[TorporError] = []
         try:
-            return self.send_request(lambda stub, t: stub.Commit(request, timeout=t), errors)
+            return self.send_request(
+                lambda stub, t: stub.Commit(request, timeout=t), errors, may_wait_for_keys=True
+            )
         except ConflictError:
             # A conflict is the identity's outcome. Any other error concerns only its own attempt.
             raise
@@ -177,7 +188,10 @@ class Connection:
             raise
 
     def fetch_rows(self, request: torpor_pb2.MultiGetRequest) -> torpor_pb2.MultiGetResponse:
-        return self.send_request(lambda stub, timeout: stub.MultiGet(request, timeout=timeout))
+        return self.send_request(
+            lambda stub, timeout: stub.MultiGet(request, timeout=timeout),
+            may_wait_for_keys=request.HasField("reserve_for"),
+        )
 
     def fetch_pages(
         self, request: torpor_pb2.ScanRequest, limit: int | None
@@ -195,7 +209,7 @@ class Connection:
             request.page_token = page.next_page_token
             limit = None if limit is None else limit - len(page.rows)
 
-    def _fetch_cluster_time_ms(self) -> int:
+    def fetch_cluster_time_ms(self) -> int:
         sample = self._time_sample
         if sample is not None and (age_s := sample.get_age_s()) < TIME_SAMPLE_LIFETIME_S:
             return sample.cluster_time_ms + int(age_s * 1000)

@@ -39,6 +39,10 @@ class OverloadedError(TorporError):
     code = "overloaded"
 
 
+class ContendedError(OverloadedError):
+    """One key has more transactions waiting than it can commit in time. Nothing was written."""
+
+
 class DiskFullError(TorporError):
     """The disk of a store that holds a written key is nearly full."""
 
@@ -103,6 +107,8 @@ def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
     if (code := trailers.get("torpor-error-code")) is None:
         error_class = _CLASSES_BY_STATUS.get(rpc_error.code(), TransportError)
         return error_class(f"{error_class.code}: {message}")
+    if "torpor-contended" in trailers:
+        return ContendedError(message)
     error = _CLASSES_BY_CODE.get(code, TorporError)(message)
     error.code = code
     return error

@@ -1,9 +1,14 @@
 """A transaction's snapshot, read set and buffered writes. The store validates them at commit."""
 
+import contextlib
+import os
+import time
 from collections.abc import Iterable
 
 from torpor._connection import Connection
+from torpor._errors import ContendedError, TorporError
 from torpor._messages import (
+    Condition,
     Data,
     build_commit_request,
     build_read_options,
@@ -14,13 +19,27 @@ from torpor._messages import (
 from torpor.v1 import torpor_pb2
 
 SCAN_PAGE_SIZE = 10_000
+MAX_RESERVED_KEYS = 16
+# By then the reservation has long expired, and its identity would only shorten the retry window.
+MAX_IDENTITY_AGE_S = 5.0
 
 
 class Transaction:
     """The argument of a `Client.run_transaction` body. Its reads see its own writes."""
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        keys_to_reserve: list[bytes],
+        contended_keys: dict[bytes, float],
+    ) -> None:
         self._connection = connection
+        self._keys_to_reserve = keys_to_reserve
+        self._contended_keys = contended_keys
+        # Set while the keys are reserved.
+        self._owner: torpor_pb2.TxnIdentity | None = None
+        self._start_time = time.monotonic()
+        self._refusal: ContendedError | None = None
         self._read_ts: int | None = None
         self._read_values: dict[bytes, bytes | None] = {}
         self._read_ranges: list[torpor_pb2.KeyRange] = []
@@ -34,13 +53,11 @@ class Transaction:
         """Returns the values in the order of `keys`, with one request at most."""
         self._check_unfinished()
         keys = encode_keys(keys, "keys")
+        self._reserve_keys(keys)
         new_keys = [key for key in keys if key not in self._writes and key not in self._read_values]
         if new_keys:
             options = build_read_options(self._read_ts, None)
-            request = torpor_pb2.MultiGetRequest(keys=new_keys, options=options)
-            response = self._connection.fetch_rows(request)
-            self._read_ts = response.read_ts
-            self._read_values.update((row.key, decode_value(row)) for row in response.rows)
+            self._fetch_rows(torpor_pb2.MultiGetRequest(keys=new_keys, options=options))
         return [self._writes.get(key, self._read_values.get(key)) for key in keys]
 
     def scan(
@@ -57,6 +74,7 @@ class Transaction:
         start, end = intersect_range(encode_data(prefix), encode_data(start), encode_data(end))
         if limit == 0 or (end and start >= end):
             return []
+        self._reserve_keys([])
         writes = {k: v for k, v in self._writes.items() if start <= k and (not end or k < end)}
         options = build_read_options(self._read_ts, None)
         request = torpor_pb2.ScanRequest(
@@ -84,17 +102,59 @@ class Transaction:
         if self._is_finished:
             raise ValueError("the transaction is used after its body has returned")
 
-    def _finish(self, origin: Data, partition_key: Data) -> torpor_pb2.CommitRequest | None:
-        """Returns None without writes: the reads were one snapshot, and need no validation."""
+    def _reserve_keys(self, read_keys: list[bytes]) -> None:
+        """Precedes the first read, and also reserves those `read_keys` that are contended."""
+        if self._read_ts is not None:
+            return
+        now = time.monotonic()
+        contended_keys = [key for key in read_keys if self._contended_keys.get(key, now) > now]
+        keys = list(dict.fromkeys(self._keys_to_reserve + contended_keys))[:MAX_RESERVED_KEYS]
+        if not keys:
+            return
+        self._keys_to_reserve = keys
+        first_try_ms = self._connection.fetch_cluster_time_ms()
+        owner = torpor_pb2.TxnIdentity(id=os.urandom(16), first_try_ms=first_try_ms)
+        try:
+            self._fetch_rows(torpor_pb2.MultiGetRequest(keys=keys, reserve_for=owner))
+            self._owner = owner
+        except ContendedError as error:
+            # It fails the transaction only if that writes one of the keys.
+            self._refusal = error
+
+    def _fetch_rows(self, request: torpor_pb2.MultiGetRequest) -> None:
+        response = self._connection.fetch_rows(request)
+        self._read_ts = response.read_ts
+        self._read_values.update((row.key, decode_value(row)) for row in response.rows)
+
+    def _commit(self, origin: Data, partition_key: Data) -> None:
+        """Sends nothing without writes: the reads were one snapshot, and need no validation."""
         self._is_finished = True
-        if not self._writes:
-            return None
-        request = build_commit_request(self._writes, origin, partition_key)
+        if self._refusal and not self._writes.keys().isdisjoint(self._keys_to_reserve):
+            raise self._refusal
+        if self._writes:
+            self._send_commit(build_commit_request(self._writes, origin, partition_key))
+
+    def _send_commit(self, request: torpor_pb2.CommitRequest) -> None:
+        """The read set holds every reserved key, so the commit ends the reservations."""
         if self._read_ts is not None:
             request.read_set.read_ts = self._read_ts
             request.read_set.keys.extend(self._read_values)
             request.read_set.ranges.extend(self._read_ranges)
-        return request
+        owner, self._owner = self._owner, None
+        if owner and time.monotonic() - self._start_time <= MAX_IDENTITY_AGE_S:
+            request.identity.CopyFrom(owner)
+        self._connection.send_commit(request)
+
+    def _release_keys(self) -> None:
+        # Readers of a key should not take turns, so they make the client forget it.
+        for key in self._keys_to_reserve - self._writes.keys():
+            self._contended_keys.pop(key, None)
+        if self._owner:
+            # A commit without mutations writes nothing, whether or not its condition holds.
+            request = build_commit_request({}, b"", b"")
+            request.conditions.append(Condition.expect_absent(self._keys_to_reserve[0]).message)
+            with contextlib.suppress(TorporError):
+                self._send_commit(request)
 
 
 def intersect_range(prefix: bytes, start: bytes, end: bytes) -> tuple[bytes, bytes]:
