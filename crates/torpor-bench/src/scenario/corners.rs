@@ -40,11 +40,11 @@ struct Timer<'a> {
 }
 
 /// Returns a key in the pre-split region `region_index`.
-fn format_key(region_index: usize, name: &str) -> Key {
+pub(super) fn format_key(region_index: usize, name: &str) -> Key {
     format!("bench/{region_index:010}/{name}").into()
 }
 
-fn create_put(key: Key, value_bytes: usize) -> Mutation {
+pub(super) fn create_put(key: Key, value_bytes: usize) -> Mutation {
     Mutation::Put {
         key,
         value: (0..value_bytes).map(|_| rand::random_range(b'a'..=b'p')).collect(),
@@ -189,11 +189,16 @@ async fn get_present(store: &impl Store, key: Key) -> Result<()> {
     Ok(())
 }
 
-/// Reads and writes two of a few accounts, each in its own region, until that commits.
-async fn transfer(store: &impl Store, number: usize) -> Result<()> {
+/// Returns two of a few keys named `name`, each in its own region, for transaction `number`.
+pub(super) fn choose_accounts(name: &str, number: usize) -> [Key; 2] {
     let first = number % ACCOUNT_COUNT;
     let second = (first + 1 + number / ACCOUNT_COUNT % (ACCOUNT_COUNT - 1)) % ACCOUNT_COUNT;
-    let keys = [first.min(second), first.max(second)].map(|index| format_key(index, "account"));
+    [first.min(second), first.max(second)].map(|index| format_key(index, name))
+}
+
+/// Reads and writes two accounts, until that commits.
+async fn transfer(store: &impl Store, number: usize) -> Result<()> {
+    let keys = choose_accounts("account", number);
     store
         .update(&keys, |_| Ok(keys.iter().map(|key| create_put(key.clone(), 8)).collect()))
         .await?;

@@ -2,6 +2,7 @@
 
 pub mod bulk;
 pub mod cold;
+pub mod contention;
 pub mod corners;
 pub mod demo;
 pub mod failover;

@@ -124,7 +124,7 @@ pub(super) async fn run_prepared_phases<P, T>(
     Ok(PhasedReport { result, before, during, report: session.finish(measurements).await? })
 }
 
-fn sum_figures(intervals: &[Interval]) -> Figures {
+pub(super) fn sum_figures(intervals: &[Interval]) -> Figures {
     let mut total = Interval::default();
     intervals.iter().for_each(|interval| total.merge(interval));
     Figures::new(&total, INTERVAL * intervals.len().max(1) as u32)

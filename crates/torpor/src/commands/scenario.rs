@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use torpor_bench::scenario::ClusterShape;
 use torpor_bench::scenario::bulk::{BulkPlan, run_bulk};
+use torpor_bench::scenario::contention::run_contention;
 use torpor_bench::scenario::corners::run_corners;
 use torpor_bench::scenario::failover::{Fault, FaultPlan, run_failover};
 use torpor_bench::scenario::idle::run_idle;
@@ -28,6 +29,9 @@ pub enum Scenario {
     /// Time hot keys, contention, wide transactions, large values and long scans through each interface
     #[command(mut_arg("duration", |duration| duration.default_value("2s")))]
     Corners(IdleArgs),
+    /// Offer single keys more transactions than they can commit; report rates, fairness and recovery
+    #[command(mut_arg("duration", |duration| duration.default_value("5s")))]
+    Contention(IdleArgs),
     #[command(flatten)]
     Operation(Box<OperationScenario>),
     /// Measure the speed and the memory of import, export, backup, restore and delete --prefix
@@ -217,6 +221,12 @@ pub async fn run(scenario: Scenario) -> Result<()> {
         Scenario::Corners(IdleArgs { duration, shape, .. }) => {
             let shape = shape.build_shape()?;
             let run_scenario = async |on_progress| run_corners(&shape, duration, on_progress).await;
+            run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
+        }
+        Scenario::Contention(IdleArgs { duration, shape, .. }) => {
+            let shape = shape.build_shape()?;
+            let run_scenario =
+                async |on_progress| run_contention(&shape, duration, on_progress).await;
             run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
         }
         Scenario::Idle(args) => {
