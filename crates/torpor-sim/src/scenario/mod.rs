@@ -1,6 +1,7 @@
 //! A random scenario: a cluster, a workload and a fault schedule, all drawn from one seed.
 
 mod consumers;
+mod contention;
 mod fault_kinds;
 mod fault_schedule;
 mod member_replacer;
@@ -18,6 +19,7 @@ use crate::coverage::Coverage;
 use crate::random::Random;
 use crate::trace::{Trace, TraceFilter};
 use consumers::Consumers;
+use contention::Contention;
 use fault_schedule::FaultSchedule;
 use member_replacer::MemberReplacer;
 use operator::Operator;
@@ -72,6 +74,8 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
 
 fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -> Vec<Violation> {
     cluster.bootstrap();
+    let mut contention = Contention::draw(random.fork(), cluster);
+    contention.check_fault_free_burst(cluster);
     let end_time = cluster.get_time() + duration;
     let mut workload = Workload::draw(random.fork(), cluster);
     let mut consumers = Consumers::draw(random.fork(), cluster);
@@ -81,6 +85,7 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     while cluster.get_time() < end_time {
         let next_times = [
             workload.run_due(cluster),
+            contention.run_due(cluster),
             consumers.run_due(cluster),
             operator.run_due(cluster),
             faults.run_due(cluster),
@@ -91,6 +96,7 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     }
     faults.finish(cluster);
     workload.finish(cluster);
+    contention.finish(cluster);
     operator.finish(cluster);
     replacer.finish(cluster);
     cluster.find_violations()

@@ -134,6 +134,6 @@ pub(super) fn cut_at_last_key(scan: &Scan, last_key: &Key) -> KeyRange {
     }
 }
 
-fn observe_rows<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Vec<ObservedRow> {
+pub(super) fn observe_rows<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Vec<ObservedRow> {
     rows.into_iter().map(ObservedRow::from).collect()
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use torpor_proto::txn::{Condition, Mutation, Outcome, ReadSet, Txn};
 use torpor_proto::{Error, Key, KeyRange, Timestamp, TxnId, Value};
-use torpor_routing::{CommitRequest, Freshness, Network, Scan};
+use torpor_routing::{CommitRequest, Freshness, Network, Scan, Transaction};
 
 use super::Session;
-use super::reads::cut_at_last_key;
+use super::reads::{cut_at_last_key, observe_rows};
 use crate::history::{ObservedRow, TxnRecord, encode_origin};
 
 /// The content of a transaction.
@@ -105,6 +105,52 @@ impl<N: Network> Session<N> {
             requested_spans.push(scan.range);
         }
         self.sleep(think_duration).await;
+        let txn_index = self.buffer_writes(&mut txn, mutations, spans, requested_spans);
+        let commit = async { convert_commit_result(txn.commit().await) };
+        self.record_try(txn_index, commit).await
+    }
+
+    /// Gets `keys`, waits and writes `mutations` through the router's runner, which reserves keys
+    /// after a conflict. Both are strictly ascending and not empty. Each run is one record.
+    pub async fn run_until_commit(
+        &self,
+        keys: &[Key],
+        think_duration: Duration,
+        mutations: Vec<Mutation>,
+    ) -> Result<Outcome, Error> {
+        let spans = Vec::from_iter(keys.iter().map(|key| KeyRange::from_key(key)));
+        let mut committing_index = None;
+        let body = async |txn: &mut Transaction<N>| {
+            // The runner starts over only after a conflict.
+            if let Some(txn_index) = committing_index.take() {
+                self.record_result(txn_index, Ok(Outcome::Conflict));
+            }
+            let invocation = self.invoke_read(Freshness::Fresh);
+            let rows = observe_rows(txn.get_stored_rows(keys).await?.iter().flatten());
+            self.complete_read(invocation, spans.clone(), false, rows, txn.get_read_ts());
+            self.sleep(think_duration).await;
+            let txn_index =
+                self.buffer_writes(txn, mutations.clone(), spans.clone(), spans.clone());
+            self.recorder.history.borrow_mut().txns[txn_index].try_count += 1;
+            committing_index = Some(txn_index);
+            Ok(())
+        };
+        let run = self.router.run_transaction(self.timeout, Default::default(), body);
+        let result = convert_commit_result(run.await.map(|((), commit_ts)| commit_ts));
+        if let Some(txn_index) = committing_index {
+            self.record_result(txn_index, result.clone());
+        }
+        result
+    }
+
+    /// Adds `mutations` to `txn`, which has read `spans`, and returns the index of its new record.
+    fn buffer_writes(
+        &self,
+        txn: &mut Transaction<N>,
+        mutations: Vec<Mutation>,
+        spans: Vec<KeyRange>,
+        requested_spans: Vec<KeyRange>,
+    ) -> usize {
         for mutation in mutations.clone() {
             match mutation {
                 Mutation::Put { key, value } => txn.put(key, value),
@@ -115,13 +161,7 @@ impl<N: Network> Session<N> {
         let draft = TxnDraft { mutations, read_set, ..TxnDraft::default() };
         let txn_index = self.record_txn(&draft, requested_spans);
         txn.set_origin(encode_origin(txn_index));
-        let commit = async {
-            match txn.commit().await {
-                Err(Error::Conflict) => Ok(Outcome::Conflict),
-                result => result.map(Outcome::Committed),
-            }
-        };
-        self.record_try(txn_index, commit).await
+        txn_index
     }
 
     fn record_txn(&self, draft: &TxnDraft, requested_spans: Vec<KeyRange>) -> usize {
@@ -146,8 +186,19 @@ impl<N: Network> Session<N> {
     ) -> Result<Outcome, Error> {
         self.recorder.history.borrow_mut().txns[txn_index].try_count += 1;
         let result = commit.await;
-        let moment = self.recorder.take_moment();
-        self.recorder.history.borrow_mut().txns[txn_index].results.push((moment, result.clone()));
+        self.record_result(txn_index, result.clone());
         result
+    }
+
+    fn record_result(&self, txn_index: usize, result: Result<Outcome, Error>) {
+        let moment = self.recorder.take_moment();
+        self.recorder.history.borrow_mut().txns[txn_index].results.push((moment, result));
+    }
+}
+
+fn convert_commit_result(result: Result<Timestamp, Error>) -> Result<Outcome, Error> {
+    match result {
+        Err(Error::Conflict) => Ok(Outcome::Conflict),
+        result => result.map(Outcome::Committed),
     }
 }

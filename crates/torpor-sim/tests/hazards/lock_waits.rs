@@ -65,3 +65,62 @@ fn one_region_write_passes_older_attempts_that_wait_for_the_same_lock() {
         }
     });
 }
+
+#[test]
+fn read_modify_write_commits_at_its_second_try_behind_blind_writes() {
+    run_script(|script| {
+        let (clients, keys) = (script.get_clients(), [get_key(REGION, 5), get_key(NEXT_REGION, 5)]);
+        let writers = [1, 1, 2, 2].map(|key_count| {
+            let draft = create_draft(&keys[..key_count], "blind");
+            script.start_loop(clients[0], async move |session, _| {
+                session.commit(draft.clone()).await.is_ok()
+            })
+        });
+        for key_count in [1, 2] {
+            let keys = keys[..key_count].to_vec();
+            // Each writer commits several times within the think duration, unless it waits.
+            let update = script.spawn(clients[key_count], async move |session| {
+                let mutations = create_draft(&keys, "updated").mutations;
+                session.run_until_commit(&keys, 200 * MILLISECOND, mutations).await
+            });
+            script.wait_for_commit(update);
+        }
+        assert_eq!(script.get_coverage().get_count("client", "txns_conflicted"), 2);
+        for writer in writers {
+            assert!(
+                writer.max_latency.get() < 400 * MILLISECOND,
+                "a reservation was left to expire"
+            );
+        }
+    });
+}
+
+#[test]
+fn old_locks_cost_their_region_at_most_one_entry_per_round() {
+    const LOCK_COUNT: usize = 50;
+    run_script(|script| {
+        let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        let commits = Vec::from_iter((1..=LOCK_COUNT).map(|index| {
+            script.start_commit(&[get_key(REGION, index), get_key(NEXT_REGION, index)], "both")
+        }));
+        script.advance(400 * MILLISECOND);
+        assert_eq!(script.get_count("locks"), 2 * LOCK_COUNT as u64);
+        // The coordinator leads `REGION`, and its queries can share a held message with a commit.
+        let (leader, _) = script.get_next_region_roles();
+        let before = script.get_status(NEXT_REGION, leader);
+        let earlier_round_count = script.get_count("check_rounds");
+        script.advance(SECOND);
+        let after = script.get_status(NEXT_REGION, leader);
+        let entry_count = after.applied_index.0 - before.applied_index.0;
+        // This is the mean of the stores, and an entry can be in flight at either end of the second.
+        let round_count = (script.get_count("check_rounds") - earlier_round_count) / 3;
+        assert!(
+            (1..=round_count + 2).contains(&entry_count),
+            "{entry_count} entries in {round_count} rounds"
+        );
+        assert!(after.resolved_ts > before.resolved_ts);
+
+        script.repair(decisions);
+        commits.into_iter().for_each(|commit| _ = script.wait_for_commit(commit));
+    });
+}
