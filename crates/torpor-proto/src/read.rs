@@ -37,6 +37,10 @@ pub struct ReserveRequest {
     /// The snapshot of the owner's reservations in other regions, if it has any. The read uses it
     /// unless one of `keys` has been written since, and otherwise a fresh one.
     pub snapshot_ts: Option<Timestamp>,
+    /// The owner has reservations in other regions, so the request joins no queue.
+    pub holds_other_keys: bool,
+    /// Otherwise the answer is `Response::Done`.
+    pub needs_read: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

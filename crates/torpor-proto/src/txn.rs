@@ -99,6 +99,14 @@ pub struct TxnHeader {
     pub partition_hash: u32,
 }
 
+/// Returns whether the environment variable `TORPOR_TXN_VARIANT` turns on the experiment `name`.
+/// `journal/hot-rows.md` gives what each gains. They exist only to be measured.
+pub fn is_variant(name: &str) -> bool {
+    static VARIANT: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TORPOR_TXN_VARIANT").unwrap_or_default());
+    VARIANT.contains(name)
+}
+
 /// Names a transaction. Of two that contend for a key, the smaller is older and has priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TxnIdentity {

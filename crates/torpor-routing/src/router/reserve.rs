@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
-use torpor_proto::read::{ReadResponse, ReserveRequest};
+use torpor_proto::read::ReserveRequest;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::TxnIdentity;
 use torpor_proto::{Error, Key, MonotonicTime, TxnId};
@@ -14,7 +14,6 @@ use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
 use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target};
 use crate::Network;
-use crate::network::expect_response;
 use crate::route_page::Position;
 
 /// The regions are reserved one after another, all within the time that a reservation lasts.
@@ -39,29 +38,36 @@ impl<N: Network> Router<N> {
         keys.iter().chain(reserved_keys).try_for_each(|key| check_key(key))?;
         let deadline = self.compute_deadline(timeout);
         let (mut results, mut read_ts) = (BTreeMap::<Key, GetResult>::new(), None);
+        let mut held_keys = BTreeSet::new();
         while let Some(key) = std::iter::once(&first_key)
             .chain(reserved_keys)
-            .find(|key| !results.contains_key(*key))
+            .find(|key| !held_keys.contains(*key))
             .cloned()
         {
             let request = ReserveRequest {
                 owner,
-                keys: reserved_keys.iter().cloned().collect(),
+                keys: reserved_keys.difference(&held_keys).cloned().collect(),
                 snapshot_ts: read_ts,
+                holds_other_keys: !held_keys.is_empty()
+                    && !torpor_proto::txn::is_variant("key_order"),
+                needs_read: true,
             };
             match self.reserve_region(&key, request, deadline).await {
                 Ok((part, response)) => {
-                    read_ts = Some(get_read_ts(&response)?);
-                    results.extend(
-                        part.into_iter()
-                            .map(|key| (key.clone(), GetResult::from_response(&response, &key))),
-                    );
+                    if let Response::Read(response) = response {
+                        read_ts = Some(get_read_ts(&response)?);
+                        let convert =
+                            |key: &Key| (key.clone(), GetResult::from_response(&response, key));
+                        results.extend(part.iter().map(convert));
+                    }
+                    held_keys.extend(part);
                 }
                 Err(error) => {
-                    self.release_keys(owner.id, results.keys()).await;
+                    self.release_keys(owner.id, held_keys.iter()).await;
                     let Error::Busy(_) = error else { return Err(error) };
                     // Without any reservation, the transaction may wait for this key.
-                    (first_key, results, read_ts) = (key, BTreeMap::new(), None);
+                    (first_key, held_keys) = (key, BTreeSet::new());
+                    (results, read_ts) = (BTreeMap::new(), None);
                 }
             }
         }
@@ -85,13 +91,15 @@ impl<N: Network> Router<N> {
         key: &Key,
         request: ReserveRequest,
         deadline: MonotonicTime,
-    ) -> Result<(Vec<Key>, ReadResponse), Error> {
+    ) -> Result<(Vec<Key>, Response), Error> {
         let mut retry = Retry::new_refusable(deadline);
-        retry.holds_keys = request.snapshot_ts.is_some();
+        retry.holds_keys = request.holds_other_keys;
         loop {
             let (route, range) = self.locate_region(Position::At(key), deadline).await?;
             let mut part = request.clone();
             part.keys.retain(|key| range.contains(key));
+            part.needs_read = part.keys.len() == request.keys.len()
+                || !torpor_proto::txn::is_variant("read_last");
             let build_request = || {
                 Request::Region(RegionRequest::new(
                     route.region,
@@ -101,7 +109,7 @@ impl<N: Network> Router<N> {
             match self.call_region(key, route, Target::Leader, &mut retry, build_request).await {
                 Err(Error::StaleRoute(_)) => {}
                 reply => {
-                    return Ok((part.keys.into_vec(), expect_response!(reply?, Response::Read)?));
+                    return Ok((part.keys.into_vec(), reply?));
                 }
             }
         }

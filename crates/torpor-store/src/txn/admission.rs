@@ -2,6 +2,7 @@
 
 use torpor_proto::limits::MAX_LOCK_WAIT;
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget, ReserveRequest};
+use torpor_proto::request::Response;
 use torpor_proto::txn::{Outcome, ReadSet};
 use torpor_proto::{Error, KeyRange, TxnId};
 
@@ -30,7 +31,7 @@ impl Proposal {
         match self {
             Self::Commit(_) | Self::RecordOutcome(_) => false,
             Self::Lock(request) => request.holds_other_keys,
-            Self::Reserve(request) => request.snapshot_ts.is_some(),
+            Self::Reserve(request) => request.holds_other_keys,
         }
     }
 }
@@ -115,6 +116,9 @@ impl Proposer<'_> {
             _ if hold != needed_hold => self.request_keys(submission, needed_hold),
             Proposal::Reserve(request) => {
                 self.context.counters.increment(Counter::Reservations);
+                if !request.needs_read {
+                    return self.context.reply(submission.token, Ok(Response::Done));
+                }
                 let consistency = self.choose_snapshot(&request);
                 let read = ReadRequest { target: ReadTarget::Keys(request.keys), consistency };
                 self.reserved_reads.push((submission.token, read));

@@ -160,6 +160,14 @@ impl<T> LockTable<T> {
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
     }
 
+    pub fn has_waiters(&self, owner: TxnId) -> bool {
+        self.entries.get(&owner).is_none_or(|it| {
+            !it.parked.is_empty()
+                || !it.successors.is_empty()
+                || it.footprint.keys.iter().any(|(key, _)| self.queues.contains_key(key))
+        })
+    }
+
     pub fn mark_logged(&mut self, owner: TxnId) {
         self.get_entry(owner).state = State::Logged;
     }
