@@ -185,6 +185,8 @@ pub(crate) enum TrafficKind {
     ReadRequest,
     WriteRequest,
     LockRequest,
+    /// It wakes the region for a write, and reads the reserved keys.
+    ReserveRequest,
     /// The placement service has commanded a change, or a replica has applied one.
     Change,
     /// A message that serves a read.

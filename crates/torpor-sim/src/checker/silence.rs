@@ -109,6 +109,7 @@ impl RegionActivity {
         match record.kind {
             TrafficKind::ReadRequest => self.last_read = Some(time),
             TrafficKind::WriteRequest => self.last_write = time,
+            TrafficKind::ReserveRequest => (self.last_write, self.last_read) = (time, Some(time)),
             TrafficKind::Change => self.last_change = Some(time),
             TrafficKind::LockRequest => (self.last_write, self.last_lock) = (time, Some(time)),
             TrafficKind::ReadMessage if self.may_have_read(timeline, time) => {}
