@@ -64,7 +64,11 @@ impl<N: Network> Router<N> {
                 }
                 Err(error) => {
                     self.release_keys(owner.id, held_keys.iter()).await;
-                    let Error::Busy(_) = error else { return Err(error) };
+                    match error {
+                        Error::Busy(_) => {}
+                        Error::Overloaded(_) if !held_keys.is_empty() => {}
+                        _ => return Err(error),
+                    }
                     // Without any reservation, the transaction may wait for this key.
                     (first_key, held_keys) = (key, BTreeSet::new());
                     (results, read_ts) = (BTreeMap::new(), None);
