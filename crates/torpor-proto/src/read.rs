@@ -27,19 +27,17 @@ pub enum ReadTarget {
     },
 }
 
-/// Reserves keys in the leader's memory, so that other writers wait for `owner`, and then reads them.
+/// Reserves keys in the leader's memory, so that other writers wait for `owner`.
 /// Validation still decides the commit, so losing a reservation is safe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReserveRequest {
     pub owner: TxnIdentity,
     /// Strictly ascending.
     pub keys: SmallVec<[Key; 1]>,
-    /// The snapshot of the owner's reservations in other regions, if it has any. The read uses it
-    /// unless one of `keys` has been written since, and otherwise a fresh one.
-    pub snapshot_ts: Option<Timestamp>,
     /// The owner has reservations in other regions, so the request joins no queue.
     pub holds_other_keys: bool,
-    /// Otherwise the answer is `Response::Done`.
+    /// The answer is a fresh snapshot of `keys`, instead of `Response::Done`. Only the last region
+    /// reads, because an earlier snapshot could miss a write to a key that is reserved later.
     pub needs_read: bool,
 }
 

@@ -42,11 +42,11 @@ pub enum Request {
 }
 
 impl Request {
-    /// Tells the receiver how much longer the caller waits.
+    /// Tells the receiver how much longer the caller waits. A region's request keeps a lower limit.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
         match self {
-            Self::Region(request) => request.timeout_ms = timeout_ms,
+            Self::Region(request) => request.timeout_ms = timeout_ms.min(request.timeout_ms),
             Self::Coordinate(request) => request.timeout_ms = timeout_ms,
             _ => {}
         }
@@ -86,7 +86,7 @@ pub enum RegionOperation {
     Read(ReadRequest),
     /// At the leader, for a transaction within the region. Gives `Response::Outcome`.
     Commit(Box<Txn>),
-    /// At the leader. Gives `Response::Read`.
+    /// At the leader. Gives `Response::Read` or `Response::Done`.
     Reserve(Box<ReserveRequest>),
     /// At the leader: ends this transaction's reservation. Gives `Response::Done`.
     Release(TxnId),

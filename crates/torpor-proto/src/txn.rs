@@ -99,14 +99,6 @@ pub struct TxnHeader {
     pub partition_hash: u32,
 }
 
-/// Returns whether the environment variable `TORPOR_TXN_VARIANT` turns on the experiment `name`.
-/// `journal/hot-rows.md` gives what each gains. They exist only to be measured.
-pub fn is_variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TORPOR_TXN_VARIANT").unwrap_or_default());
-    VARIANT.contains(name)
-}
-
 /// Names a transaction. Of two that contend for a key, the smaller is older and has priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TxnIdentity {
@@ -293,12 +285,14 @@ pub struct LockRequest {
     pub anchor_key: Option<Key>,
     /// Of the whole transaction.
     pub content_hash: ContentHash,
-    /// The transaction may hold keys in other regions, so the request joins no queue.
+    /// The transaction may hold keys in other regions, so the request joins no queue. Otherwise it
+    /// waits for its turn and only reserves the part, which gives `LockResponse::Reserved`.
     pub holds_other_keys: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockResponse {
+    Reserved,
     /// The lock is replicated.
     Locked,
     /// Validation failed, and no lock was taken. A `condition_index` refers to the part. The cause

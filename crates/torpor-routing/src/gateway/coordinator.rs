@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
+use torpor_proto::limits::MAX_LOCK_WAIT;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{
@@ -28,6 +29,8 @@ use crate::router::{Retry, Target};
 
 /// No lock is waited for after this time, nor after the caller's timeout.
 const COORDINATION_TIMEOUT: Duration = Duration::from_secs(4);
+/// An attempt after its coordinator's `wait_deadline` still waits this long for a key.
+const MIN_LOCK_WAIT: Duration = Duration::from_millis(10);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a coordinator asks for its decision, and how long it then resolves a commit's locks.
 /// Both are long because the decision record is kept until the coordinator finalizes it.
@@ -58,6 +61,7 @@ impl<H: Host> Gateway<H> {
                     key,
                     content_hash,
                     deadline,
+                    wait_deadline: deadline,
                     contended_region,
                     may_have_committed,
                 }
@@ -105,6 +109,9 @@ struct Coordinator<'a, H> {
     key: RetryKey,
     content_hash: ContentHash,
     deadline: MonotonicTime,
+    /// All waits for keys end by then. A longer coordination would look like a lost request to the
+    /// caller, which would send it again and could then not take a refusal as final.
+    wait_deadline: MonotonicTime,
     /// Where the previous attempt met an older transaction.
     contended_region: Option<RegionId>,
     /// Whether an attempt expired after a request to commit it that had no answer.
@@ -117,10 +124,14 @@ impl<H: Host> Coordinator<'_, H> {
         let error = loop {
             let Err(error) = self.run_attempt().await else { return };
             match error {
-                Error::Contended(_) => break error,
+                // Only the client retries these, within its budget.
+                Error::Contended(_) | Error::Overloaded(_) => break error,
                 _ if !error.is_retryable() => break error,
                 // The first wait is in that region's queue, so it needs no backoff.
-                Error::Busy(region) if self.contended_region.replace(region).is_none() => continue,
+                Error::Busy(region) if self.contended_region.replace(region).is_none() => {
+                    self.wait_deadline = self.gateway.get_host().now() + MAX_LOCK_WAIT;
+                    continue;
+                }
                 _ => {}
             }
             retry.record_error(None, error);
@@ -181,18 +192,20 @@ impl<H: Host> Coordinator<'_, H> {
     }
 
     /// Returns `None` if every part is locked. Keeps in `parts` those that may hold a lock.
+    ///
+    /// The attempt waits at the contended region for a reservation, which needs no log entry. So that
+    /// region's keys are held for one round of replication before the decision, and not for two.
     async fn lock_parts(&self, attempt: AttemptId, parts: &mut Vec<Part>) -> Option<Verdict> {
-        let mut unlocked_parts = std::mem::take(parts);
         let is_contended = |part: &Part| Some(part.route.region) == self.contended_region;
-        if let Some(index) = unlocked_parts.iter().position(is_contended) {
-            parts.push(unlocked_parts.remove(index));
+        if let Some(index) = parts.iter().position(is_contended) {
+            parts.swap(0, index);
+            let other_parts = parts.split_off(1);
             if let Some(verdict) = self.lock_in_parallel(attempt, parts, false).await {
                 return Some(verdict);
             }
+            parts.extend(other_parts);
         }
-        let verdict = self.lock_in_parallel(attempt, &mut unlocked_parts, true).await;
-        parts.append(&mut unlocked_parts);
-        verdict
+        self.lock_in_parallel(attempt, parts, true).await
     }
 
     /// An error ends the attempt at once, because its other locks may be what blocks the region. A
@@ -215,7 +228,7 @@ impl<H: Host> Coordinator<'_, H> {
         {
             answer_count += 1;
             match result {
-                Ok(LockResponse::Locked) => {}
+                Ok(LockResponse::Locked | LockResponse::Reserved) => {}
                 Ok(LockResponse::Refused(outcome)) => {
                     unlocked_indexes.insert(index);
                     refusals.push(parts[index].map_refusal(outcome));
@@ -269,23 +282,27 @@ impl<H: Host> Coordinator<'_, H> {
         holds_other_keys: bool,
     ) -> Result<LockResponse, Error> {
         let anchor_key = Some(&self.key.anchor_key).filter(|key| part.range.contains(key));
-        let build_operation = || {
-            let anchor_key = anchor_key.cloned();
-            RegionOperation::Lock(
-                LockRequest {
-                    attempt,
-                    epoch: part.route.epoch,
-                    part: part.txn.clone(),
-                    content_hash: self.content_hash,
-                    anchor_key,
-                    holds_other_keys,
-                }
-                .into(),
-            )
+        let build_request = || {
+            let lock = LockRequest {
+                attempt,
+                epoch: part.route.epoch,
+                part: part.txn.clone(),
+                content_hash: self.content_hash,
+                anchor_key: anchor_key.cloned(),
+                holds_other_keys,
+            };
+            let operation = RegionOperation::Lock(lock.into());
+            let mut request = Request::Region(RegionRequest::new(part.route.region, operation));
+            if !holds_other_keys {
+                let max_wait = self.wait_deadline - self.gateway.get_host().now();
+                request.set_timeout(max_wait.max(MIN_LOCK_WAIT));
+            }
+            request
         };
         let mut retry = Retry::new(self.deadline);
         retry.holds_keys = holds_other_keys;
-        match self.call_leader(&part.range.start, part.route, &mut retry, build_operation).await {
+        let (router, key) = (self.gateway.get_router(), &part.range.start);
+        match router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await {
             // An unanswered copy of the request can still take the lock, so the part needs a release.
             Err(error @ (Error::Busy(_) | Error::Contended(_))) if retry.may_have_effect => {
                 Err(Error::Unavailable(error.to_string()))
@@ -412,7 +429,7 @@ impl<H: Host> Coordinator<'_, H> {
         let result = result.map_err(|error| match error {
             // These two promise nothing about the transaction's effect.
             Error::Unavailable(_) | Error::OutcomeUnknown(_) => error,
-            Error::Contended(_) if !self.may_have_committed => error,
+            Error::Contended(_) | Error::Overloaded(_) if !self.may_have_committed => error,
             error if error.is_retryable() => Error::Unavailable(error.to_string()),
             error if self.may_have_committed => Error::OutcomeUnknown(format!(
                 "transaction {} may or may not have committed: {error}",

@@ -86,18 +86,6 @@ impl<N: Network> Router<N> {
         let Some(anchor_key) = txn.get_anchor_key() else {
             return Err(txn.validate().expect_err("a valid transaction has an anchor key"));
         };
-        let mut anchor_key = anchor_key;
-        if torpor_proto::txn::is_variant("hot_coordinator") && txn.mutations.len() > 1 {
-            static WRITE_COUNTS: std::sync::Mutex<[u32; 1 << 16]> =
-                std::sync::Mutex::new([0; 1 << 16]);
-            let mut counts = WRITE_COUNTS.lock().expect("no holder panics");
-            let hottest_key = txn.mutations.iter().map(Mutation::key).max_by_key(|key| {
-                let count = &mut counts[crc32fast::hash(key) as u16 as usize];
-                *count += 1;
-                *count
-            });
-            anchor_key = hottest_key.unwrap_or(anchor_key);
-        }
         let is_single_key =
             txn.mutations.len() + txn.conditions.len() == 1 && txn.read_set.spans.is_empty();
         let inspect = |page: &RoutePage, index| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
-use torpor_proto::read::ReserveRequest;
+use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::TxnIdentity;
 use torpor_proto::{Error, Key, MonotonicTime, TxnId};
@@ -14,6 +14,7 @@ use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
 use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target};
 use crate::Network;
+use crate::network::expect_response;
 use crate::route_page::Position;
 
 /// The regions are reserved one after another, all within the time that a reservation lasts.
@@ -37,46 +38,34 @@ impl<N: Network> Router<N> {
         check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
         keys.iter().chain(reserved_keys).try_for_each(|key| check_key(key))?;
         let deadline = self.compute_deadline(timeout);
-        let (mut results, mut read_ts) = (BTreeMap::<Key, GetResult>::new(), None);
         let mut held_keys = BTreeSet::new();
-        while let Some(key) = std::iter::once(&first_key)
-            .chain(reserved_keys)
-            .find(|key| !held_keys.contains(*key))
-            .cloned()
-        {
+        let (last_part, response) = loop {
             let request = ReserveRequest {
                 owner,
                 keys: reserved_keys.difference(&held_keys).cloned().collect(),
-                snapshot_ts: read_ts,
-                holds_other_keys: !held_keys.is_empty()
-                    && !torpor_proto::txn::is_variant("key_order"),
+                holds_other_keys: !held_keys.is_empty(),
                 needs_read: true,
             };
+            let key = if held_keys.is_empty() { &first_key } else { &request.keys[0] }.clone();
             match self.reserve_region(&key, request, deadline).await {
-                Ok((part, response)) => {
-                    if let Response::Read(response) = response {
-                        read_ts = Some(get_read_ts(&response)?);
-                        let convert =
-                            |key: &Key| (key.clone(), GetResult::from_response(&response, key));
-                        results.extend(part.iter().map(convert));
-                    }
-                    held_keys.extend(part);
-                }
+                Ok((part, Some(response))) => break (part, response),
+                Ok((part, None)) => held_keys.extend(part),
                 Err(error) => {
                     self.release_keys(owner.id, held_keys.iter()).await;
                     match error {
-                        Error::Busy(_) => {}
-                        Error::Overloaded(_) if !held_keys.is_empty() => {}
+                        Error::Busy(_) | Error::Overloaded(_) if !held_keys.is_empty() => {}
                         _ => return Err(error),
                     }
                     // Without any reservation, the transaction may wait for this key.
                     (first_key, held_keys) = (key, BTreeSet::new());
-                    (results, read_ts) = (BTreeMap::new(), None);
                 }
             }
-        }
-        results.retain(|_, result| result.read_ts == read_ts);
-        let read_ts = read_ts.expect("at least one key is reserved");
+        };
+        let read_ts = get_read_ts(&response)?;
+        let results =
+            last_part.iter().map(|key| (key.clone(), GetResult::from_response(&response, key)));
+        // A response ends early at its byte limit.
+        let mut results = BTreeMap::from_iter(results.filter(|(_, it)| it.read_ts.is_some()));
         let unread_keys =
             Vec::from_iter(keys.iter().filter(|key| !results.contains_key(*key)).cloned());
         let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
@@ -89,21 +78,21 @@ impl<N: Network> Router<N> {
         })
     }
 
-    /// Reserves those keys of `request` that are in the region of `key`, and returns them.
+    /// Reserves those keys of `request` that are in the region of `key`, and returns them. If those
+    /// are all of its keys, it also reads them.
     async fn reserve_region(
         &self,
         key: &Key,
         request: ReserveRequest,
         deadline: MonotonicTime,
-    ) -> Result<(Vec<Key>, Response), Error> {
+    ) -> Result<(Vec<Key>, Option<ReadResponse>), Error> {
         let mut retry = Retry::new_refusable(deadline);
         retry.holds_keys = request.holds_other_keys;
         loop {
             let (route, range) = self.locate_region(Position::At(key), deadline).await?;
             let mut part = request.clone();
             part.keys.retain(|key| range.contains(key));
-            part.needs_read = part.keys.len() == request.keys.len()
-                || !torpor_proto::txn::is_variant("read_last");
+            part.needs_read = part.keys.len() == request.keys.len();
             let build_request = || {
                 Request::Region(RegionRequest::new(
                     route.region,
@@ -112,8 +101,10 @@ impl<N: Network> Router<N> {
             };
             match self.call_region(key, route, Target::Leader, &mut retry, build_request).await {
                 Err(Error::StaleRoute(_)) => {}
+                Ok(_) if !part.needs_read => return Ok((part.keys.into_vec(), None)),
                 reply => {
-                    return Ok((part.keys.into_vec(), reply?));
+                    let response = expect_response!(reply?, Response::Read)?;
+                    return Ok((part.keys.into_vec(), Some(response)));
                 }
             }
         }

@@ -76,7 +76,7 @@ impl<N: Network> Transaction<N> {
         reservation
             .keys
             .extend(contended_keys.take(MAX_RESERVED_KEYS - reservation.keys.len()).cloned());
-        if reservation.keys.is_empty() || torpor_proto::txn::is_variant("no_reservations") {
+        if reservation.keys.is_empty() {
             return Ok(None);
         }
         let owner = router.create_identity();

@@ -1,10 +1,10 @@
 //! Passes proposals through the lock table, and carries out its answers.
 
 use torpor_proto::limits::MAX_LOCK_WAIT;
-use torpor_proto::read::{Consistency, ReadRequest, ReadTarget, ReserveRequest};
+use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
 use torpor_proto::request::Response;
-use torpor_proto::txn::{Outcome, ReadSet};
-use torpor_proto::{Error, KeyRange, TxnId};
+use torpor_proto::txn::{LockResponse, Outcome};
+use torpor_proto::{Error, TxnId};
 
 use super::lock_table::{Footprint, Hold, Refusal, Request};
 use super::proposer::Proposer;
@@ -15,8 +15,8 @@ impl Proposal {
     fn get_hold(&self) -> Hold {
         match self {
             Self::Commit(_) | Self::RecordOutcome(_) => Hold::Nothing,
-            Self::Lock(request) => Hold::Lock(request.attempt),
-            Self::Reserve(_) => Hold::Reservation,
+            Self::Lock(request) if request.holds_other_keys => Hold::Lock(request.attempt),
+            Self::Lock(_) | Self::Reserve(_) => Hold::Reservation,
         }
     }
 
@@ -112,29 +112,23 @@ impl Proposer<'_> {
 
     fn handle_grant(&mut self, submission: Submission, hold: Hold) {
         let needed_hold = submission.proposal.get_hold();
+        if hold == Hold::Reservation {
+            self.context.counters.increment(Counter::Reservations);
+        }
         match submission.proposal {
             _ if hold != needed_hold => self.request_keys(submission, needed_hold),
-            Proposal::Reserve(request) => {
-                self.context.counters.increment(Counter::Reservations);
-                if !request.needs_read {
-                    return self.context.reply(submission.token, Ok(Response::Done));
-                }
-                let consistency = self.choose_snapshot(&request);
+            Proposal::Reserve(request) if request.needs_read => {
+                // The timestamp is requested after those of the writes that were granted earlier, so
+                // its snapshot includes them.
+                let consistency = Consistency::FreshSnapshot;
                 let read = ReadRequest { target: ReadTarget::Keys(request.keys), consistency };
                 self.reserved_reads.push((submission.token, read));
             }
+            Proposal::Reserve(_) => self.context.reply(submission.token, Ok(Response::Done)),
+            Proposal::Lock(_) if hold == Hold::Reservation => {
+                self.context.reply(submission.token, Ok(Response::Lock(LockResponse::Reserved)));
+            }
             _ => self.sequence(submission),
         }
-    }
-
-    /// A fresh timestamp is requested after those of the writes that were granted earlier, so its
-    /// snapshot includes them.
-    fn choose_snapshot(&self, request: &ReserveRequest) -> Consistency {
-        let is_current = |&read_ts: &_| {
-            let spans = request.keys.iter().map(|key| KeyRange::from_key(key)).collect();
-            !request.keys.iter().any(|key| self.pipeline.keys.contains(key))
-                && !self.has_conflict(&ReadSet { read_ts, spans })
-        };
-        request.snapshot_ts.filter(is_current).map_or(Consistency::FreshSnapshot, Consistency::At)
     }
 }

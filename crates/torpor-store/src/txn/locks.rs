@@ -161,6 +161,7 @@ impl Proposer<'_> {
         // Only the answer to a commit is relied on, so only that needs the leader's term confirmed.
         if commit_ts.is_none() && !self.pipeline.locks.contains_key(&attempt) {
             self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.now);
+            self.release_reservation(owner);
             return self.context.reply(token, Ok(Response::Done));
         }
         self.resolve(owner, attempt, commit_ts);

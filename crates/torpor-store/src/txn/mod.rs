@@ -106,11 +106,6 @@ impl Replica {
                 context,
                 reserved_reads: Vec::new(),
             };
-            for (token, owner, attempt, commit_ts) in
-                std::mem::take(&mut proposer.pipeline.deferred_resolves)
-            {
-                proposer.handle_resolve(token, owner, attempt, commit_ts);
-            }
             action(&mut proposer);
             proposer.handle_table_answers();
             let reads = proposer.reserved_reads;
@@ -212,14 +207,6 @@ impl Replica {
             return context.reply(token, Err(error));
         }
         match self.check_leadership(context) {
-            Ok(())
-                if torpor_proto::txn::is_variant("deferred_resolve")
-                    && commit_ts.is_some()
-                    && self.get_pipeline().is_some_and(|it| !it.table.has_waiters(owner)) =>
-            {
-                let pipeline = self.get_pipeline().expect("the replica leads");
-                pipeline.deferred_resolves.push((token, owner, attempt, commit_ts));
-            }
             Ok(()) => self
                 .with_proposer(context, |it| it.handle_resolve(token, owner, attempt, commit_ts)),
             Err(error) => context.reply(token, Err(error)),

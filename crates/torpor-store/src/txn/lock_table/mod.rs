@@ -160,14 +160,6 @@ impl<T> LockTable<T> {
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
     }
 
-    pub fn has_waiters(&self, owner: TxnId) -> bool {
-        self.entries.get(&owner).is_none_or(|it| {
-            !it.parked.is_empty()
-                || !it.successors.is_empty()
-                || it.footprint.keys.iter().any(|(key, _)| self.queues.contains_key(key))
-        })
-    }
-
     pub fn mark_logged(&mut self, owner: TxnId) {
         self.get_entry(owner).state = State::Logged;
     }
@@ -233,11 +225,14 @@ impl<T> LockTable<T> {
         self.entries.get_mut(&id).unwrap_or_else(|| panic!("transaction {id} has no entry"))
     }
 
-    /// Omits the keys that `owner` has reserved: the other entries with those keys wait for it.
+    /// Omits the entries that wait for a key that `owner` has reserved.
     fn list_conflicts(&self, owner: TxnId, footprint: &Footprint) -> Conflicts {
-        let reserved = self.entries.get(&owner).map(|entry| &entry.footprint);
-        let conflicts = (self.index.list_conflicts(footprint))
-            .filter(|(_, key)| !reserved.is_some_and(|reserved| reserved.has_key(key)));
+        let reservation = self.entries.get(&owner);
+        let conflicts = self.index.list_conflicts(footprint).filter(|(id, key)| {
+            *id != owner
+                && !reservation
+                    .is_some_and(|it| it.successors.contains(id) && it.footprint.covers_key(key))
+        });
         let mut conflicts = SmallVec::<[_; 2]>::from_iter(conflicts);
         conflicts.sort_by_key(|(id, _)| *id);
         conflicts.dedup_by_key(|(id, _)| *id);

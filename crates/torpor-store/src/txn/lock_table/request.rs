@@ -61,8 +61,8 @@ impl Footprint {
         self.keys.dedup_by(|weaker, stronger| weaker.0 == stronger.0);
     }
 
-    pub(super) fn has_key(&self, key: &Key) -> bool {
-        self.keys.binary_search_by(|(other, _)| other.cmp(key)).is_ok()
+    pub(super) fn covers_key(&self, key: &Key) -> bool {
+        self.keys.binary_search_by(|(other, _)| other.cmp(key)).is_ok() || self.has_range_with(key)
     }
 
     pub(super) fn has_range_with(&self, key: &Key) -> bool {

@@ -175,6 +175,18 @@ fn reservation_keeps_its_keys_for_its_owner_until_it_expires() {
 }
 
 #[test]
+fn reservation_of_a_range_yields_to_other_holders_but_not_to_its_successors() {
+    let mut fixture = Fixture::default();
+    fixture.request(5, "*", Hold::Reservation);
+    assert_eq!(fixture.submit(1, "A", LOCK, true), []);
+    assert_eq!(fixture.submit(5, "*", LOCK, true), [5]);
+
+    fixture.request(6, "b", Hold::Reservation);
+    assert_eq!(fixture.submit(6, "B", LOCK, true), []);
+    assert_eq!(fixture.refusals, [(6, Refusal::Busy)]);
+}
+
+#[test]
 fn two_tries_of_one_transaction_exclude_each_other() {
     let mut fixture = Fixture::default();
     fixture.request(1, "a", LOCK);
