@@ -38,7 +38,7 @@ class Transaction:
         self._contended_keys = contended_keys
         # Set while the keys are reserved.
         self._owner: torpor_pb2.TxnIdentity | None = None
-        self._start_time = time.monotonic()
+        self._grant_time = 0.0
         self._refusal: ContendedError | None = None
         self._read_ts: int | None = None
         self._read_values: dict[bytes, bytes | None] = {}
@@ -116,7 +116,7 @@ class Transaction:
         owner = torpor_pb2.TxnIdentity(id=os.urandom(16), first_try_ms=first_try_ms)
         try:
             self._fetch_rows(torpor_pb2.MultiGetRequest(keys=keys, reserve_for=owner))
-            self._owner = owner
+            self._owner, self._grant_time = owner, time.monotonic()
         except ContendedError as error:
             # It fails the transaction only if that writes one of the keys.
             self._refusal = error
@@ -141,7 +141,7 @@ class Transaction:
             request.read_set.keys.extend(self._read_values)
             request.read_set.ranges.extend(self._read_ranges)
         owner, self._owner = self._owner, None
-        if owner and time.monotonic() - self._start_time <= MAX_IDENTITY_AGE_S:
+        if owner and time.monotonic() - self._grant_time <= MAX_IDENTITY_AGE_S:
             request.identity.CopyFrom(owner)
         self._connection.send_commit(request)
 

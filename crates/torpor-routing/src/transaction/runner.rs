@@ -18,7 +18,7 @@ const MAX_IDENTITY_AGE: Duration = Duration::from_secs(5);
 pub(super) struct Reservation {
     /// What the first read reserves. It adds those of its own keys that are known to be contended.
     keys: BTreeSet<Key>,
-    /// Set once the keys are reserved, with the time at which they were requested.
+    /// Set once the keys are reserved, with the time at which they were granted.
     owner: Option<(TxnIdentity, MonotonicTime)>,
     /// The key that had too many waiters. That fails the transaction only if it writes the key.
     refused_key: Option<Key>,
@@ -86,7 +86,7 @@ impl<N: Network> Transaction<N> {
                 Ok(None)
             }
             result => {
-                reservation.owner = Some((owner, now));
+                reservation.owner = Some((owner, router.get_network().now()));
                 result.map(Some)
             }
         }
