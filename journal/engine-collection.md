@@ -58,6 +58,8 @@ After 91 s the engine still had 209 of its 219 MB, and writes were refused. Ther
   that a deleted prefix does not rewrite the whole store.
 - A restart forgot the estimate. It now starts as an unknown amount in all rows, which counts only on a full disk.
 
+With these changes the same run took writes again 9 s after the last delete, with at most 1 MB left. Each figure is one run.
+
 A compaction that runs out of space stops the store, and would do so again after each restart. So the new rule applies only
 if the disk has room for level 0 and one compaction. Lowering RocksDB's `max_compaction_bytes` to half of the memory budget
 would widen that on small disks. It was tried and removed: it changes every ordinary compaction, whose cost was not measured,
