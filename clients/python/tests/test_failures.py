@@ -100,7 +100,11 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
                 trailers = [("torpor-error-code", "overloaded"), ("torpor-contended", "true")]
             context.set_trailing_metadata(trailers)
             context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, fault)
-        response = self.stub.Commit(request, timeout=TIMEOUT_S)
+        try:
+            response = self.stub.Commit(request, timeout=TIMEOUT_S)
+        except grpc.RpcError as error:
+            context.set_trailing_metadata(error.trailing_metadata())
+            context.abort(error.code(), error.details())
         if fault == "lost":
             context.abort(grpc.StatusCode.UNAVAILABLE, "the response is lost")
         return response
