@@ -1,0 +1,94 @@
+# Hot rows
+
+## The problem
+
+Under 1% of the Remora mix's transactions, on a few rows, took a whole cluster down. On 30 separate stores the mix was
+73% served with 14.9 s of lag and no fault. Without its transfers it was 99.8% served with 0.9 s. On three local stores,
+300 transfers a second kept their rate over uniform rows, and fell to 0 to 10 when one row got 65 of them
+(`workloads/hot-transfers.toml`, commit 79211f5).
+
+Five mechanisms fed each other. Each release scanned all waiters against all waiters. A waiter was answered `Locked`
+within 150 ms, and resent its payload at once. Each old lock cost five log entries a second. Three retry loops were
+nested. And a waiter kept its locks in other regions, so the queue spread to cold keys.
+
+## The design
+
+`docs/architecture.md` describes it: a queue for each key, one parked request for each waiter, wait-die for a transaction
+that holds other keys, early refusal of the excess, and reservations that turn a conflicting read-modify-write into a
+turn. Wound-wait went, because a wound is a decision at the timestamp service that then has to reach a coordinator. A
+transaction that dies learns it from its own request's answer.
+
+## The floors
+
+**Hold time.** From one grant to the next, a read-modify-write across regions needs a snapshot read, the way to the client
+and on to the coordinator, one replicated lock and one replicated decision. An uncontended transaction does the same in a
+row, so one client's rate is about the most that a row can commit: 1 / 3.8 ms for two regions, and 1 / 2.0 ms for one.
+
+| Row | Floor | Measured time for each commit |
+| --- | --- | --- |
+| A counter in one region | 2.0 ms | 1.8 to 2.2 ms |
+| One of eight accounts, two for each transfer | 3.8 ms | 8.6 ms, with the wait for the other account |
+| The hottest row of the hot transfers, three regions | over 3.8 ms | 7.5 to 8.9 ms |
+
+Eight accounts allow four transfers at a time, so 4 / 3.8 ms = 1,050 a second with a perfect schedule. The goal of 1,200
+is above that. It needs a successor to read a value before its commit is decided, with cascading aborts, or an atomic add
+that needs no read. Neither was built here.
+
+**Messages.** A transaction costs 8 Raft messages in each region: an append to two followers and their answers, for the
+lock and for its resolve. The floor is 4, if every resolve rides on another append. Transfers in two regions measure 16.1
+alone and 16.3 under contention, against 49 without reservations. So contention adds almost nothing now, but an uncontended
+transfer in three regions still has its 47 messages.
+
+## Alternatives
+
+Commit 1e69d57 has a switch for each, and 63d3e02 removes them. Each ran by itself, three times, with `torpor bench
+scenario contention --regions 1000 --duration 2s`. Six clusters ran at once, each with its load on five cores of one
+32-core machine, so the highest loads were short of CPU. The figures are commits a second.
+
+| Design | Counter, 64 clients | Transfers, 32 clients | Hottest row: closed loop | At 3 times that | At 10 times | Other keys' p99 at 10 times, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reservations with wait-die, each of which reads | 436-469 | 362-371 | 84-92 | 53-62 | 30 | 16-19 |
+| **Only the last reservation reads** | 409-462 | 378-399 | 92-99 | 58-60 | 30-36 | 16-20 |
+| No reservations: queues and backoff | 316-341 | 260-273 | 68-76 | 23-28 | 6 | 37-411 |
+| Reservations in key order | 438-466 | 346-350 | 4-49 | 12-29 | 12-48 | 6-21 |
+| Coordinator at the hottest key's leader | 433-488 | 369-385 | 86-94 | 50-63 | 26-28 | 16-19 |
+| An uncontended resolve waits for the next append or round | 444-464 | 371-387 | 83-89 | 56-60 | 28-31 | 15-21 |
+
+- **Only the last reservation reads** gains 6%, and removed the leader's test of whether an earlier snapshot is still
+  current. It was kept.
+- **No reservations** takes 3.8 attempts for each transfer and 7 for each increment, and its p99 is four to six times as long.
+- **Key order** needs no restarts, but a transaction waits in a long queue while it holds its first key. Its capacity
+  was so low that its last three columns are at far lower loads than the others'.
+- **The hottest key's leader** gains about 3%, within the noise, and needs a count for each key in the client. With three
+  stores a third of the coordinators are there anyway.
+- **Deferred resolves** saved no message: 16.1 and 16.3 as before. The likely reason is that the next request of a region
+  comes before its lock, or that each entry is sent by itself. That was not investigated.
+- **Never waiting while a key is held**, for a transaction's first one or two restarts, ran only in the simulator. At
+  3,000 transfers a second the hottest row fell from 113 to 98 and 78.
+
+Blind writes across regions first locked the contended region and then the others, which held the hot key for three
+replicated entries. No run above recovered from the burst within 5 s. The coordinator now waits for a reservation in
+memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32 cores, so that change's own gain is unknown.
+
+## Results
+
+`docs/performance.md` has the figures. Three goals are missed.
+
+- Contended transfers reach 465 a second, not 1,200.
+- At 3 and 10 times its capacity the hottest row keeps 63 to 80% and 39 to 54% of its rate, not 80%. The simulator, in which
+  work takes no CPU time, gives 122 a second at 900 transfers and 113 at 3,000. So the queueing itself loses little. The
+  workload's other rows commit five times as much at the highest load, which doubles the p99 of other keys, and probably
+  lengthens each step of the hold as well.
+- One key's queue admits 2 s of work, which is about 1,000 increments. So 1,000 clients meet refusals, and a refused client
+  keeps no priority. Through gRPC without remembered keys, and from 1,000 Python threads, some clients committed nothing in
+  3 to 4 s. One Python run fell to 17 a second, for a reason that was not found.
+
+## Faults that review and simulation found
+
+- A queue admitted a request whose expected wait was its caller's whole timeout. When it was full, each caller would leave
+  just after its grant, and the key would idle until the reservation expired. It now admits two thirds.
+- A coordinator could wait 3 s in each of several queues. Its caller resent the commit after 5 s, and then had to report a
+  refusal as an unknown outcome. The simulator's burst without faults found it.
+- A reservation's age counted from its request. After long waits the commit took a new identity, and queued behind its own
+  reservation.
+- The error of a 4 KiB binary key was larger than gRPC clients allow trailers to be.
