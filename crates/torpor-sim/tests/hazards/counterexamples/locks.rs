@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::message::NodeMessage;
+use torpor_proto::placement::ToPlacement;
 use torpor_proto::request::{RegionOperation, Request};
 use torpor_proto::txn::{Condition, Expected, Outcome, ReadSet};
 use torpor_proto::{Key, KeyRange, NodeId};
@@ -22,6 +23,10 @@ const OUTCOME_RECORDS: MessageFilter = MessageFilter {
         let NodeMessage::Request { request, .. } = message else { return false };
         matches!(&**request, Request::Region(it) if matches!(it.operation, RegionOperation::RecordOutcome { .. }))
     },
+};
+const TIMESTAMP_REQUESTS: MessageFilter = MessageFilter {
+    name: "TIMESTAMP_REQUESTS",
+    matches: |message| matches!(message, NodeMessage::ToPlacement(ToPlacement::Timestamps { .. })),
 };
 
 fn create_condition(key: Key, value: &'static str) -> Condition {
@@ -136,5 +141,42 @@ fn write_does_not_overtake_a_lock_that_committed_before_it() {
         script.wait_for_commit(put);
         let outcome = script.wait_for_task(commit).unwrap();
         assert!(matches!(outcome, Ok(Outcome::ConditionFailed { .. })), "{outcome:?}");
+    });
+}
+
+#[test]
+fn commit_conflicts_with_a_lock_that_was_appended_while_it_waited_for_its_timestamp() {
+    run_script(|script| {
+        let ((leader, _), key) = (script.get_next_region_roles(), get_key(NEXT_REGION, 1));
+        let spans = vec![KeyRange::from_key(&get_key(NEXT_REGION, 5))];
+        let read_set = ReadSet { read_ts: script.put(&key, "old").unwrap(), spans };
+        let draft = TxnDraft { read_set, ..create_draft(&[key], "reader") };
+        let timestamps = script.hold_messages(leader, NodeSet::ALL, TIMESTAMP_REQUESTS);
+        let resolves = script.hold_all_messages(filters::RESOLVE_REQUESTS);
+        let client = script.get_clients()[0];
+        let reader = script.spawn(client, async |session| session.commit(draft).await);
+        script.advance(5 * MILLISECOND);
+        let writer = script.start_cross_region_commit();
+        script.wait_for_commit(writer);
+
+        for fault in [timestamps, resolves] {
+            script.repair(fault);
+            script.advance(30 * MILLISECOND);
+        }
+        assert_eq!(script.wait_for_task(reader), Some(Ok(Outcome::Conflict)));
+    });
+}
+
+#[test]
+fn attempt_cannot_commit_after_one_of_its_locks_has_timed_out() {
+    run_script(|script| {
+        let decision = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        let commit = script.start_cross_region_commit();
+        script.wait_for_count("lock_timeouts", MAX_LAG);
+        script.advance(200 * MILLISECOND);
+
+        script.repair(decision);
+        script.wait_for_commit(commit);
+        assert!(script.get_count("locks") >= 4, "the first attempt committed");
     });
 }
