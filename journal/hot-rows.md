@@ -61,8 +61,8 @@ scenario contention --regions 1000 --duration 2s`. Six clusters ran at once, eac
   was so low that its last three columns are at far lower loads than the others'.
 - **The hottest key's leader** gains about 3%, within the noise, and needs a count for each key in the client. With three
   stores a third of the coordinators are there anyway.
-- **Deferred resolves** saved no message: 16.1 and 16.3 as before. The likely reason is that the next request of a region
-  comes before its lock, or that each entry is sent by itself. That was not investigated.
+- **Deferred resolves** saved no message: 16.1 and 16.3 as before. Why they did not share the next lock's
+  append was not investigated.
 - **Never waiting while a key is held**, for a transaction's first one or two restarts, ran only in the simulator. At
   3,000 transfers a second the hottest row fell from 113 to 98 and 78.
 
@@ -91,4 +91,6 @@ memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32
   refusal as an unknown outcome. The simulator's burst without faults found it.
 - A reservation's age counted from its request. After long waits the commit took a new identity, and queued behind its own
   reservation.
+- Not fixed: the queued reservations of a client that has died are granted in turn, and each expires after 0.5 s. Their
+  deadlines end that stall within 3.5 s.
 - The error of a 4 KiB binary key was larger than gRPC clients allow trailers to be.
