@@ -52,17 +52,19 @@ scenario contention --regions 1000 --duration 2s`. Six clusters ran at once, eac
 | No reservations: queues and backoff | 316-341 | 260-273 | 68-76 | 23-28 | 6 | 37-411 |
 | Reservations in key order | 438-466 | 346-350 | 4-49 | 12-29 | 12-48 | 6-21 |
 | Coordinator at the hottest key's leader | 433-488 | 369-385 | 86-94 | 50-63 | 26-28 | 16-19 |
-| An uncontended resolve waits for the next append or round | 444-464 | 371-387 | 83-89 | 56-60 | 28-31 | 15-21 |
 
 - **Only the last reservation reads** gains 6%, and removed the leader's test of whether an earlier snapshot is still
   current. It was kept.
-- **No reservations** takes 3.8 attempts for each transfer and 7 for each increment, and its p99 is four to six times as long.
+- **No reservations** takes 3.8 attempts for each transfer and 7 for each increment, and its p99 is about four to six times as long.
 - **Key order** needs no restarts, but a transaction waits in a long queue while it holds its first key. Its capacity
   was so low that its last three columns are at far lower loads than the others'.
 - **The hottest key's leader** gains about 3%, within the noise, and needs a count for each key in the client. With three
   stores a third of the coordinators are there anyway.
-- **Deferred resolves** saved no message: 16.1 and 16.3 as before. Why they did not share the next lock's
-  append was not investigated.
+- **An uncontended resolve that waits for the next append or round** first showed no effect at all, because a local cluster
+  removes `TORPOR_` variables from its nodes' environment. With the variable renamed, three alternating runs on four busy
+  cores gave 9.8 to 12.6 Raft messages for one client's transfer instead of 16.2, and 16.8 to 17.6 instead of 17.0 to 17.9
+  under contention. The worst lag rose from 0.23 to 0.33 s, and the rates were within the noise. A read of such a key also
+  has to ask for the decision. It does nothing for a hot row and was removed, but it could help where packets are the limit.
 - **Never waiting while a key is held**, for a transaction's first one or two restarts, ran only in the simulator. At
   3,000 transfers a second the hottest row fell from 113 to 98 and 78.
 
@@ -87,8 +89,8 @@ memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32
 
 - A queue admitted a request whose expected wait was its caller's whole timeout. When it was full, each caller would leave
   just after its grant, and the key would idle until the reservation expired. It now admits two thirds.
-- A coordinator could wait 3 s in each of several queues. Its caller resent the commit after 5 s, and then had to report a
-  refusal as an unknown outcome. The simulator's burst without faults found it.
+- A coordinator could wait 3 s in each of several queues. It then reached its own timeout, and its caller had to report a
+  later refusal as an unknown outcome. The simulator's burst without faults found it.
 - A reservation's age counted from its request. After long waits the commit took a new identity, and queued behind its own
   reservation.
 - Not fixed: the queued reservations of a client that has died are granted in turn, and each expires after 0.5 s. Their
