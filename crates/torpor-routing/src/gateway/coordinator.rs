@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
-use torpor_proto::limits::MAX_LOCK_WAIT;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{
@@ -109,8 +108,8 @@ struct Coordinator<'a, H> {
     key: RetryKey,
     content_hash: ContentHash,
     deadline: MonotonicTime,
-    /// All waits for keys end by then. A longer coordination would look like a lost request to the
-    /// caller, which would send it again and could then not take a refusal as final.
+    /// All waits for keys end by then, so that their refusal arrives before `deadline`. After a
+    /// timeout, the caller could not rule out a commit.
     wait_deadline: MonotonicTime,
     /// Where the previous attempt met an older transaction.
     contended_region: Option<RegionId>,
@@ -129,7 +128,8 @@ impl<H: Host> Coordinator<'_, H> {
                 _ if !error.is_retryable() => break error,
                 // The first wait is in that region's queue, so it needs no backoff.
                 Error::Busy(region) if self.contended_region.replace(region).is_none() => {
-                    self.wait_deadline = self.gateway.get_host().now() + MAX_LOCK_WAIT;
+                    let now = self.gateway.get_host().now();
+                    self.wait_deadline = now + (self.deadline - now) * 3 / 4;
                     continue;
                 }
                 _ => {}
