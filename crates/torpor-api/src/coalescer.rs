@@ -1,7 +1,8 @@
 //! Limits the message rate of one direction of a busy `Direct` stream.
 //!
 //! A message costs tens of microseconds at each end, and an entry in it about one. So a stream with
-//! many unanswered requests sends at most one message per interval. With few, it never waits.
+//! many unanswered requests sends at most one message per interval. With few, it waits only
+//! while its node asks for that.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -16,7 +17,10 @@ const MIN_UNANSWERED_COUNT: usize = 12;
 /// millisecond, covers the case that none follows.
 #[derive(Default)]
 pub struct Coalescer {
-    interval_end: Option<Instant>,
+    /// What the node's batching rule asks for.
+    pub requested_interval: Duration,
+    send_time: Option<Instant>,
+    is_urgent: bool,
     timer: Option<Pin<Box<Sleep>>>,
     /// The timer will wake the sending task.
     is_timer_armed: bool,
@@ -36,7 +40,13 @@ impl Coalescer {
     }
 
     pub fn record_send(&mut self) {
-        self.interval_end = Some(Instant::now() + SEND_INTERVAL);
+        (self.send_time, self.is_urgent) = (Some(Instant::now()), false);
+    }
+
+    /// Exempts the next message from `requested_interval`.
+    pub fn skip_interval(&mut self) {
+        (self.is_urgent, self.is_timer_armed) =
+            (true, self.is_timer_armed && (self.is_urgent || self.requested_interval.is_zero()));
     }
 
     /// Returns whether a new entry must wake the sending task.
@@ -45,8 +55,12 @@ impl Coalescer {
     }
 
     fn get_hold_end(&self, unanswered_count: usize) -> Option<Instant> {
-        self.interval_end
-            .filter(|end| unanswered_count >= MIN_UNANSWERED_COUNT && Instant::now() < *end)
+        let busy_interval =
+            if unanswered_count >= MIN_UNANSWERED_COUNT { SEND_INTERVAL } else { Duration::ZERO };
+        let requested_interval =
+            if self.is_urgent { Duration::ZERO } else { self.requested_interval };
+        let interval = Some(busy_interval.max(requested_interval)).filter(|it| !it.is_zero())?;
+        Some(self.send_time? + interval).filter(|end| Instant::now() < *end)
     }
 }
 

@@ -25,7 +25,7 @@ const NODE_HEADER: &str = "torpor-node-id";
 
 impl Envelope {
     pub fn new(payload: impl Into<prost::bytes::Bytes>) -> Self {
-        Self { payload: payload.into(), cluster_time_ms: None }
+        Self { payload: payload.into(), ..Self::default() }
     }
 }
 

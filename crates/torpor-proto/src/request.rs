@@ -42,6 +42,18 @@ pub enum Request {
 }
 
 impl Request {
+    /// Returns whether a feed or other transactions may wait for this request, so that neither it nor
+    /// its reply should wait for a fuller packet.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Region(RegionRequest { operation, .. }) => match operation {
+                RegionOperation::Commit(txn) => !txn.read_set.spans.is_empty(),
+                _ => matches!(operation, RegionOperation::Reserve(_) | RegionOperation::Release(_)),
+            },
+            _ => matches!(self, Self::Coordinate(_) | Self::PollFeed(_) | Self::Ping),
+        }
+    }
+
     /// Tells the receiver how much longer the caller waits. A region's request keeps a lower limit.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);

@@ -17,6 +17,7 @@
 mod acceptor;
 mod access;
 mod api;
+mod batching;
 mod bootstrap;
 mod clock;
 mod connection;

@@ -20,7 +20,7 @@ const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 
 /// Where the reply to a request goes.
 pub enum ReplyTarget {
-    Client { queue: Arc<ReplyQueue>, id: u64 },
+    Client { queue: Arc<ReplyQueue>, id: u64, is_urgent: bool },
     Peer { node: NodeId, lane: Lane, id: u64 },
     Local(oneshot::Sender<Reply>),
 }
@@ -100,7 +100,10 @@ impl Outbox {
 
     pub fn add_reply(&mut self, target: ReplyTarget, reply: Reply) {
         match target {
-            ReplyTarget::Client { queue, id } => {
+            ReplyTarget::Client { queue, id, is_urgent } => {
+                if is_urgent {
+                    queue.mark_urgent();
+                }
                 let entry = self.client_replies.entry(Arc::as_ptr(&queue).addr());
                 let (queue, replies) = entry.or_insert_with(|| (queue, create_buffer()));
                 queue.encode_reply(replies, id, &reply);

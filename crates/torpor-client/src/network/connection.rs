@@ -159,6 +159,10 @@ impl Connection {
         state.pending_calls.insert(id, PendingCall { deadline, reply_sender });
         append_entry(&mut state.outbox.open_batch, id, request);
         state.outbox.open_request_count += 1;
+
+        if request.is_urgent() {
+            state.outbox.coalescer.skip_interval();
+        }
         if state.outbox.open_batch.len() >= TARGET_BATCH_BYTES {
             state.outbox.close_batch();
         }
@@ -200,7 +204,7 @@ impl Shared {
                 if let Some(cluster_ms) = envelope.cluster_time_ms {
                     self.clock.record_cluster_time(cluster_ms);
                 }
-                if self.deliver_replies(&envelope.payload, &mut replies).is_err() {
+                if self.deliver_replies(&envelope, &mut replies).is_err() {
                     break;
                 }
             }
@@ -218,13 +222,15 @@ impl Shared {
     /// `replies` is a scratch buffer. Decoding and waking callers both happen outside the lock.
     fn deliver_replies(
         &self,
-        payload: &[u8],
+        envelope: &Envelope,
         replies: &mut Vec<(u64, Reply)>,
     ) -> Result<(), DecodeError> {
-        for entry in decode_batch(payload) {
+        for entry in decode_batch(&envelope.payload) {
             replies.push(entry?);
         }
         let mut state = self.state.lock();
+        state.outbox.coalescer.requested_interval =
+            Duration::from_micros(envelope.send_interval_us.into());
         if std::mem::take(&mut state.silent_sweep_count) >= SILENCE_SWEEP_COUNT {
             self.health.send_replace(Health::Responsive);
         }

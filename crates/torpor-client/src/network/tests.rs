@@ -70,7 +70,11 @@ impl MockNode {
             };
             append_entry(&mut replies, id, &Reply::Ok(response));
         }
-        Envelope { payload: replies.into(), cluster_time_ms: Some(CLUSTER_TIME_MS) }
+        Envelope {
+            payload: replies.into(),
+            cluster_time_ms: Some(CLUSTER_TIME_MS),
+            send_interval_us: 0,
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use torpor_proto::codec::{self, DecodeError};
 
 use super::ReplyQueue;
 use crate::access::Caller;
+use crate::batching::SendIntervals;
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
@@ -53,6 +54,7 @@ impl Direct for DirectService {
             process: self.process.clone(),
             replies: Arc::new(ReplyQueue::new(Caller::from_extensions(request.extensions()))),
             requests: request.into_inner(),
+            send_intervals: self.process.get_node()?.transport.send_intervals.clone(),
         };
         Ok(Response::from_parts(headers, stream, Extensions::default()))
     }
@@ -77,6 +79,7 @@ pub struct ExchangeStream {
     process: Arc<Process>,
     requests: Streaming<Envelope>,
     replies: Arc<ReplyQueue>,
+    send_intervals: Arc<SendIntervals>,
 }
 
 impl ExchangeStream {
@@ -98,7 +101,11 @@ impl ExchangeStream {
                 self.replies.push_replies(payload);
                 return None;
             }
-            let target = ReplyTarget::Client { queue: self.replies.clone(), id };
+            let target = ReplyTarget::Client {
+                queue: self.replies.clone(),
+                id,
+                is_urgent: request.is_urgent(),
+            };
             Some(ReceivedRequest { target, request, encoded_bytes })
         });
         self.process.get_core()?.handle_batch(Vec::new(), requests.collect());
@@ -110,12 +117,14 @@ impl Stream for ExchangeStream {
     type Item = Result<Envelope, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let send_interval = self.send_intervals.get_client_interval();
         loop {
-            if let Some(payload) = self.replies.pop_payload(context) {
+            if let Some(payload) = self.replies.pop_payload(context, send_interval) {
                 let cluster_time_ms = clock::find_confirmed_cluster_ms();
                 return Poll::Ready(Some(Ok(Envelope {
                     payload: payload.into(),
                     cluster_time_ms,
+                    send_interval_us: send_interval.as_micros() as u32,
                 })));
             }
             match ready!(self.requests.poll_next_unpin(context)?) {

@@ -1,8 +1,9 @@
 //! The encoded replies that wait for one `Direct` stream.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Context;
+use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ pub struct ReplyQueue {
     unsent: Mutex<Unsent>,
     unanswered_count: AtomicUsize,
     unsent_bytes: AtomicUsize,
+    has_urgent_reply: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -75,6 +77,11 @@ impl ReplyQueue {
         }
     }
 
+    /// Makes the next pushed replies leave at once.
+    pub fn mark_urgent(&self) {
+        self.has_urgent_reply.store(true, Ordering::Relaxed);
+    }
+
     pub fn push_replies(&self, payload: Vec<u8>) {
         self.unsent_bytes.fetch_add(payload.len(), Ordering::Relaxed);
         let mut unsent = self.unsent.lock();
@@ -83,8 +90,12 @@ impl ReplyQueue {
             Some(last) if last.len() + payload.len() <= TARGET_BATCH_BYTES => last.extend(payload),
             _ => payloads.push_back(payload),
         }
-        let is_due = payloads.len() > 1
-            || coalescer.needs_wake_up(self.unanswered_count.load(Ordering::Relaxed));
+        let unanswered_count = self.unanswered_count.load(Ordering::Relaxed);
+        // No further reply can share the packet, or other transactions wait for this one.
+        if unanswered_count == 0 || self.has_urgent_reply.swap(false, Ordering::Relaxed) {
+            coalescer.skip_interval();
+        }
+        let is_due = payloads.len() > 1 || coalescer.needs_wake_up(unanswered_count);
         drop(unsent);
         if is_due {
             self.waker.wake();
@@ -92,10 +103,15 @@ impl ReplyQueue {
     }
 
     /// Returns the oldest payload if it is due. Otherwise the task is woken once one is.
-    pub fn pop_payload(&self, context: &mut Context<'_>) -> Option<Vec<u8>> {
+    pub fn pop_payload(
+        &self,
+        context: &mut Context<'_>,
+        send_interval: Duration,
+    ) -> Option<Vec<u8>> {
         self.waker.register(context.waker());
         let Unsent { payloads, coalescer } = &mut *self.unsent.lock();
         let unanswered_count = self.unanswered_count.load(Ordering::Relaxed);
+        coalescer.requested_interval = send_interval;
         if payloads.len() <= 1 && coalescer.poll_ready(context, unanswered_count).is_pending() {
             return None;
         }
@@ -136,7 +152,9 @@ mod tests {
         let mut payload = Vec::new();
         queue.encode_reply(&mut payload, 1, &read);
         queue.encode_reply(&mut payload, 2, &Ok(Response::Done));
-        queue.pop_payload(&mut Context::from_waker(std::task::Waker::noop())).unwrap();
+        queue
+            .pop_payload(&mut Context::from_waker(std::task::Waker::noop()), Duration::ZERO)
+            .unwrap();
         queue.encode_reply(&mut payload, 3, &read);
 
         let replies: Vec<(u64, Reply)> =

@@ -125,7 +125,7 @@ impl Link {
 
     /// Starts to write the queued frames, now or at the end of the send interval. It never blocks.
     pub fn flush(self: &Arc<Self>) {
-        let interval = self.transport.send_interval;
+        let interval = self.transport.send_intervals.get_peer_interval();
         if interval.is_zero() {
             return self.write_queue();
         }

@@ -37,6 +37,7 @@ use self::handshake::{HANDSHAKE_TIMEOUT, HandshakeError};
 use self::link::ConnectionRank;
 pub use self::link::Link;
 use self::stream::ByteStream;
+use crate::batching::SendIntervals;
 use crate::clock;
 use crate::data_directory::Membership;
 use crate::descriptors::DescriptorBudget;
@@ -60,8 +61,7 @@ pub struct Transport {
     node: NodeId,
     credentials: Option<Credentials>,
     runtime: Handle,
-    /// The least time between two small writes of one link.
-    send_interval: Duration,
+    pub send_intervals: Arc<SendIntervals>,
     metrics: Arc<Metrics>,
     topology: Arc<TopologyCache>,
     handler: OnceLock<Arc<dyn FrameHandler>>,
@@ -79,14 +79,16 @@ impl Transport {
         topology: Arc<TopologyCache>,
         metrics: Arc<Metrics>,
         runtime: Handle,
-        send_interval: Duration,
+        min_send_interval: Duration,
     ) -> Arc<Self> {
+        let send_intervals = Arc::<SendIntervals>::default();
+        runtime.spawn(send_intervals.clone().follow_load(metrics.clone(), min_send_interval));
         Arc::new(Self {
             cluster: membership.cluster,
             node: membership.node,
             credentials,
             runtime,
-            send_interval,
+            send_intervals,
             metrics,
             topology,
             handler: OnceLock::new(),

@@ -1,8 +1,4 @@
 //! Limits how often one link writes to its socket, so that more frames share a packet.
-//!
-//! The interval is zero by default, because it adds up to its length to every message. It pays on a
-//! machine that spends most of its CPU time on packets: 6 ms saved 30% of them, and a fifth of the
-//! p99 latency, on two-core virtual machines. `journal/separate-machines.md` has the measurements.
 
 use std::time::{Duration, Instant};
 
