@@ -1,5 +1,11 @@
 //! Flow control, free of I/O. `docs/flow-control.md` shows where each part is used.
 
 mod batching;
+mod cost;
+mod shedding;
+mod window;
 
 pub use batching::BatchingRule;
+pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
+pub use shedding::{RetryBudget, Shedder};
+pub use window::{Admission, Permit, Window};

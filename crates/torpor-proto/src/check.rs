@@ -38,6 +38,8 @@ pub struct CheckMessage {
     pub is_needed: bool,
     pub health: Health,
     pub is_disk_full: bool,
+    /// The sender receives data faster than it can store it, so its leaders hold back bulk writes.
+    pub is_congested: bool,
     /// A leader on the sender has just stepped down because it could not commit, although a follower
     /// answered. The checks do not show such a fault, so the sender should not lead for a while.
     pub has_stalled_leader: bool,

@@ -187,6 +187,8 @@ impl DataChunk {
 pub enum Lane {
     Interactive,
     Bulk,
+    /// For checks, which must not wait behind large appends.
+    Control,
 }
 
 impl ToPlacement {

@@ -54,6 +54,14 @@ impl Request {
         }
     }
 
+    pub fn set_client(&mut self, client: ClientId) {
+        match self {
+            Self::Region(request) => request.client = client,
+            Self::Coordinate(request) => request.client = client,
+            _ => {}
+        }
+    }
+
     /// Tells the receiver how much longer the caller waits. A region's request keeps a lower limit.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
@@ -84,11 +92,17 @@ pub struct RegionRequest {
     pub operation: RegionOperation,
     /// How much longer the caller waits.
     pub timeout_ms: u32,
+    #[serde(skip)]
+    pub client: ClientId,
 }
+
+/// The connection that a request arrived on. The receiver sets it, and shares its capacity by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
 
 impl RegionRequest {
     pub fn new(region: RegionId, operation: RegionOperation) -> Self {
-        Self { region, operation, timeout_ms: u32::MAX }
+        Self { region, operation, timeout_ms: u32::MAX, client: ClientId::default() }
     }
 }
 

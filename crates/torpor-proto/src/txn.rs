@@ -8,6 +8,7 @@ use crate::limits::{
     MAX_ORIGIN_BYTES, MAX_TXN_BYTES, MAX_TXN_KEYS, MAX_VALUE_BYTES, check_key, check_limit,
     check_range,
 };
+use crate::request::ClientId;
 pub use crate::retry_record::{Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord};
 use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
@@ -255,11 +256,13 @@ pub struct CoordinateRequest {
     pub txn: Txn,
     /// How much longer the caller waits.
     pub timeout_ms: u32,
+    #[serde(skip)]
+    pub client: ClientId,
 }
 
 impl From<Txn> for Box<CoordinateRequest> {
     fn from(txn: Txn) -> Self {
-        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX })
+        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX, client: ClientId::default() })
     }
 }
 

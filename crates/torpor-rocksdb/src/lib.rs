@@ -133,6 +133,11 @@ impl Engine for RocksEngine {
         is_written
     }
 
+    fn is_write_buffer_full(&self) -> bool {
+        // The rest of the buffer takes the writes that have already been admitted, here and elsewhere.
+        self.storage.get_bytes_behind_flush() >= self.budget.buffer_bytes / 3 * 2
+    }
+
     fn wait_for_capacity(&self) {
         self.limit_buffer(self.budget.buffer_bytes);
     }

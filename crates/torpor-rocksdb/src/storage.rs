@@ -91,6 +91,14 @@ impl Storage {
         self.layers.read().buffers[0].get_memory_bytes()
     }
 
+    /// Returns the size of the active buffer while the previous one is being flushed, and otherwise 0.
+    pub fn get_bytes_behind_flush(&self) -> usize {
+        match &self.layers.read().buffers[..] {
+            [active, _, ..] => active.get_memory_bytes(),
+            _ => 0,
+        }
+    }
+
     pub fn insert_batch(&self, mut batch: WriteBatch) {
         // The lock is held throughout, so a flush takes all of the batch or none of it.
         let layers = self.layers.read();

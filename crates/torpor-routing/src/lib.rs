@@ -16,7 +16,7 @@ pub use feed::{
     Checkpoint, CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, FeedStatus,
     NamedShard, RegionTable,
 };
-pub use gateway::{Gateway, GatewayNetwork, Host};
+pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, Freshness,

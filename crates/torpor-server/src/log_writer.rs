@@ -6,6 +6,7 @@ use std::time::Instant;
 use torpor_log::{FileDisk, Log, LogError, SegmentId, Stream};
 
 use crate::fatal;
+use crate::inbox::{Backlog, InboxItem};
 use crate::metrics::Metric;
 use crate::node::Node;
 use crate::process::Process;
@@ -34,6 +35,8 @@ pub enum LogCommand {
     Restart,
 }
 
+impl InboxItem for LogCommand {}
+
 pub struct LogWriter {
     process: Arc<Process>,
     node: Arc<Node>,
@@ -53,7 +56,8 @@ impl LogWriter {
     pub fn run(mut self) {
         let mut commands = Vec::new();
         loop {
-            self.node.log_commands.take_items(&mut commands, None);
+            self.node.log_commands.wait_for_item(None);
+            self.node.log_commands.take_items(&mut commands, [Backlog::MAX]);
             let result = commands.drain(..).try_for_each(|command| self.run_command(command));
             if let Err(error) = result.and_then(|()| self.sync_log()) {
                 fatal::stop_with_error(error);

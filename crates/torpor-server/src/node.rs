@@ -218,7 +218,7 @@ impl Node {
 
     pub fn append_log(&self, position: AppendPosition, record: Vec<u8>) {
         let record_bytes = record.len();
-        self.log_commands.push_items([LogCommand::AppendData { position, record }], record_bytes);
+        self.log_commands.push_items([(LogCommand::AppendData { position, record }, record_bytes)]);
     }
 
     pub fn advance_stamp(&self, synced_position: SyncPosition) {
@@ -232,12 +232,12 @@ impl Node {
         // The lock orders the snapshot among the witness's other records.
         let witness = self.witness.lock();
         let snapshot = LogCommand::AppendWitness { record: witness.create_snapshot() };
-        self.log_commands.push_items([LogCommand::StartSegment, snapshot], 0);
+        self.log_commands.push_items([(LogCommand::StartSegment, 0), (snapshot, 0)]);
     }
 
     /// Ends a checkpoint, once every earlier append is synced.
     pub fn delete_old_log_segments(&self) {
-        self.log_commands.push_items([LogCommand::DeleteOldSegments], 0);
+        self.log_commands.push_items([(LogCommand::DeleteOldSegments, 0)]);
     }
 
     async fn follow_placement_members(self: Arc<Self>) {
@@ -268,7 +268,7 @@ impl Node {
                     outbox.add_message(to, Lane::Interactive, &NodeMessage::Witness(payload));
                 }
                 Action::AppendLog { record } => {
-                    self.log_commands.push_items([LogCommand::AppendWitness { record }], 0);
+                    self.log_commands.push_items([(LogCommand::AppendWitness { record }, 0)]);
                 }
             }
         }
@@ -280,7 +280,7 @@ impl Node {
                 tracing::warn!(
                     "{reason}; the node restarts, and serves nothing from this directory"
                 );
-                self.log_commands.push_items([LogCommand::Restart], 0);
+                self.log_commands.push_items([(LogCommand::Restart, 0)]);
             }
         }
         self.witness_timer.schedule(Some(witness.poll_timeout()));

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use torpor_proto::limits::MAX_TXN_BYTES;
 use torpor_proto::{ClusterId, NodeId};
-use torpor_store::Tuning;
+use torpor_store::{Cost, Tuning};
 use torpor_tls::Credentials;
 
 const MIB: usize = 1 << 20;
@@ -94,6 +94,7 @@ impl StoreOptions {
         Tuning {
             recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
             max_log_tail_bytes: self.tuning.max_log_tail_bytes.min(memory_bytes / 32),
+            max_queued_cost: Cost::of_bytes(self.get_queue_bytes()),
             ..self.tuning.clone()
         }
     }

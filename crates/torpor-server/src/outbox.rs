@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use torpor_proto::limits::check_limit;
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::request::Reply;
+use torpor_proto::request::{ClientId, Reply};
 use torpor_proto::{Error, NodeId, codec};
 
 use crate::grpc::ReplyQueue;
@@ -25,6 +25,17 @@ pub enum ReplyTarget {
     Local(oneshot::Sender<Reply>),
 }
 
+impl ReplyTarget {
+    /// A stream is named by its queue's address, which is unique while it has unanswered requests.
+    pub fn get_client(&self) -> ClientId {
+        match self {
+            Self::Client { queue, .. } => ClientId(Arc::as_ptr(queue).addr() as u64),
+            Self::Peer { node, .. } => ClientId(node.0.into()),
+            Self::Local(_) => ClientId::default(),
+        }
+    }
+}
+
 /// The requests that a core has not answered. A token is never reused.
 pub struct TokenTable<T> {
     next_token: u64,
@@ -40,10 +51,6 @@ impl<T> TokenTable<T> {
         self.next_token += 1;
         self.waiters.insert(self.next_token, waiter);
         self.next_token
-    }
-
-    pub fn count_waiters(&self) -> usize {
-        self.waiters.len()
     }
 
     pub fn remove_waiter(&mut self, token: u64) -> T {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_flow::Cost;
 use torpor_proto::{NodeId, RegionId};
 
 #[derive(Clone, Debug)]
@@ -40,8 +41,10 @@ pub struct Tuning {
     pub max_campaigns: usize,
     /// The most claims that one worker adds to one new session in one round.
     pub max_claims_per_round: usize,
-    /// The most requests that wait in one worker. Further ones are refused as overloaded.
-    pub max_pending_requests: usize,
+    /// The cost of the requests of one class that one worker has in progress.
+    pub admission_window: Cost,
+    /// The cost of those that wait for admission, which bounds their memory.
+    pub max_queued_cost: Cost,
     /// The bytes of log entries above which one worker stops keeping them for slow followers.
     pub max_log_tail_bytes: usize,
     /// The bytes of recent writes that one worker keeps in memory for feeds and validation.
@@ -59,7 +62,7 @@ pub struct Tuning {
     pub split_write_rate: u32,
     /// A store must have been healthy for this long before leadership moves back to it.
     pub leader_return_delay: Duration,
-    /// The most leaderships per second that one worker moves back.
+    /// The most leaderships per second that move back to one worker.
     pub leader_returns_per_second: u32,
 }
 
@@ -72,7 +75,8 @@ impl Default for Tuning {
             hibernation_delay: Duration::from_secs(1),
             max_campaigns: 2048,
             max_claims_per_round: 16_384,
-            max_pending_requests: 16_384,
+            admission_window: Cost::of_gets(1024),
+            max_queued_cost: Cost::of_gets(16_384),
             max_log_tail_bytes: 64 << 20,
             recent_write_bytes: 64 << 20,
             snapshot_chunk_bytes: 1 << 20,
@@ -82,7 +86,7 @@ impl Default for Tuning {
             split_bytes: 40_000_000,
             split_write_rate: 10_000,
             leader_return_delay: Duration::from_secs(5),
-            leader_returns_per_second: 500,
+            leader_returns_per_second: 250,
         }
     }
 }

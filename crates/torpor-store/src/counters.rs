@@ -49,6 +49,10 @@ pub enum Counter {
     TimestampsDiscarded,
     /// Reads answered with data.
     Reads,
+    /// Gets that shared the read index of another get of their key.
+    JoinedGets,
+    /// Requests that waited for a change of leader.
+    LeaderWaits,
     /// Reads answered from the resolved timestamp, with no message.
     LocalPastReads,
     /// Reads that waited for writes in flight at the leader.

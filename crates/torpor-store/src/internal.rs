@@ -163,6 +163,7 @@ pub(crate) struct RoundReport {
     pub neighbors: Vec<NodeId>,
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
+    pub is_congested: bool,
 }
 
 #[derive(Debug)]

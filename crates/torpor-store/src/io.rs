@@ -18,11 +18,6 @@ use crate::task::{Task, TaskResult};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Token(pub u64);
 
-impl Token {
-    /// Stands for a request that has had its reply, and whose work goes on. No driver issues it.
-    pub(crate) const ANSWERED: Self = Self(u64::MAX);
-}
-
 #[derive(Debug)]
 pub enum WorkerInput {
     /// For the worker given by [`StoreConfig::get_worker_index`](crate::StoreConfig).
@@ -42,6 +37,8 @@ pub enum WorkerInput {
         poll: Box<FeedPoll>,
     },
     FromControl(ToWorker),
+    /// Whether the driver's queues hold much data for this worker, or for the log.
+    SetBacklog(bool),
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
     LogSynced {
         sequence: u64,

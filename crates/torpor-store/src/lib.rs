@@ -33,4 +33,5 @@ pub use inventory::find_commits;
 pub use io::{ControlAction, ControlInput, Token, WorkerAction, WorkerInput};
 pub use recovery::{Recovery, RecoveryError, create_replicas};
 pub use task::{Task, TaskOutput, TaskResult};
+pub use torpor_flow::Cost;
 pub use worker::{PrefetchDepth, Worker};

@@ -2,13 +2,14 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use torpor_proto::checksum::ChecksumRequest;
 use torpor_proto::message::{RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::read::ReadTarget;
 use torpor_proto::region::Peer;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::{Error, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::{MeasureJob, MeasureResult};
 use crate::engine::Engine;
@@ -17,9 +18,15 @@ use crate::io::Token;
 use crate::lifecycle::{Coverage, Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
 use crate::txn::Prefetch;
+use crate::worker::AdmittedWork;
+
+/// A read that has waited this long for a thread is refused. Its cost may be far above the estimate.
+const MAX_THREAD_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Task {
     pub(crate) job: Job,
+    pub(crate) work: Option<AdmittedWork>,
+    pub(crate) created_at: MonotonicTime,
     /// While it exists, no data that the task may read or write is deleted.
     pub(crate) _guard: Arc<()>,
 }
@@ -91,8 +98,29 @@ impl fmt::Debug for Task {
     }
 }
 
+impl Job {
+    /// Returns the request that the job answers.
+    pub fn get_token(&self) -> Option<Token> {
+        match self {
+            Self::Read { token, .. }
+            | Self::MeasureHistory { token, .. }
+            | Self::Checksum { token, .. } => Some(*token),
+            _ => None,
+        }
+    }
+}
+
 impl Task {
-    pub fn run(self, engine: &dyn Engine) -> TaskOutput {
+    pub fn run(self, engine: &dyn Engine, now: MonotonicTime) -> TaskOutput {
+        if let Some((token, work)) = self.job.get_token().zip(self.work.as_ref())
+            && now >= work.deadline.min(self.created_at + MAX_THREAD_WAIT)
+        {
+            let error = Error::Overloaded(
+                "the store's read threads are busy; lower the request rate".into(),
+            );
+            return TaskOutput::Reply { token, reply: Err(error) };
+        }
+
         let result = match self.job {
             Job::Read { token, lookup } => {
                 return TaskOutput::Reply { token, reply: lookup.run(engine).map(Response::Read) };
@@ -146,19 +174,6 @@ impl Task {
     /// Returns whether the task writes a snapshot's chunk, which can wait for a whole engine flush.
     pub fn is_import(&self) -> bool {
         matches!(self.job, Job::Import(_))
-    }
-
-    /// Refuses a client's read, for a driver whose queue is full. Returns any other task, which must
-    /// run: their number is bounded.
-    pub fn refuse(self) -> Result<(Token, Reply), Box<Self>> {
-        match self.job {
-            Job::Read { token, .. }
-            | Job::MeasureHistory { token, .. }
-            | Job::Checksum { token, .. } => {
-                Ok((token, Err(Error::Overloaded("the store's read queue is full".into()))))
-            }
-            _ => Err(Box::new(self)),
-        }
     }
 }
 

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
+use torpor_flow::estimate_coordination_cost;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
-use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
+use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
     RetryKey, Txn,
@@ -21,7 +22,7 @@ use torpor_proto::txn::{
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 use super::parts::{Part, split_txn};
-use super::{Gateway, Host};
+use super::{AsyncPermit, Gateway, Host};
 use crate::network::expect_response;
 use crate::route_page::{Position, Route};
 use crate::router::{Retry, Target};
@@ -41,13 +42,13 @@ const MAX_PARALLEL_PARTS: usize = 256;
 impl<H: Host> Gateway<H> {
     /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
     pub(super) async fn coordinate_txn(&self, request: CoordinateRequest) -> Reply {
-        let CoordinateRequest { txn, timeout_ms } = request;
+        let CoordinateRequest { txn, timeout_ms, client } = request;
         txn.validate()?;
         let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
         let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
-        let (txn_bytes, content_hash) = (txn.count_bytes(), txn.hash_content());
+        let content_hash = txn.hash_content();
         let (result, is_new) =
-            self.shared.registry.lock().register_caller((key.clone(), content_hash), txn_bytes)?;
+            self.shared.registry.lock().register_caller((key.clone(), content_hash));
         if is_new {
             let gateway = self.clone();
             let timeout = COORDINATION_TIMEOUT.min(Duration::from_millis(timeout_ms.into()));
@@ -59,6 +60,7 @@ impl<H: Host> Gateway<H> {
                     txn,
                     key,
                     content_hash,
+                    client,
                     deadline,
                     wait_deadline: deadline,
                     contended_region,
@@ -66,7 +68,6 @@ impl<H: Host> Gateway<H> {
                 }
                 .run_attempts()
                 .await;
-                gateway.shared.registry.lock().release_capacity(txn_bytes);
             };
             self.get_host().spawn(coordination.boxed());
         }
@@ -107,6 +108,7 @@ struct Coordinator<'a, H> {
     txn: Txn,
     key: RetryKey,
     content_hash: ContentHash,
+    client: ClientId,
     deadline: MonotonicTime,
     /// All waits for keys end by then, so that their refusal arrives before `deadline`. After a
     /// timeout, the caller could not rule out a commit.
@@ -117,7 +119,25 @@ struct Coordinator<'a, H> {
     may_have_committed: bool,
 }
 
-impl<H: Host> Coordinator<'_, H> {
+impl<'a, H: Host> Coordinator<'a, H> {
+    async fn admit_attempt(&mut self, part_count: usize) -> Result<Option<AsyncPermit<'a>>, Error> {
+        // That key's queue paces the attempt, and its wait must not keep other transactions out.
+        if self.contended_region.is_some() {
+            return Ok(None);
+        }
+        let (gateway, cost) = (self.gateway, estimate_coordination_cost(&self.txn, part_count));
+        let shared = &gateway.shared;
+        let window = if cost.is_bulk() {
+            &shared.bulk_coordination_window
+        } else {
+            &shared.coordination_window
+        };
+        let permit =
+            window.acquire_permit(gateway.get_host(), self.client, cost, self.deadline).await;
+        let message = "the store coordinates too many transactions; lower the request rate";
+        permit.map(Some).ok_or_else(|| Error::Overloaded(message.into()))
+    }
+
     async fn run_attempts(&mut self) {
         let mut retry = Retry::new(self.deadline);
         let error = loop {
@@ -146,6 +166,7 @@ impl<H: Host> Coordinator<'_, H> {
     async fn run_attempt(&mut self) -> Result<(), Error> {
         let host = self.gateway.get_host();
         let mut parts = split_txn(self.gateway.get_router(), &self.txn, self.deadline).await?;
+        let _permit = self.admit_attempt(parts.len()).await?;
         let begin_ts = self.gateway.get_recent_timestamp().await?;
         let attempt = AttemptId { begin_ts, nonce: host.get_random() };
         let verdict =

@@ -1,5 +1,6 @@
 //! The gateway: what a store does with each request that it receives.
 
+mod admission;
 mod coordinator;
 mod parts;
 mod registry;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
+use torpor_flow::{Cost, WorkClass};
 use torpor_proto::feed::{FeedFrame, FeedPoll};
 use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
@@ -17,6 +19,7 @@ use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp};
 
+pub use self::admission::{AsyncPermit, AsyncWindow};
 use self::registry::Registry;
 use crate::network::{expect_response, run_until};
 use crate::router::Location;
@@ -24,6 +27,9 @@ use crate::{CallError, Network, Router};
 
 /// How long a store waits for the node to which it forwards a request.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// About 350 transactions in three regions each, or one in 1,000 regions.
+const COORDINATION_WINDOW_PER_WORKER: Cost = Cost(100_000);
 
 /// The store that a gateway runs in. Its [`Network::call`] only ever addresses other nodes.
 pub trait Host: Network {
@@ -72,6 +78,8 @@ pub struct Gateway<H> {
 struct Shared<H> {
     router: Router<GatewayNetwork<H>>,
     registry: Mutex<Registry>,
+    coordination_window: AsyncWindow,
+    bulk_coordination_window: AsyncWindow,
     /// An issued timestamp, and when it was received.
     recent_timestamp: Mutex<Option<(Timestamp, MonotonicTime)>>,
 }
@@ -86,11 +94,14 @@ impl<H: Host> Gateway<H> {
     pub fn new(host: H, store: NodeId, topology: Topology) -> Self {
         let node = topology.nodes.iter().find(|node| node.id == store);
         let location = Location { zone: node.map(|node| node.zone.clone()), store: Some(store) };
+        let window_size = Cost(COORDINATION_WINDOW_PER_WORKER.0 * host.get_worker_count() as u64);
         let shared = Arc::new_cyclic(|gateway| {
             let network = GatewayNetwork { host, store, gateway: gateway.clone() };
             Shared {
                 router: Router::with_location(network, location, topology),
                 registry: Mutex::default(),
+                coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
+                bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),
                 recent_timestamp: Mutex::default(),
             }
         });

@@ -1,8 +1,7 @@
 //! Sends one request until a node serves it or the deadline passes.
 
 use std::pin::pin;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
+
 use std::time::Duration;
 
 use futures::future::{Either, select};
@@ -14,13 +13,6 @@ use super::{Retry, Router};
 use crate::route_page::{Position, Route};
 use crate::{CallError, Network};
 
-/// Each request that is in backoff delays the others by this much, up to `MAX_SHARED_BACKOFF`. That
-/// limits a router to 50,000 passes a second, however many of its requests fail.
-const BACKOFF_PER_REQUEST: Duration = Duration::from_micros(20);
-const MAX_SHARED_BACKOFF: Duration = Duration::from_secs(1);
-/// While this many requests retry after a node's `Overloaded`, new ones for it fail without a try.
-/// Otherwise a sustained overload would queue in this router until the requests time out.
-const MAX_REFUSED_REQUESTS: u32 = 256;
 /// A store answers a region's request sooner than this, also after a wait for a key. So a request is
 /// sent again to a store that is not silent only if it or its reply was lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,9 +50,13 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
-        let mut refusal_guard = None;
         loop {
             let Some((path, now)) = self.choose_replica(route, target, retry)? else {
+                if retry.is_refusable
+                    && !self.shared.retry_budget.try_spend(self.get_network().now())
+                {
+                    retry.skip_short_backoffs();
+                }
                 self.back_off(retry).await?;
                 retry.start_pass();
                 let cached_route = self.find_cached(Position::At(key), |page, i| page.routes[i]);
@@ -70,10 +66,20 @@ impl<N: Network> Router<N> {
                 }
                 continue;
             };
-            let refused_count = &self.shared.nodes.get_health(path.node).refused_request_count;
-            admit_request(path.node, refused_count.load(Relaxed), retry)?;
-            match self.try_path(path, now, build_request(), retry).await {
+            let request = build_request();
+            // A read has no effect, whatever became of its earlier tries.
+            retry.may_have_effect &= matches!(target, Target::Leader | Target::Coordinator);
+            let shedder = self.shared.nodes.get_health(path.node).get_shedder(&request);
+            if retry.is_refusable && retry.is_first_try() && shedder.should_shed(now) {
+                let message = format!(
+                    "store {} has just refused such requests; lower the request rate",
+                    path.node
+                );
+                return Err(Error::Overloaded(message));
+            }
+            match self.try_path(path, now, request, retry).await {
                 TryResult::Final(reply) => {
+                    self.shared.retry_budget.record_success(now);
                     if target == Target::Leader && path.node != route.stores[0] {
                         self.shared.routes.write().set_leader(key, route.region, path.node);
                     }
@@ -96,8 +102,16 @@ impl<N: Network> Router<N> {
                 {
                     return Err(error);
                 }
-                TryResult::Refused(Error::Overloaded(_)) => {
-                    refusal_guard.get_or_insert_with(|| CountGuard::increment(refused_count));
+                TryResult::Refused(error @ Error::Overloaded(_)) => {
+                    let now = self.get_network().now();
+                    shedder.record_refusal(now);
+                    // After a try with an unknown outcome, only another try can tell the caller what happened.
+                    if retry.is_refusable
+                        && !retry.may_have_effect
+                        && !self.shared.retry_budget.try_spend(now)
+                    {
+                        return Err(error);
+                    }
                     self.back_off(retry).await?;
                     if target != Target::Nearest {
                         retry.start_pass();
@@ -154,9 +168,7 @@ impl<N: Network> Router<N> {
     /// Sleeps before the next try. Fails if the deadline passes first.
     pub(crate) async fn back_off(&self, retry: &mut Retry) -> Result<(), Error> {
         let network = self.get_network();
-        let (_guard, request_count) = CountGuard::increment(&self.shared.backoff_request_count);
-        let shared_backoff = (BACKOFF_PER_REQUEST * request_count).min(MAX_SHARED_BACKOFF);
-        let wake_time = network.now() + retry.draw_backoff(network).max(shared_backoff);
+        let wake_time = network.now() + retry.draw_backoff(network);
         // Boxed, so that the timer does not enlarge the future of every request.
         Box::pin(network.sleep_until(wake_time.min(retry.deadline))).await;
         self.check_deadline(retry).map(drop)
@@ -325,31 +337,5 @@ impl<N: Network> Router<N> {
             self.back_off(retry).await?;
         }
         Err(Error::StaleRoute(route.region))
-    }
-}
-
-fn admit_request(node: NodeId, refused_count: u32, retry: &mut Retry) -> Result<(), Error> {
-    if std::mem::take(&mut retry.is_refusable) && refused_count >= MAX_REFUSED_REQUESTS {
-        return Err(Error::Overloaded(format!(
-            "store {node} is overloaded, and this client already retries {refused_count} of its \
-             requests; lower the request rate"
-        )));
-    }
-    Ok(())
-}
-
-/// Decrements a counter when it is dropped, also if its future is cancelled.
-struct CountGuard<'a>(&'a AtomicU32);
-
-impl<'a> CountGuard<'a> {
-    /// Also returns the counter's previous value.
-    fn increment(counter: &'a AtomicU32) -> (Self, u32) {
-        (Self(counter), counter.fetch_add(1, Relaxed))
-    }
-}
-
-impl Drop for CountGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
     }
 }

@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use torpor_flow::{Shedder, WorkClass, classify_operation};
+use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId};
 
 /// A node that leaves a call unanswered for this long, and answers no other, is suspected.
@@ -88,8 +90,8 @@ impl Breaker {
 pub(super) struct NodeHealth {
     pub direct: Breaker,
     pub forwarded: Breaker,
-    /// The unfinished requests that the node has refused as overloaded.
-    pub refused_request_count: AtomicU32,
+    /// One for each class of the workers' requests, and one for coordination.
+    shedders: [Shedder; WorkClass::ALL.len() + 1],
     /// The proxy of the latest forwarded call if that was answered, or else 0.
     proxy: AtomicU32,
     /// Eight times the moving average of the silence before a reply, in `LATENCY_UNIT`.
@@ -99,6 +101,14 @@ pub(super) struct NodeHealth {
 impl NodeHealth {
     pub fn get_breaker(&self, path: Path) -> &Breaker {
         if path.proxy.is_some() { &self.forwarded } else { &self.direct }
+    }
+
+    pub fn get_shedder(&self, request: &Request) -> &Shedder {
+        let class = match request {
+            Request::Region(request) => classify_operation(&request.operation),
+            _ => None,
+        };
+        &self.shedders[class.map_or(WorkClass::ALL.len(), |(class, _)| class as usize)]
     }
 
     pub fn get_proxy(&self) -> Option<NodeId> {

@@ -20,10 +20,11 @@ mod retry;
 mod scan;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use torpor_flow::RetryBudget;
 use torpor_proto::placement::Topology;
 use torpor_proto::{MonotonicTime, NodeId};
 
@@ -68,7 +69,7 @@ struct Shared<N> {
     address_refresh_time: AtomicU64,
     discovery_time: AtomicU64,
     route_refresh_time: AtomicU64,
-    backoff_request_count: AtomicU32,
+    retry_budget: RetryBudget,
 }
 
 impl<N> Clone for Router<N> {
@@ -93,7 +94,7 @@ impl<N: Network> Router<N> {
             address_refresh_time: AtomicU64::new(network.now().0),
             discovery_time: AtomicU64::new(network.now().0),
             route_refresh_time: AtomicU64::new(network.now().0),
-            backoff_request_count: AtomicU32::new(0),
+            retry_budget: RetryBudget::default(),
             network,
         };
         Self { shared: Arc::new(shared) }

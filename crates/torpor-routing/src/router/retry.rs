@@ -24,12 +24,14 @@ pub(crate) struct Retry {
     pub may_have_effect: bool,
     /// Returns `Overloaded` and `Busy` to the caller, which releases its keys before it waits.
     pub holds_keys: bool,
-    /// No try has been made, and the caller can take an `Overloaded` error without one.
+    /// The caller can take an `Overloaded` error before its deadline.
     pub is_refusable: bool,
     /// A read at a chosen store has looked its route up a second time.
     pub is_route_reloaded: bool,
     /// A store has answered that the route is stale.
     pub(super) has_met_stale_route: bool,
+    /// Some node has answered, so not all of them are slow.
+    pub(super) has_reply: bool,
     backoff_count: u32,
     failed_paths: SmallVec<[PathKind; 2]>,
     /// One element for each timeout, in all passes.
@@ -46,6 +48,7 @@ impl Retry {
             is_refusable: false,
             is_route_reloaded: false,
             has_met_stale_route: false,
+            has_reply: false,
             backoff_count: 0,
             failed_paths: SmallVec::new(),
             timed_out_paths: SmallVec::new(),
@@ -56,6 +59,10 @@ impl Retry {
     /// Is [`Self::new`] for an application's read or commit, which overload may refuse at once.
     pub fn new_refusable(deadline: MonotonicTime) -> Self {
         Self { is_refusable: true, ..Self::new(deadline) }
+    }
+
+    pub(super) fn is_first_try(&self) -> bool {
+        self.last_failure.is_none()
     }
 
     pub fn record_error(&mut self, node: Option<NodeId>, error: Error) {
@@ -83,6 +90,11 @@ impl Retry {
         limit / 2 + limit / 2 * (network.get_random() % 256) as u32 / 256
     }
 
+    /// Makes the next backoff, and every later one, the longest.
+    pub(super) fn skip_short_backoffs(&mut self) {
+        self.backoff_count = u16::MAX.into();
+    }
+
     pub(super) fn start_pass(&mut self) {
         self.failed_paths.clear();
     }
@@ -108,7 +120,8 @@ impl Retry {
     /// a direct path, since then all nodes may be slow rather than one of them silent.
     pub(super) fn scale_timeout(&self, path: Path, timeout: Duration) -> Duration {
         let min_count = u32::from(path.proxy.is_none() && !self.timed_out_paths.is_empty());
-        timeout * (1 << self.count_timeouts(path).clamp(min_count, MAX_TIMEOUT_DOUBLINGS))
+        let count = self.count_timeouts(path).max(min_count).saturating_sub(self.has_reply.into());
+        timeout * (1 << count.min(MAX_TIMEOUT_DOUBLINGS))
     }
 
     /// Chooses the next path of this pass. `candidates` are in order of preference.

@@ -114,13 +114,14 @@ impl Store {
                 ControlAction::Send { to, message } => {
                     let lane = match &message {
                         NodeMessage::ToPlacement(message) => message.get_lane(),
+                        NodeMessage::Check(_) => Lane::Control,
                         _ => Lane::Interactive,
                     };
                     state.outbox.add_message(to, lane, &message);
                 }
                 ControlAction::ToWorker { worker_index, message } => {
                     let item = WorkerItem::Input(WorkerInput::FromControl(message));
-                    self.workers[worker_index].inbox.append_items([item], 0);
+                    self.workers[worker_index].inbox.append_items([(item, 0)]);
                     worker_mask |= 1 << worker_index;
                 }
                 ControlAction::Timestamp { token, timestamp } => {

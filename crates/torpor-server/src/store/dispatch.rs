@@ -7,17 +7,17 @@ use tokio::sync::Semaphore;
 use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::request::{RegionRequest, Request, Response};
-use torpor_proto::{Error, MonotonicTime, Timestamp};
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
 use super::Store;
-use super::admission::{Admission, WorkerLoad};
 use super::host::StoreHost;
-use super::worker::WorkerItem;
+use super::worker::{QUEUE_COUNT, WorkerItem};
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock;
+use crate::inbox::Backlog;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Gauge, Metric, Sample};
 use crate::node::{Core, ReceivedMessage, ReceivedRequest};
@@ -41,9 +41,8 @@ pub struct StoreCore {
 #[derive(Default)]
 struct WorkerBatch {
     /// Read once, at the first item.
-    load: Option<WorkerLoad>,
-    items: Vec<WorkerItem>,
-    bytes: usize,
+    backlogs: Option<[Backlog; QUEUE_COUNT]>,
+    items: Vec<(WorkerItem, usize)>,
 }
 
 struct Dispatch<'a> {
@@ -54,23 +53,17 @@ struct Dispatch<'a> {
 }
 
 impl Dispatch<'_> {
-    /// Returns the batch of a worker that currently has the `required` admission.
-    fn find_batch(&mut self, worker_index: usize, required: Admission) -> Option<&mut WorkerBatch> {
+    fn add_item(&mut self, region: RegionId, item: WorkerItem, bytes: usize) {
+        let (store, worker_index) = (self.store, self.store.config.get_worker_index(region));
         let batch = &mut self.batches[worker_index];
-        let mut load = *batch.load.get_or_insert_with(|| self.store.get_worker_load(worker_index));
-        load.inbox.item_count += batch.items.len();
-        load.inbox.bytes += batch.bytes;
-        (load.get_admission() >= required).then_some(batch)
-    }
-
-    fn add_request(&mut self, target: ReplyTarget, request: RegionRequest, bytes: usize) {
-        let worker_index = self.store.config.get_worker_index(request.region);
-        let received_at = self.received_at;
-        match self.find_batch(worker_index, Admission::get_required(&request.operation)) {
-            Some(batch) => {
-                batch.add_item(WorkerItem::Request { target, request, received_at }, bytes)
+        let backlogs =
+            batch.backlogs.get_or_insert_with(|| store.workers[worker_index].inbox.get_backlogs());
+        match item {
+            _ if store.reserve_inbox_space(backlogs, &item, bytes) => {
+                batch.items.push((item, bytes))
             }
-            None => self.refuse_request(target),
+            WorkerItem::Request { target, .. } => self.refuse_request(target),
+            _ => store.node.metrics.add(Metric::QueueFullDrops, 1),
         }
     }
 
@@ -81,17 +74,10 @@ impl Dispatch<'_> {
     fn submit_batches(mut self) {
         for (worker, batch) in self.store.workers.iter().zip(self.batches) {
             if !batch.items.is_empty() {
-                worker.submit_items(batch.items, batch.bytes);
+                worker.submit_items(batch.items);
             }
         }
         self.replies.send_output();
-    }
-}
-
-impl WorkerBatch {
-    fn add_item(&mut self, item: WorkerItem, bytes: usize) {
-        self.items.push(item);
-        self.bytes += bytes;
     }
 }
 
@@ -111,12 +97,21 @@ impl StoreCore {
     }
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
-        let ReceivedRequest { target, request, encoded_bytes } = received;
+        let ReceivedRequest { target, mut request, encoded_bytes } = received;
+        request.set_client(target.get_client());
         let is_from_client = matches!(target, ReplyTarget::Client { .. });
         let request = match request {
             // The gateway refuses a client's internal operations.
             Request::Region(request) if !(is_from_client && request.operation.is_internal()) => {
-                return dispatch.add_request(target, request, encoded_bytes);
+                let (region, received_at) = (request.region, dispatch.received_at);
+                return dispatch.add_item(
+                    region,
+                    WorkerItem::Request { target, request, received_at },
+                    encoded_bytes,
+                );
+            }
+            Request::Ping => {
+                return dispatch.replies.add_reply(target, Ok(Response::Done));
             }
             // A client can then connect, and inspect the stores, while the placement service is down.
             Request::Placement(request)
@@ -170,12 +165,12 @@ impl Core for StoreCore {
                     if message.body.is_snapshot_data() {
                         store.node.metrics.add(Metric::SnapshotBytes, encoded_bytes as u64);
                     }
-                    let worker_index = store.config.get_worker_index(message.region);
-                    let item = WorkerItem::Input(WorkerInput::Message { from, message });
-                    match dispatch.find_batch(worker_index, Admission::Internal) {
-                        Some(batch) => batch.add_item(item, encoded_bytes),
-                        None => store.node.metrics.add(Metric::QueueFullDrops, 1),
-                    }
+                    let region = message.region;
+                    dispatch.add_item(
+                        region,
+                        WorkerItem::Input(WorkerInput::Message { from, message }),
+                        encoded_bytes,
+                    );
                 }
                 NodeMessage::Check(message) => {
                     control_inputs.push(ControlInput::Check { from, message });

@@ -15,7 +15,7 @@ use torpor_routing::{CallError, Host, Network};
 use torpor_store::ControlInput;
 
 use super::Store;
-use super::admission::Admission;
+
 use super::worker::WorkerItem;
 use crate::clock;
 use crate::latency::RequestKind;
@@ -27,16 +27,17 @@ impl StoreHost {
     async fn submit_item(
         &self,
         worker_index: usize,
-        required: Admission,
+
         bytes: usize,
         create_item: impl FnOnce(ReplyTarget) -> WorkerItem,
     ) -> Reply {
-        if self.0.get_worker_load(worker_index).get_admission() < required {
-            return Err(self.0.report_overload());
-        }
         let (sender, receiver) = oneshot::channel();
         let item = create_item(ReplyTarget::Local(sender));
-        self.0.workers[worker_index].submit_items(vec![item], bytes);
+        let worker = &self.0.workers[worker_index];
+        if !self.0.reserve_inbox_space(&mut worker.inbox.get_backlogs(), &item, bytes) {
+            return Err(self.0.report_overload());
+        }
+        worker.submit_items(vec![(item, bytes)]);
         receiver.await.expect("a worker answers every request")
     }
 }
@@ -86,20 +87,18 @@ impl Host for StoreHost {
     }
 
     async fn call_worker(&self, worker_index: usize, request: RegionRequest) -> Reply {
-        let required = Admission::get_required(&request.operation);
         let bytes = match &request.operation {
             RegionOperation::Commit(txn) => txn.count_bytes(),
             RegionOperation::Lock(lock) => lock.part.count_bytes(),
             _ => 0,
         };
         let create_item = |target| WorkerItem::Request { target, request, received_at: self.now() };
-        self.submit_item(worker_index, required, bytes, create_item).await
+        self.submit_item(worker_index, bytes, create_item).await
     }
 
-    /// Polls rank with internal requests, so that overload does not stall resolved timestamps.
     async fn poll_worker(&self, worker_index: usize, poll: Box<FeedPoll>) -> Reply {
         let create_item = |target| WorkerItem::PollFeed { target, poll };
-        self.submit_item(worker_index, Admission::Internal, 0, create_item).await
+        self.submit_item(worker_index, 0, create_item).await
     }
 
     async fn get_timestamp(&self) -> Option<Timestamp> {

@@ -1,6 +1,5 @@
 //! Runs a store: its workers, its control and its gateway.
 
-mod admission;
 mod checkpoint;
 mod control;
 mod disk;

@@ -15,7 +15,7 @@ use torpor_proto::{Error, NodeId};
 use torpor_store::{Counter, Worker};
 
 use super::Store;
-use super::admission::Admission;
+
 use super::worker::WorkerItem;
 use crate::metrics::Gauge;
 
@@ -122,13 +122,14 @@ impl Store {
         query: impl Fn(&Worker) -> Vec<T> + Clone + Send + 'static,
     ) -> Result<Vec<T>, Error> {
         let mut receivers = Vec::new();
-        for (worker_index, handle) in self.workers.iter().enumerate() {
-            if self.get_worker_load(worker_index).get_admission() < Admission::Internal {
-                return Err(self.report_overload());
-            }
+        for handle in &self.workers {
             let ((sender, receiver), query) = (oneshot::channel(), query.clone());
             let run_query = move |worker: &Worker| drop(sender.send(query(worker)));
-            handle.inbox.push_items([WorkerItem::Query(Box::new(run_query))], 0);
+            let item = WorkerItem::Query(Box::new(run_query));
+            if !self.reserve_inbox_space(&mut handle.inbox.get_backlogs(), &item, 0) {
+                return Err(self.report_overload());
+            }
+            handle.inbox.push_items([(item, 0)]);
             receivers.push(receiver);
         }
         let results = join_all(receivers).await.into_iter();

@@ -4,7 +4,6 @@
 //! a flush delays no export.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -12,10 +11,9 @@ use torpor_store::{Task, TaskOutput, WorkerInput};
 
 use super::Store;
 use super::worker::add_message;
+use crate::clock;
 use crate::metrics::Metric;
 
-/// The number of unfinished client reads at which further ones that need the pool are refused.
-const READ_BACKLOG_LIMIT: usize = 4096;
 /// This many reads of one batch share a thread wake-up. More would serialize too many disk reads.
 const READS_PER_THREAD: usize = 8;
 /// A deletion occupies a thread for a whole engine flush, so even one worker needs several.
@@ -26,8 +24,6 @@ const CACHE_MISS_THREAD_COUNT: usize = 16;
 
 /// Client reads other than cache misses run on the blocking pool of the client runtime.
 pub struct TaskPools {
-    /// The client reads that are queued or running.
-    read_count: AtomicUsize,
     /// Only the blocking pools of these four are used. The workers bound the number of their tasks.
     cache_miss_runtime: Runtime,
     catch_up_runtime: Runtime,
@@ -45,16 +41,11 @@ impl TaskPools {
                 .build()
         };
         Ok(Self {
-            read_count: AtomicUsize::new(0),
             cache_miss_runtime: create_pool("cache-miss", CACHE_MISS_THREAD_COUNT)?,
             catch_up_runtime: create_pool("catch-up", thread_count)?,
             import_runtime: create_pool("import", thread_count)?,
             long_task_runtime: create_pool("long-task", thread_count)?,
         })
-    }
-
-    pub fn is_read_queue_full(&self) -> bool {
-        self.read_count.load(Ordering::Relaxed) >= READ_BACKLOG_LIMIT
     }
 }
 
@@ -62,7 +53,7 @@ impl Store {
     pub fn spawn_tasks(self: &Arc<Self>, worker_index: usize, tasks: Vec<Task>) {
         self.node.metrics.add(Metric::BlockingTasks, tasks.len() as u64);
         let (reads, long_tasks): (Vec<_>, _) = tasks.into_iter().partition(Task::is_client_read);
-        self.task_pools.read_count.fetch_add(reads.len(), Ordering::Relaxed);
+
         let (cache_misses, other_reads) = reads.into_iter().partition(Task::is_cache_miss);
         self.spawn_reads(self.task_pools.cache_miss_runtime.handle(), worker_index, cache_misses);
         self.spawn_reads(&self.client_runtime, worker_index, other_reads);
@@ -84,18 +75,14 @@ impl Store {
         while reads.len() > 0 {
             let batch: Vec<_> = reads.by_ref().take(READS_PER_THREAD).collect();
             let store = self.clone();
-            runtime.spawn_blocking(move || {
-                let read_count = batch.len();
-                store.run_tasks(worker_index, batch);
-                store.task_pools.read_count.fetch_sub(read_count, Ordering::Relaxed);
-            });
+            runtime.spawn_blocking(move || store.run_tasks(worker_index, batch));
         }
     }
 
     fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {
         let (worker, mut outbox) = (&self.workers[worker_index], self.node.create_outbox());
         for task in tasks {
-            match task.run(&*self.engine) {
+            match task.run(&*self.engine, clock::get_time()) {
                 TaskOutput::Reply { token, reply } => {
                     outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
                 }

@@ -1,8 +1,8 @@
-//! The thread of one worker. Each iteration handles its whole inbox, then emits one batch for the
-//! log, one for the control and one for each destination.
+//! The thread of one worker. Each iteration handles a bounded part of its inbox, then emits one batch
+//! for the log, one for the control and one for each destination.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -12,10 +12,9 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
 use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
 use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
-use super::admission::{RequestWindow, WorkerLoad};
 use super::{Store, list_samples};
 use crate::clock;
-use crate::inbox::Inbox;
+use crate::inbox::{Backlog, Inbox, InboxItem};
 use crate::latency::RequestKind;
 use crate::log_writer::AppendPosition;
 use crate::metrics::{Metric, Sample};
@@ -26,11 +25,37 @@ use crate::pacer::Pacer;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(700);
 const MAX_INLINE_ITEMS: usize = 2;
 
+/// The queues of an inbox, in the order of a batch. Messages precede the round whose claims name
+/// their entries.
+const MESSAGE_QUEUE: usize = 0;
+const CONTROL_QUEUE: usize = 1;
+const REQUEST_QUEUE: usize = 2;
+pub const QUEUE_COUNT: usize = 3;
+/// So a round or a feed poll waits for one batch of a few milliseconds, whatever the backlog.
+const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
+    Backlog { item_count: 4096, bytes: 4 << 20 },
+    Backlog::MAX,
+    Backlog { item_count: 2048, ..Backlog::MAX },
+];
+/// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
+const CONGESTION_BYTES: usize = 12 << 20;
+
 pub enum WorkerItem {
     Request { target: ReplyTarget, request: RegionRequest, received_at: MonotonicTime },
     PollFeed { target: ReplyTarget, poll: Box<FeedPoll> },
     Input(WorkerInput),
     Query(Box<dyn FnOnce(&Worker) + Send>),
+}
+
+impl InboxItem for WorkerItem {
+    fn get_queue_index(&self) -> usize {
+        match self {
+            Self::Request { request, .. } if !request.operation.is_internal() => REQUEST_QUEUE,
+            Self::Query(_) => REQUEST_QUEUE,
+            Self::Request { .. } | Self::Input(WorkerInput::Message { .. }) => MESSAGE_QUEUE,
+            _ => CONTROL_QUEUE,
+        }
+    }
 }
 
 impl WorkerItem {
@@ -64,10 +89,10 @@ struct PendingReply {
 
 /// The part of a worker that other threads use.
 pub struct WorkerHandle {
-    pub inbox: Inbox<WorkerItem>,
+    pub inbox: Inbox<WorkerItem, QUEUE_COUNT>,
     /// `None` until the worker's thread has started.
     driver: Mutex<Option<WorkerDriver>>,
-    window_size: AtomicUsize,
+
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<TokenTable<PendingReply>>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
@@ -77,40 +102,35 @@ pub struct WorkerHandle {
 impl WorkerHandle {
     pub fn new() -> Self {
         let targets = Mutex::new(TokenTable::new());
-        Self {
-            inbox: Inbox::new(),
-            driver: Mutex::default(),
-            window_size: AtomicUsize::new(usize::MAX),
-            targets,
-            samples: Mutex::default(),
-        }
+        Self { inbox: Inbox::new(), driver: Mutex::default(), targets, samples: Mutex::default() }
     }
 
     pub fn push_input(&self, input: WorkerInput) {
-        self.inbox.push_items([WorkerItem::Input(input)], 0);
+        self.inbox.push_items([(WorkerItem::Input(input), 0)]);
     }
 
     /// Queues `items`, or handles a few steps of reads on the calling thread if the worker is idle.
     /// That saves a read three thread wake-ups. Reads never wait for the disk in a worker.
-    pub fn submit_items(&self, mut items: Vec<WorkerItem>, bytes: usize) {
-        let is_read =
-            |item: &WorkerItem| matches!(item.get_region_use(), Some((_, PrefetchDepth::State)));
+    pub fn submit_items(&self, items: Vec<(WorkerItem, usize)>) {
+        let is_read = |(item, _): &(WorkerItem, _)| {
+            matches!(item.get_region_use(), Some((_, PrefetchDepth::State)))
+        };
         // Items leave the inbox only under the driver's lock, so these overtake none.
         if items.len() <= MAX_INLINE_ITEMS
             && items.iter().all(is_read)
             && let Some(Some(driver)) = self.driver.try_lock().as_deref_mut()
             && !driver.pacer.is_pacing()
             && driver.worker.poll_timeout().is_none()
-            && self.inbox.get_backlog().item_count == 0
+            && self.inbox.get_backlogs().iter().all(|backlog| backlog.item_count == 0)
         {
-            driver.run_batch(self, &mut items);
+            driver.run_batch(self, &mut items.into_iter().map(|(item, _)| item).collect());
             driver.pacer.record_batch(Instant::now());
             if driver.worker.poll_timeout().is_some() {
                 // The worker's thread must learn of the new deadline.
-                self.inbox.push_items([WorkerItem::Query(Box::new(|_| {}))], 0);
+                self.inbox.push_items([(WorkerItem::Query(Box::new(|_| {})), 0)]);
             }
         } else {
-            self.inbox.push_items(items, bytes);
+            self.inbox.push_items(items);
         }
     }
 
@@ -137,18 +157,22 @@ impl Store {
         pending.target
     }
 
-    pub fn get_worker_load(&self, worker_index: usize) -> WorkerLoad {
-        let worker = &self.workers[worker_index];
-        let unanswered_count = worker.targets.lock().count_waiters();
-        WorkerLoad {
-            inbox: worker.inbox.get_backlog(),
-            queue_bytes: self.queue_bytes,
-            log: self.node.log_commands.get_backlog(),
-            free_window: worker
-                .window_size
-                .load(Ordering::Relaxed)
-                .saturating_sub(unanswered_count),
+    /// Adds `item` to `backlogs`, unless its queue is full. The worker decides what it admits, and
+    /// these limits bound only the memory of one that is stuck or flooded.
+    pub fn reserve_inbox_space(
+        &self,
+        backlogs: &mut [Backlog; QUEUE_COUNT],
+        item: &WorkerItem,
+        bytes: usize,
+    ) -> bool {
+        let queue_index = item.get_queue_index();
+        let item_count = if queue_index == MESSAGE_QUEUE { 131_072 } else { 16_384 };
+        let has_space =
+            !backlogs[queue_index].reaches(Backlog { item_count, bytes: self.queue_bytes });
+        if has_space {
+            backlogs[queue_index].add_item(bytes);
         }
+        has_space
     }
 }
 
@@ -159,15 +183,15 @@ pub struct WorkerDriver {
     worker: Worker,
     outbox: Outbox,
     control_inputs: Vec<ControlInput>,
-    window: RequestWindow,
+
     pacer: Pacer,
 }
 
 impl WorkerDriver {
     pub fn new(store: Arc<Store>, index: usize, worker: Worker) -> Self {
         let outbox = store.node.create_outbox();
-        let (window, pacer) = (RequestWindow::new(), Pacer::new(MAX_BATCH_INTERVAL));
-        Self { store, index, worker, outbox, control_inputs: Vec::new(), window, pacer }
+        let pacer = Pacer::new(MAX_BATCH_INTERVAL);
+        Self { store, index, worker, outbox, control_inputs: Vec::new(), pacer }
     }
 
     /// The body of the worker's thread. It holds the lock except while it waits for an item.
@@ -178,7 +202,13 @@ impl WorkerDriver {
         *guard = Some(self);
         loop {
             let driver = guard.as_mut().expect("the driver was installed");
-            handle.inbox.take_present_items(&mut items);
+            handle.inbox.take_items(&mut items, BATCH_LIMITS);
+            let backlog_bytes = handle.inbox.get_backlogs()[MESSAGE_QUEUE].bytes
+                + store.node.log_commands.get_backlogs()[0].bytes;
+            driver.worker.handle_input(
+                clock::get_time(),
+                WorkerInput::SetBacklog(backlog_bytes >= CONGESTION_BYTES),
+            );
             driver.run_batch(handle, &mut items);
             driver.pacer.finish_batch();
             let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);
@@ -192,8 +222,6 @@ impl WorkerDriver {
         self.handle_items(handle, now, items);
         self.worker.flush(clock::get_time());
         self.perform_actions();
-        let window_size = self.window.record_batch(now, clock::get_time());
-        handle.window_size.store(window_size, Ordering::Relaxed);
         self.store.node.metrics.add(Metric::WorkerBatches, 1);
         self.store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
         let mut samples = handle.samples.lock();
@@ -233,7 +261,7 @@ impl WorkerDriver {
 
     fn perform_actions(&mut self) {
         let store = &self.store;
-        let is_pool_full = store.task_pools.is_read_queue_full();
+
         let mut tasks = Vec::new();
         for action in self.worker.drain_actions() {
             match action {
@@ -248,15 +276,7 @@ impl WorkerDriver {
                     let position = AppendPosition { writer_index: self.index, sequence };
                     store.node.append_log(position, record);
                 }
-                WorkerAction::RunTask(task) if !is_pool_full => tasks.push(task),
-                WorkerAction::RunTask(task) => match task.refuse() {
-                    Ok((token, reply)) => {
-                        store.node.metrics.add(Metric::QueueFullRefusals, 1);
-                        self.outbox
-                            .add_reply(store.finish_request(self.index, token, &reply), reply);
-                    }
-                    Err(task) => tasks.push(*task),
-                },
+                WorkerAction::RunTask(task) => tasks.push(task),
                 WorkerAction::RequestCheckpoint => store.checkpointer.request_checkpoint(),
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),
             }

@@ -306,7 +306,7 @@ impl StoreDriver {
     }
 
     fn run_task(&mut self, context: &mut Context<'_>, worker_index: usize, task: Task) {
-        match task.run(&*self.engine) {
+        match task.run(&*self.engine, context.get_now()) {
             TaskOutput::Reply { token, reply } => self.callers.send_reply(context, token, reply),
             TaskOutput::Send { to, message } => {
                 context.send_message(to, NodeMessage::Region(message))

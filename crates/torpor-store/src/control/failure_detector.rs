@@ -26,6 +26,7 @@ struct Neighbor {
     answers_until: Duration,
     health: Health,
     is_disk_full: bool,
+    is_congested: bool,
     suspects: Vec<NodeId>,
     unknown_suspects: Vec<NodeId>,
     /// The sessions that began since the last established one.
@@ -88,6 +89,7 @@ impl FailureDetector {
             answers_until,
             health: Health::Healthy,
             is_disk_full: false,
+            is_congested: false,
             suspects: Vec::new(),
             unknown_suspects: Vec::new(),
             unestablished_session_count: 0,
@@ -130,7 +132,8 @@ impl FailureDetector {
         }
         let is_changed = neighbor.health != message.health || neighbor.suspects != message.suspects;
         (neighbor.health, neighbor.suspects) = (message.health, message.suspects);
-        neighbor.is_disk_full = message.is_disk_full;
+        (neighbor.is_disk_full, neighbor.is_congested) =
+            (message.is_disk_full, message.is_congested);
         neighbor.unknown_suspects = message.unknown_suspects;
         is_changed
     }
@@ -213,6 +216,7 @@ impl FailureDetector {
             let liveness = is_answering.then(|| NeighborLiveness {
                 health: neighbor.health,
                 is_disk_full: neighbor.is_disk_full,
+                is_congested: neighbor.is_congested,
                 is_synchronized: is_synchronized(id),
                 is_starved: (neighbor.overtaken_at).is_some_and(|time| {
                     self.last_timestamp_at >= time + self.tuning.leader_timeout

@@ -67,6 +67,7 @@ struct RunningRound {
     remaining_report_count: usize,
     sync_wait: Duration,
     has_stalled_leader: bool,
+    is_congested: bool,
     counts: StoreReport,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
@@ -94,6 +95,8 @@ pub struct Control {
     needs_extra_round: bool,
     /// The next round asks the neighbors for an extra round.
     is_next_round_urgent: bool,
+    /// The verdicts on its claims are used at once too.
+    last_urgent_round: u64,
     is_round_timestamp_requested: bool,
     next_report_at: MonotonicTime,
     latest_report: LatestReport,
@@ -134,6 +137,7 @@ impl Control {
             next_extra_round_at: now,
             needs_extra_round: false,
             is_next_round_urgent: false,
+            last_urgent_round: 0,
             is_round_timestamp_requested: false,
             next_report_at: now,
             latest_report: LatestReport::new(now),
@@ -240,7 +244,8 @@ impl Control {
             self.request_urgent_round();
         }
         if receipt.is_accepted {
-            self.needs_extra_round |= message.is_urgent || has_verdicts;
+            self.needs_extra_round |=
+                message.is_urgent || (has_verdicts && self.round <= self.last_urgent_round + 2);
             self.needs_extra_round |= self.detector.handle_message(from, message);
         }
     }
@@ -354,6 +359,9 @@ impl Control {
 
     fn start_round(&mut self, now: MonotonicTime) {
         self.round += 1;
+        if self.is_next_round_urgent {
+            self.last_urgent_round = self.round;
+        }
         self.needs_extra_round = false;
         self.output.counters.increment(Counter::CheckRounds);
         self.detector.decision_wait = self.placement.get_decision_wait(now);
@@ -392,6 +400,7 @@ impl Control {
             remaining_report_count: self.config.worker_count,
             sync_wait: Duration::ZERO,
             has_stalled_leader: false,
+            is_congested: false,
             counts: StoreReport {
                 health: self.liveness.health,
                 is_disk_full: self.liveness.is_disk_full,
@@ -428,6 +437,7 @@ impl Control {
         }
         self.vacancy_request.merge(report.vacancy_request);
         running.has_stalled_leader |= report.has_stalled_leader;
+        running.is_congested |= report.is_congested;
         running.neighbors.extend(report.neighbors);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
         running.counts.replica_count += report.counts.replica_count;
@@ -458,6 +468,7 @@ impl Control {
             health: self.liveness.health,
             is_disk_full: self.liveness.is_disk_full,
             has_stalled_leader: running.has_stalled_leader,
+            is_congested: running.is_congested,
             suspects: self.liveness.list_suspects().collect(),
         };
         for (&neighbor, session) in &mut self.sessions {

@@ -19,6 +19,7 @@ pub(super) struct RoundSummary {
     pub is_urgent: bool,
     pub health: Health,
     pub is_disk_full: bool,
+    pub is_congested: bool,
     pub has_stalled_leader: bool,
     pub suspects: Vec<NodeId>,
 }
@@ -178,6 +179,7 @@ impl Session {
             is_needed: self.is_needed_locally,
             health: summary.health,
             is_disk_full: summary.is_disk_full,
+            is_congested: summary.is_congested,
             has_stalled_leader: summary.has_stalled_leader,
             suspects: summary.suspects.clone(),
             unknown_suspects,

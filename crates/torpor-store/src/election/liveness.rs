@@ -10,6 +10,7 @@ use torpor_proto::{Error, NodeId};
 pub(crate) struct NeighborLiveness {
     pub health: Health,
     pub is_disk_full: bool,
+    pub is_congested: bool,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
     /// The neighbor has had no timestamp during a `leader_timeout` in which this store had several.
@@ -55,6 +56,13 @@ impl Liveness {
 
     pub fn build_disk_full_error(&self, store: NodeId) -> Error {
         Error::DiskFull { store, holding_feed: self.holding_feed.clone() }
+    }
+
+    pub fn has_congested_neighbor(&self) -> bool {
+        self.neighbors
+            .values()
+            .flatten()
+            .any(|neighbor| neighbor.is_congested && neighbor.health == Health::Healthy)
     }
 
     pub fn is_suspected(&self, store: NodeId) -> bool {

@@ -71,6 +71,11 @@ pub trait Engine: Send + Sync {
     /// so that the remaining space keeps the workers' writes from blocking.
     fn wait_for_capacity(&self) {}
 
+    /// Returns whether flushes are behind, so that [`Self::write`] will soon block. It is cheap.
+    fn is_write_buffer_full(&self) -> bool {
+        false
+    }
+
     /// Blocks until every earlier write is durable.
     fn flush(&self);
 

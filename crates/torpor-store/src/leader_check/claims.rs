@@ -48,7 +48,15 @@ impl Replica {
         for link in self.get_links() {
             context.sessions.send_claim(link.peer.store, self.get_region_id(), None);
         }
-        self.wake(context).barriers.end_leadership();
+        if let Activity::Awake(awake) = &mut self.activity {
+            awake.barriers.end_leadership();
+        }
+    }
+
+    /// Leadership is held only in memory, so a hibernated replica gives it up without its Raft group.
+    fn step_down_hibernated(&mut self, context: &mut Context) {
+        self.detach(context);
+        self.leave_leader_role(context);
     }
 
     /// Tells the followers that the last index of the standing claim is committed, so that they can
@@ -95,6 +103,9 @@ impl Replica {
             context.counters.increment(Counter::ClaimRejections);
             let verdict = Verdict { region, term: newest_term, is_accepted: false };
             return context.sessions.send_verdict(from, verdict);
+        }
+        if self.is_leader() && self.get_awake().is_none() {
+            self.step_down_hibernated(context);
         }
         // This also ends a campaign for a lower term, so a replica that holds a claim never wins.
         if self.is_leader() || (self.get_awake().is_some() && claim.term > self.get_term()) {

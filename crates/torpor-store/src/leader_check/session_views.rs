@@ -86,6 +86,14 @@ impl SessionViews {
         slowest.into_iter().flat_map(|(_, view)| view.shared_regions.iter().copied())
     }
 
+    pub fn get_silence(&self, neighbor: NodeId) -> Duration {
+        self.0.get(&neighbor).map_or(Duration::ZERO, |view| view.silence)
+    }
+
+    pub fn count_neighbors(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn get_watermarks(&self, neighbor: NodeId) -> Watermarks {
         self.0.get(&neighbor).map_or(Watermarks::default(), |view| view.watermarks)
     }

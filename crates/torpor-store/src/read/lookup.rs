@@ -19,7 +19,7 @@ const SHARD_LOOKUP_COST: usize = 4;
 /// A read of more keys always goes to a task, so that it does not delay the worker.
 const MAX_INLINE_KEYS: usize = 16;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Lookup {
     pub target: ReadTarget,
     /// `None` reads the newest version.

@@ -9,17 +9,19 @@ mod lookup;
 mod read_index;
 mod recovery_guard;
 
+use std::iter::repeat_n;
 use std::mem;
 
 use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
 use torpor_proto::check::Health;
 use torpor_proto::message::QueryId;
 use torpor_proto::placement::{Decision, DecisionIntent};
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
 use torpor_proto::region::Peer;
-use torpor_proto::request::Response;
+use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
-use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, cpu_cache};
+use torpor_proto::{Error, MonotonicTime, RegionId, Term, Timestamp, cpu_cache};
 
 pub(crate) use self::checksum::compute_checksum;
 pub(crate) use self::lookup::Lookup;
@@ -36,6 +38,9 @@ use crate::worker::{Context, Replicas, TicketHolder, Worker};
 /// A read that has waited this many rounds is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
 
+/// Joined gets count as one in the admission window, so their number is bounded.
+const MAX_JOINED_GETS: usize = 32;
+
 pub(crate) type ReadId = QueryId;
 
 #[derive(Default)]
@@ -43,11 +48,17 @@ pub(crate) struct PendingReads {
     reads: FxHashMap<ReadId, PendingRead>,
     /// The reads whose read index has been applied. They run once the engine has been written.
     pub indexed: Vec<ReadId>,
+    /// The gets whose request for a read index has not left the worker, by key hash, each with the
+    /// term that the request carries.
+    pub unsent_gets: FxHashMap<u32, (ReadId, Term)>,
 }
+
+type Tokens = SmallVec<[Token; 1]>;
 
 struct PendingRead {
     region: RegionId,
-    token: Token,
+    /// Several if gets of one key share this read.
+    tokens: Tokens,
     started_at: MonotonicTime,
     lookup: Lookup,
     awaiting: Awaiting,
@@ -79,7 +90,7 @@ impl Context {
             let (store, region) = (self.config.store, read.region);
             let message =
                 format!("store {store} cannot confirm a read of region {region}: {cause}");
-            self.reply(read.token, Err(Error::Unavailable(message)));
+            self.reply_to_all(&read.tokens, Err(Error::Unavailable(message)));
         }
     }
 
@@ -94,12 +105,47 @@ impl Context {
     }
 
     /// Answers from memory, or hands the read to a thread that may block.
-    fn run_lookup(&mut self, token: Token, lookup: Lookup) {
-        self.counters.increment(Counter::Reads);
+    fn run_lookup(&mut self, tokens: &[Token], lookup: Lookup) {
+        tokens.iter().for_each(|_| self.counters.increment(Counter::Reads));
         match lookup.try_run_cached(&*self.engine) {
-            Some(result) => self.reply(token, result.map(Response::Read)),
-            None => self.run_task(Job::Read { token, lookup }),
+            Some(result) => self.reply_to_all(tokens, result.map(Response::Read)),
+            None => {
+                for (&token, lookup) in tokens.iter().zip(repeat_n(lookup, tokens.len())) {
+                    self.run_task(Job::Read { token, lookup });
+                }
+            }
         }
+    }
+
+    fn reply_to_all(&mut self, tokens: &[Token], reply: Reply) {
+        for (&token, reply) in tokens.iter().zip(repeat_n(reply, tokens.len())) {
+            self.reply(token, reply);
+        }
+    }
+
+    /// Adds a get to an earlier one of the same key, whose request for a read index is what this get
+    /// would send: it leaves after both began, and carries the present `term`. Returns whether it did.
+    fn join_unsent_get(
+        &mut self,
+        token: Token,
+        id: ReadId,
+        (region, term): (RegionId, Term),
+        target: &ReadTarget,
+    ) -> bool {
+        let ReadTarget::Keys(keys) = target else { return false };
+        let unsent = self.reads.unsent_gets.entry(hash_key(&keys[0])).or_insert((id, term));
+        if unsent.1 == term
+            && let Some(read) = self.reads.reads.get_mut(&unsent.0)
+            && (read.region, &read.lookup.target) == (region, target)
+            && read.tokens.len() < MAX_JOINED_GETS
+        {
+            read.tokens.push(token);
+            self.admission.take_work(token);
+            self.counters.increment(Counter::JoinedGets);
+            return true;
+        }
+        *unsent = (id, term);
+        false
     }
 }
 
@@ -124,7 +170,7 @@ impl Replica {
                 if timestamp <= resolved_ts {
                     context.counters.increment(Counter::LocalPastReads);
                     lookup.read_ts = Some(if is_exact { timestamp } else { resolved_ts });
-                    return context.run_lookup(token, lookup);
+                    return context.run_lookup(&[token], lookup);
                 }
                 // A barrier holds only for a timestamp that was issued before it.
                 lookup.read_ts = is_exact.then_some(timestamp);
@@ -132,8 +178,20 @@ impl Replica {
             }
         };
         let id = context.take_query_id();
+        if !needs_timestamp
+            && consistency == Consistency::Fresh
+            && context.join_unsent_get(token, id, (region, self.get_term()), &lookup.target)
+        {
+            return;
+        }
         let awaiting = Awaiting::Timestamp;
-        let read = PendingRead { region, token, started_at: context.now, lookup, awaiting };
+        let read = PendingRead {
+            region,
+            tokens: smallvec![token],
+            started_at: context.now,
+            lookup,
+            awaiting,
+        };
         context.reads.reads.insert(id, read);
         if !needs_timestamp {
             self.start_read_without_timestamp(id, context);
@@ -154,7 +212,7 @@ impl Replica {
         };
         let locks: Vec<_> = self.state.locks.iter().filter(is_in_the_way).cloned().collect();
         if locks.is_empty() {
-            return context.run_lookup(read.token, read.lookup);
+            return context.run_lookup(&read.tokens, read.lookup);
         }
         context.counters.increment(Counter::ReadLockQueries);
         for lock in &locks {
@@ -177,7 +235,7 @@ fn select_mutations<'a>(mutations: &'a [Mutation], target: &ReadTarget) -> Vec<&
 impl Worker {
     pub(crate) fn handle_read_timestamp(&mut self, id: ReadId, fresh_ts: Timestamp) {
         let Some(read) = self.context.reads.reads.get_mut(&id) else { return };
-        let (region, token) = (read.region, read.token);
+        let (region, token) = (read.region, read.tokens[0]);
         let read_ts = *read.lookup.read_ts.get_or_insert(fresh_ts);
         if read_ts > fresh_ts {
             self.context.reads.reads.remove(&id);
@@ -198,7 +256,9 @@ impl Worker {
             let Some(read) = self.context.reads.reads.remove(&id) else { continue };
             match read.find_replica(&self.replicas) {
                 Some(replica) => replica.run_indexed_read(id, read, &mut self.context),
-                None => self.context.reply(read.token, Err(Error::StaleRoute(read.region))),
+                None => {
+                    self.context.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region)))
+                }
             }
         }
         ids.clear();
@@ -234,9 +294,9 @@ impl Worker {
         {
             // While the read waited, its keys may have left this store and been deleted from it.
             if read.find_replica(&self.replicas).is_none() {
-                return context.reply(read.token, Err(Error::StaleRoute(read.region)));
+                return context.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region)));
             }
-            context.run_lookup(read.token, read.lookup);
+            context.run_lookup(&read.tokens, read.lookup);
         }
     }
 

@@ -39,7 +39,7 @@ impl Replica {
         if awake.pipeline.is_none() {
             awake.pipeline = Some(Box::new(Pipeline::new(&self.state, applied.index, context.now)));
 
-            context.needs_extra_round = true;
+            self.request_failover_round(context);
             self.query_inherited_locks(context);
         }
         self.release_applied_requests(context);

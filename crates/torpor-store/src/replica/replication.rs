@@ -110,7 +110,7 @@ impl Replica {
         context.campaigns.cancel(self.get_region_id());
         // The first commit can wait for a follower's snapshot, which must not delay other campaigns.
         context.campaigns.finish_campaign(self.get_region_id(), context.now);
-        context.needs_extra_round = true;
+        self.request_failover_round(context);
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
         // The preferred leader may have lost the region to a fault that the checks do not show.
         let preferred_store = self.state.descriptor.voters[0].store;
@@ -118,6 +118,15 @@ impl Replica {
             .sessions
             .restart_probation(preferred_store, context.config.tuning.leader_return_delay);
         self.take_leader_role(LogIndex(0), context);
+    }
+
+    /// After a failure the resolved timestamp is already late. After a transfer it is not, and a stream of
+    /// transfers would multiply the rounds of this store and of all its neighbors.
+    pub(super) fn request_failover_round(&self, context: &mut Context) {
+        let voters = &self.state.descriptor.voters;
+        context.needs_extra_round |=
+            voters.iter().any(|voter| context.liveness.is_suspected(voter.store))
+                || self.resolved_ts < context.round_ts.saturating_sub(context.get_rounds(5));
     }
 
     pub fn leave_leader_role(&mut self, context: &mut Context) {

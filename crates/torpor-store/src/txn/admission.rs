@@ -67,6 +67,7 @@ impl Proposer<'_> {
             self.release_reservation(owner.id);
             return self.refuse_lock(submission.token, Outcome::Conflict);
         }
+        let token = submission.token;
         let request = Request {
             owner,
             footprint: proposal.get_footprint(),
@@ -76,6 +77,8 @@ impl Proposer<'_> {
             payload: (submission, hold),
         };
         if let Some(key) = self.pipeline.table.submit(request, now) {
+            // The waiters of one key must not fill the window for the other keys.
+            self.context.admission.take_work(token);
             self.context.counters.increment(Counter::LockWaits);
             self.context.contention.record_conflict(&key, now);
         }

@@ -287,7 +287,9 @@ impl Replica {
     }
 
     pub(crate) fn close_pipeline(&mut self, context: &mut Context) {
-        if let Some(mut pipeline) = self.wake(context).pipeline.take() {
+        if let Activity::Awake(awake) = &mut self.activity
+            && let Some(mut pipeline) = awake.pipeline.take()
+        {
             self.fail_waiters(pipeline.take_all_waiters(), "has stepped down", context);
         }
     }

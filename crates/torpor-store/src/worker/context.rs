@@ -14,6 +14,7 @@ use torpor_proto::request::Reply;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 
+use super::admission::AdmissionControl;
 use super::log_writer::LogWriter;
 use crate::election::{CampaignQueue, Liveness};
 use crate::engine::{Engine, WriteBatch};
@@ -98,8 +99,7 @@ pub(crate) struct Context {
     /// The replicas that have applied their own removal.
     pub removed_regions: Vec<RegionId>,
     pub leader_count: u64,
-    /// The requests that have not been answered or handed to a task.
-    pub pending_request_count: usize,
+    pub admission: AdmissionControl,
 
     pub log: LogWriter,
     pub engine_batch: WriteBatch,
@@ -125,6 +125,7 @@ impl Context {
     ) -> Self {
         Self {
             random: SmallRng::seed_from_u64(config.seed.wrapping_add(worker_index as u64)),
+            admission: AdmissionControl::new(&config.tuning),
             config,
             worker_index,
             engine,
@@ -156,7 +157,7 @@ impl Context {
             touched_regions: Vec::new(),
             dirty_regions: BTreeSet::new(),
             leader_count: 0,
-            pending_request_count: 0,
+
             log: LogWriter::default(),
             engine_batch: WriteBatch::default(),
             actions: Vec::new(),
@@ -203,20 +204,16 @@ impl Context {
     }
 
     pub fn reply(&mut self, token: Token, reply: Reply) {
-        if token == Token::ANSWERED {
-            return;
-        }
-        self.pending_request_count -= 1;
+        self.admission.take_work(token);
         self.actions.push(WorkerAction::Reply { token, reply });
     }
 
     pub fn run_task(&mut self, job: Job) {
-        self.pending_request_count -= usize::from(matches!(
-            job,
-            Job::Read { .. } | Job::MeasureHistory { .. } | Job::Checksum { .. }
-        ));
+        let work = job.get_token().and_then(|token| self.admission.take_work(token));
         self.actions.push(WorkerAction::RunTask(Task {
             job,
+            work,
+            created_at: self.now,
             _guard: Arc::clone(&self.checkpoints.task_guard),
         }));
     }

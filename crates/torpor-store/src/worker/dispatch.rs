@@ -1,40 +1,32 @@
 //! Passes each input of a worker to the replica and the module that it concerns.
 
-use std::time::Duration;
-
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::region::{Peer, RegionAction};
-use torpor_proto::request::{RegionOperation, RegionRequest, Response};
+use torpor_proto::request::{RegionOperation, Response};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
 
+use super::admission::PendingRequest;
 use super::{Context, TicketHolder, Worker};
-use crate::Counter;
+
 use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
-use crate::io::Token;
+
 use crate::lifecycle::Offer;
 use crate::replica::Replica;
 use crate::task::JobResult;
 use crate::txn::{Prefetch, Proposal, Submission};
 
 impl Worker {
-    pub(super) fn handle_request(&mut self, token: Token, request: RegionRequest) {
+    pub(super) fn start_request(
+        &mut self,
+        PendingRequest { token, request, deadline, .. }: PendingRequest,
+    ) {
         let context = &mut self.context;
-        context.pending_request_count += 1;
         if let RegionOperation::MeasureHistory(timestamps) = request.operation {
             return context.measure_history(token, timestamps);
         }
         let Some(replica) = self.replicas.get_mut(&request.region) else {
             return context.reply(token, Err(Error::StaleRoute(request.region)));
         };
-        // Resolving a lock frees capacity, so it is never refused.
-        if context.pending_request_count > context.config.tuning.max_pending_requests
-            && !matches!(request.operation, RegionOperation::Resolve { .. })
-        {
-            context.counters.increment(Counter::Overloads);
-            let message = format!("store {} has too many pending requests", context.config.store);
-            return context.reply(token, Err(Error::Overloaded(message)));
-        }
-        let deadline = context.now + Duration::from_millis(request.timeout_ms.into());
         let create_submission = |proposal| Submission { token, deadline, proposal };
         match request.operation {
             RegionOperation::Read(read) => replica.start_read(token, read, context),

@@ -1,21 +1,27 @@
 //! A worker owns a share of the store's replicas.
 
+mod admission;
 mod context;
 mod description;
 mod dispatch;
 mod inspection;
+mod leader_wait;
 mod log_writer;
 mod prefetch;
 mod round;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::{MonotonicTime, RegionId};
 
+pub(crate) use self::admission::AdmittedWork;
+use self::admission::PendingRequest;
 pub(crate) use self::context::{Context, Ticket, TicketHolder};
 use self::inspection::SlowestSearch;
+use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
 pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
 use crate::election::Liveness;
@@ -32,6 +38,7 @@ pub struct Worker {
     pub(crate) replicas: Replicas,
     pub(crate) tombstones: FxHashMap<RegionId, Tombstone>,
     pub(crate) context: Context,
+    leader_waits: LeaderWaits,
     memory_use: MemoryUse,
     slowest_search: SlowestSearch,
 }
@@ -49,6 +56,7 @@ impl Worker {
             replicas: Replicas::default(),
             tombstones: FxHashMap::default(),
             context: Context::new(config, worker_index, engine, coverage, liveness, now),
+            leader_waits: LeaderWaits::default(),
             memory_use: MemoryUse::default(),
             slowest_search: SlowestSearch::default(),
         }
@@ -72,12 +80,20 @@ impl Worker {
     pub fn handle_input(&mut self, now: MonotonicTime, input: WorkerInput) {
         self.context.now = now;
         match input {
-            WorkerInput::Request { token, request } => self.handle_request(token, request),
-            WorkerInput::Message { from, message } => self.handle_message(from, message),
-            WorkerInput::PollFeed { token, poll } => {
-                self.context.pending_request_count += 1;
-                self.handle_feed_poll(token, *poll);
+            WorkerInput::Request { token, request } => {
+                let deadline = now + Duration::from_millis(request.timeout_ms.into());
+                // The caller keeps time for another replica.
+                let leader_deadline = now + MAX_LEADER_WAIT.min((deadline - now) / 2);
+                let pending = PendingRequest { token, request, deadline, leader_deadline };
+                if let Some(pending) = self.wait_for_leader(pending) {
+                    self.admit_request(pending);
+                }
             }
+            WorkerInput::SetBacklog(has_backlog) => {
+                self.context.admission.has_backlog = has_backlog
+            }
+            WorkerInput::Message { from, message } => self.handle_message(from, message),
+            WorkerInput::PollFeed { token, poll } => self.handle_feed_poll(token, *poll),
             WorkerInput::FromControl(message) => self.handle_control_event(message.0),
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
             WorkerInput::TaskFinished(result) => self.handle_job_result(result.0),
@@ -97,6 +113,10 @@ impl Worker {
         }
         self.advance_replicas();
         self.run_indexed_reads();
+        self.end_leader_waits();
+        self.start_waiting_requests();
+        self.advance_replicas();
+        self.run_indexed_reads();
         self.request_chunks();
         self.advance_checkpoint();
         self.context.log.flush(self.context.running_time, &mut self.context.actions);
@@ -105,11 +125,18 @@ impl Worker {
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = WorkerAction> {
+        self.context.reads.unsent_gets.clear();
         self.context.actions.drain(..)
     }
 
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.context.campaigns.poll_timeout(self.context.config.tuning.max_campaigns)
+        let context = &self.context;
+        let campaign_time = context.campaigns.poll_timeout(context.config.tuning.max_campaigns);
+        campaign_time
+            .into_iter()
+            .chain(context.admission.poll_timeout(context.now))
+            .chain(self.leader_waits.poll_timeout())
+            .min()
     }
 
     pub(crate) fn with_replica(

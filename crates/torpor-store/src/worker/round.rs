@@ -12,9 +12,9 @@ use crate::internal::{ControlEvent, RoundInput, RoundReport};
 
 /// The most regions per neighbor that one round checks for an election.
 const MAX_CONSIDERED_REGIONS: usize = 32_768;
-/// The most leaders that one worker wakes per second for followers that are back. Waking all at once
-/// delays a busy store's rounds until its neighbors suspect it. A read or a write does not wait for this.
-const CATCH_UPS_PER_SECOND: f64 = 2500.0;
+/// The most idle regions per second that one worker of a returning store is brought up to date in.
+/// A read or a write does not wait for this.
+const CATCH_UPS_PER_SECOND: f64 = 1000.0;
 
 /// What the awake replicas held at the previous round.
 #[derive(Clone, Copy, Default)]
@@ -56,11 +56,13 @@ impl Worker {
         let counts = self.visit_awake_replicas();
         self.announce_unsent_claims();
         self.check_pending_reads();
+        self.refuse_expired_requests();
         self.check_pulls();
         self.check_doubts();
         self.send_feed_frames();
         self.context.shrink_buffers();
         let report = RoundReport {
+            is_congested: self.is_congested(),
             sessions: self.context.sessions.take_reports(),
             sync_wait: self.context.log.get_sync_wait(round.running_time),
             counts,
@@ -92,16 +94,16 @@ impl Worker {
     fn wake_leaders_with_work(&mut self, elapsed: Duration) {
         let context = &mut self.context;
         let tuning = &context.config.tuning;
-        let rate = f64::from(tuning.leader_returns_per_second);
-        let max_budget = (rate * tuning.round_interval.as_secs_f64()).max(1.0);
-        let budget = (context.leader_return_budget + rate * elapsed.as_secs_f64()).min(max_budget);
-        context.leader_return_budget = budget;
-        let catch_up_count =
-            CATCH_UPS_PER_SECOND * elapsed.min(tuning.round_interval).as_secs_f64();
-        let mut regions = context
-            .sessions
-            .take_lagging_regions(&context.liveness, catch_up_count.ceil() as usize);
-        regions.extend(context.sessions.take_displaced_regions(budget as usize));
+        // The rates are the receiver's. It has about as many neighbors as this store, and all send at once.
+        let share = elapsed.min(tuning.round_interval).as_secs_f64()
+            / context.sessions.count_neighbors().max(1) as f64;
+        let catch_up_count = (CATCH_UPS_PER_SECOND * share).ceil() as usize;
+        let mut regions = context.sessions.take_lagging_regions(&context.liveness, catch_up_count);
+        // Idle regions get only the budget that the awake ones have left.
+        let unused_budget = context.leader_return_budget;
+        regions.extend(context.sessions.take_displaced_regions(unused_budget as usize));
+        let new_budget = f64::from(tuning.leader_returns_per_second) * share;
+        context.leader_return_budget = unused_budget.min(new_budget.max(1.0)) + new_budget;
         for region in regions {
             self.with_replica(region, |replica, context| {
                 if replica.is_leader() {

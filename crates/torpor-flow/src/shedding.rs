@@ -1,0 +1,87 @@
+//! What a client does about refusals. The fields race freely: a lost update costs one request.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use torpor_proto::MonotonicTime;
+
+/// Each refusal by the store stands for this many that the client makes itself.
+const SHED_COUNT_PER_REFUSAL: u64 = 4;
+/// Shorter than the queue that the store holds when it refuses, so that the store never runs idle.
+const SHEDDING_DURATION: Duration = Duration::from_millis(100);
+
+/// Refuses locally what one window of one store would refuse.
+#[derive(Default)]
+pub struct Shedder {
+    remaining_count: AtomicU64,
+    end_time: AtomicU64,
+}
+
+impl Shedder {
+    pub fn record_refusal(&self, now: MonotonicTime) {
+        if self.end_time.swap((now + SHEDDING_DURATION).0, Relaxed) <= now.0 {
+            self.remaining_count.store(0, Relaxed);
+        }
+        self.remaining_count.fetch_add(SHED_COUNT_PER_REFUSAL, Relaxed);
+    }
+
+    pub fn should_shed(&self, now: MonotonicTime) -> bool {
+        now.0 < self.end_time.load(Relaxed)
+            && self.remaining_count.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
+    }
+}
+
+/// A retry costs this much of the budget, which time and every tenth success restore.
+const RETRY_COST_US: u64 = 50_000;
+const SUCCESSES_PER_RETRY: u64 = 10;
+const MAX_RETRY_BURST: u64 = 64;
+
+/// Limits a client's retries after refusals, so that they add little to an overload.
+#[derive(Default)]
+pub struct RetryBudget {
+    /// When the budget is full again.
+    refill_time: AtomicU64,
+}
+
+impl RetryBudget {
+    pub fn record_success(&self, now: MonotonicTime) {
+        let restore = |time: u64| {
+            (time > now.0).then(|| time.saturating_sub(RETRY_COST_US / SUCCESSES_PER_RETRY))
+        };
+        _ = self.refill_time.fetch_update(Relaxed, Relaxed, restore);
+    }
+
+    pub fn try_spend(&self, now: MonotonicTime) -> bool {
+        let spend = |time: u64| {
+            Some(time.max(now.0) + RETRY_COST_US)
+                .filter(|time| time - now.0 <= MAX_RETRY_BURST * RETRY_COST_US)
+        };
+        self.refill_time.fetch_update(Relaxed, Relaxed, spend).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_shed_a_few_requests_for_a_short_time() {
+        let (shedder, now) = (Shedder::default(), MonotonicTime(1));
+        let count_shed = |time| (0..100).filter(|_| shedder.should_shed(time)).count();
+        (0..2).for_each(|_| shedder.record_refusal(now));
+        assert_eq!(count_shed(now), 8);
+        shedder.record_refusal(now);
+        assert_eq!(count_shed(now + SHEDDING_DURATION), 0);
+    }
+
+    #[test]
+    fn retries_follow_successes_and_time() {
+        let (budget, now) = (RetryBudget::default(), MonotonicTime(1));
+        let count_retries = |time| (0..1000).filter(|_| budget.try_spend(time)).count();
+        assert_eq!(count_retries(now), 64);
+        (0..100).for_each(|_| budget.record_success(now));
+        assert_eq!(count_retries(now), 10);
+        assert_eq!(count_retries(now + Duration::from_secs(1)), 20);
+    }
+}

@@ -1,0 +1,227 @@
+//! Bounds the cost of the work in progress, and shares it evenly among the clients that wait.
+//!
+//! New work starts only when earlier work ends. So the window follows whatever is slowest on the
+//! work's path, on this node or another, without measuring it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use torpor_proto::MonotonicTime;
+use torpor_proto::request::ClientId;
+
+use crate::Cost;
+
+/// Counts against its window until it is dropped.
+pub struct Permit {
+    admitted_cost: Arc<AtomicU64>,
+    cost: Cost,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.admitted_cost.fetch_sub(self.cost.0, Relaxed);
+    }
+}
+
+pub enum Admission<T> {
+    Granted(T, Permit),
+    Expired(T),
+}
+
+struct Waiter<T> {
+    item: T,
+    cost: Cost,
+    arrival_time: MonotonicTime,
+    expiry: MonotonicTime,
+}
+
+struct ClientQueue<T> {
+    /// Not empty.
+    waiters: VecDeque<Waiter<T>>,
+    queued_cost: u64,
+}
+
+pub struct Window<T> {
+    size: Cost,
+    max_queued_cost: Cost,
+    max_wait: Duration,
+    admitted_cost: Arc<AtomicU64>,
+    queued_cost: u64,
+    queues: FxHashMap<ClientId, ClientQueue<T>>,
+    /// Fair queueing: each client, by the virtual time at which its first waiter would finish.
+    schedule: BTreeSet<(u64, ClientId)>,
+    virtual_time: u64,
+}
+
+impl<T> Window<T> {
+    pub fn new(size: Cost, max_queued_cost: Cost, max_wait: Duration) -> Self {
+        let (admitted_cost, queues, schedule) = Default::default();
+        Self {
+            size,
+            max_queued_cost,
+            max_wait,
+            admitted_cost,
+            queued_cost: 0,
+            queues,
+            schedule,
+            virtual_time: 0,
+        }
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.schedule.is_empty()
+    }
+
+    /// The last request may exceed the size, so one of any cost is admitted in its turn.
+    fn has_room(&self) -> bool {
+        self.admitted_cost.load(Relaxed) < self.size.0
+    }
+
+    fn create_permit(&self, cost: Cost) -> Permit {
+        self.admitted_cost.fetch_add(cost.0, Relaxed);
+        Permit { admitted_cost: Arc::clone(&self.admitted_cost), cost }
+    }
+
+    pub fn try_admit(&mut self, cost: Cost) -> Option<Permit> {
+        (self.has_room() && !self.has_waiters()).then(|| self.create_permit(cost))
+    }
+
+    /// Makes `item` wait until `deadline` at the latest. Returns it if `client` already has more than
+    /// its share waiting.
+    pub fn enqueue(
+        &mut self,
+        item: T,
+        client: ClientId,
+        cost: Cost,
+        deadline: MonotonicTime,
+        now: MonotonicTime,
+    ) -> Result<(), T> {
+        let queue = self.queues.get(&client);
+        let share = self.max_queued_cost.0 / (self.queues.len() as u64 + 1);
+        let is_full = self.has_waiters()
+            && self.queued_cost + cost.0 > self.max_queued_cost.0
+            && queue.map_or(0, |queue| queue.queued_cost) + cost.0 > share;
+        if is_full || queue.is_some_and(|it| now - it.waiters[0].arrival_time > self.max_wait / 2) {
+            return Err(item);
+        }
+        let queue = self.queues.entry(client).or_insert_with(|| {
+            self.schedule.insert((self.virtual_time + cost.0, client));
+            ClientQueue { waiters: VecDeque::new(), queued_cost: 0 }
+        });
+        let expiry = deadline.min(now + self.max_wait);
+        queue.waiters.push_back(Waiter { item, cost, arrival_time: now, expiry });
+        queue.queued_cost += cost.0;
+        self.queued_cost += cost.0;
+        Ok(())
+    }
+
+    /// Returns the next waiter if the window has room for it.
+    pub fn poll_waiter(&mut self, now: MonotonicTime) -> Option<Admission<T>> {
+        let &(finish_time, client) = self.schedule.first().filter(|_| self.has_room())?;
+        let waiter = self.pop_waiter(finish_time, client, now);
+        if waiter.expiry <= now {
+            return Some(Admission::Expired(waiter.item));
+        }
+        self.virtual_time = self.virtual_time.max(finish_time);
+        Some(Admission::Granted(waiter.item, self.create_permit(waiter.cost)))
+    }
+
+    /// Removes the expired waiters at the head of each client's queue, whether there is room or not.
+    pub fn take_expired(&mut self, now: MonotonicTime) -> Vec<T> {
+        let mut items = Vec::new();
+        for (mut finish_time, client) in Vec::from_iter(self.schedule.iter().copied()) {
+            while self.queues.get(&client).is_some_and(|queue| queue.waiters[0].expiry <= now) {
+                let waiter = self.pop_waiter(finish_time, client, now);
+                let next_cost = self.queues.get(&client).map_or(0, |queue| queue.waiters[0].cost.0);
+                finish_time = finish_time - waiter.cost.0 + next_cost;
+                items.push(waiter.item);
+            }
+        }
+        items
+    }
+
+    /// An expired waiter does not use up its client's turn.
+    fn pop_waiter(&mut self, finish_time: u64, client: ClientId, now: MonotonicTime) -> Waiter<T> {
+        self.schedule.remove(&(finish_time, client));
+        let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
+        let waiter = queue.waiters.pop_front().expect("a queue is not empty");
+        queue.queued_cost -= waiter.cost.0;
+        self.queued_cost -= waiter.cost.0;
+        let start_time = finish_time - if waiter.expiry <= now { waiter.cost.0 } else { 0 };
+        match queue.waiters.front() {
+            Some(next) => _ = self.schedule.insert((start_time + next.cost.0, client)),
+            None => _ = self.queues.remove(&client),
+        }
+        waiter
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_WAIT: Duration = Duration::from_millis(500);
+    const NO_DEADLINE: MonotonicTime = MonotonicTime(u64::MAX);
+
+    /// Each client offers `(request count, cost)` in every millisecond, to a server that completes a
+    /// cost of 1,000 in that time. Returns each client's served cost per millisecond.
+    fn measure_shares<const N: usize>(offers: [(u32, u64); N]) -> [u64; N] {
+        let mut window = Window::new(Cost(5000), Cost(1_000_000), MAX_WAIT);
+        let (mut served, mut in_progress, mut capacity) = ([0; N], VecDeque::<Permit>::new(), 0);
+        for now in (0..10_000).map(|time_ms| MonotonicTime(time_ms * 1000)) {
+            for (index, &(count, cost)) in offers.iter().enumerate() {
+                for _ in 0..count {
+                    _ = window.enqueue(
+                        (index, now),
+                        ClientId(index as u64),
+                        Cost(cost),
+                        NO_DEADLINE,
+                        now,
+                    );
+                }
+            }
+            window.take_expired(now);
+            while let Some(Admission::Granted((index, arrival_time), permit)) =
+                window.poll_waiter(now)
+            {
+                assert!(now - arrival_time < MAX_WAIT);
+                served[index] += permit.cost.0;
+                in_progress.push_back(permit);
+            }
+            capacity += 1000;
+            while let Some(permit) = in_progress.pop_front_if(|permit| permit.cost.0 <= capacity) {
+                capacity -= permit.cost.0;
+            }
+            assert!(window.queued_cost < 2_000_000);
+        }
+        served.map(|cost| (cost + 50_000) / 100_000 * 10)
+    }
+
+    #[test]
+    fn modest_client_is_served_in_full_and_greedy_ones_share_the_rest_by_cost() {
+        assert_eq!(measure_shares([(4, 50), (100, 25), (1, 2000)]), [200, 400, 400]);
+        assert_eq!(measure_shares([(400, 25)]), [1000]);
+    }
+
+    #[test]
+    fn waiter_expires_at_its_deadline_and_an_oversized_one_runs_alone() {
+        let (mut window, now) = (Window::new(Cost(10), Cost(100), MAX_WAIT), MonotonicTime(0));
+        let permit = window.try_admit(Cost(1000)).unwrap();
+        assert!(window.try_admit(Cost(1)).is_none());
+        assert_eq!(window.enqueue("early", ClientId(1), Cost(1000), MonotonicTime(5), now), Ok(()));
+        assert_eq!(
+            window.enqueue("large", ClientId(2), Cost(1000), NO_DEADLINE, now),
+            Err("large")
+        );
+        assert_eq!(window.enqueue("small", ClientId(2), Cost(1), NO_DEADLINE, now), Ok(()));
+        assert!(window.poll_waiter(now).is_none());
+        assert_eq!(window.take_expired(MonotonicTime(5)), ["early"]);
+        drop(permit);
+        assert!(matches!(window.poll_waiter(now), Some(Admission::Granted("small", _))));
+        assert!(!window.has_waiters());
+    }
+}
