@@ -128,7 +128,11 @@ fn draw_store_tuning(
         hibernation_delay: random.choose(&[Duration::from_millis(50), default.hibernation_delay]),
         max_campaigns: random.choose(&[tiny_campaign_count, default.max_campaigns]),
         max_claims_per_round: random.choose(&[tiny_claim_count, default.max_claims_per_round]),
-        max_pending_requests: random.choose(&[16, 64, default.max_pending_requests]),
+        admission_window: random.choose(&[
+            torpor_store::Cost::of_gets(16),
+            torpor_store::Cost::of_gets(64),
+            default.admission_window,
+        ]),
         max_log_tail_bytes: random.choose(&[1, 1000, default.max_log_tail_bytes]),
         recent_write_bytes: random.choose(&[1, 2000, default.recent_write_bytes]),
         snapshot_chunk_bytes: random.choose(&[

@@ -160,22 +160,27 @@ fn route_is_replaced_when_all_its_stores_are_gone() {
 }
 
 #[test]
-fn new_commits_fail_at_once_while_many_retry_an_overloaded_store() {
+fn overloaded_store_gets_few_of_the_excess_requests_and_a_lone_one_is_retried() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a");
-        let commit = async || router.commit(make_commit(&[0], "v"), TIMEOUT).await;
-        commit().await.unwrap();
+        let commit_after = async |delay| {
+            cluster.sleep(delay).await;
+            cluster.measure(router.commit(make_commit(&[0], "v"), TIMEOUT)).await
+        };
         cluster.lock().model.overloaded_store = Some(NodeId(1));
-        let commit_late = async {
-            cluster.sleep(SECOND).await;
-            let (result, duration) = cluster.measure(commit()).await;
-            assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
-            assert_eq!(duration, Duration::ZERO);
+        for (result, duration) in
+            join_all((0..5000).map(|index| commit_after(SECOND / 5000 * index))).await
+        {
+            assert!(matches!(result, Err(Error::Overloaded(_))) && duration < SECOND, "{result:?}");
+        }
+        let call_count = cluster.take_call_count(|_, _| true);
+        assert!(call_count < 1100, "{call_count} calls for 5,000 commits");
+
+        let end_overload = async {
+            cluster.sleep(5 * SECOND).await;
             cluster.lock().model.overloaded_store = None;
         };
-        let (burst, ()) = futures::join!(join_all((0..1000).map(|_| commit())), commit_late);
-        assert!(burst.iter().all(Result::is_ok), "a burst is retried, and not refused");
-        commit().await.unwrap();
-        assert_eq!(cluster.lock().model.writes.len(), 1002);
+        futures::join!(commit_after(SECOND), end_overload).0.0.unwrap();
+        assert_eq!(cluster.lock().model.writes.len(), 1);
     });
 }

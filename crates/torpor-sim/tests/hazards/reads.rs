@@ -190,11 +190,17 @@ fn replica_that_is_far_behind_refuses_at_once_and_the_client_reads_elsewhere() {
 #[test]
 fn slow_leader_sheds_reads_and_recovers() {
     let mut config = ClusterConfig::default();
-    config.store_tuning.max_pending_requests = 16;
+    config.store_tuning.admission_window = torpor_store::Cost::of_gets(16);
     run_script_with_config(config, |script| {
         let (leader, followers) = script.get_roles();
         let replies = script.hold_messages(followers, leader, filters::READ_CONFIRMATIONS);
-        let readers = [(); 64].map(|()| script.start_reader(leader));
+        let options = torpor_routing::ReadOptions { store: Some(leader), ..Default::default() };
+        // Gets of one key would share their confirmation.
+        let readers: [_; 64] = std::array::from_fn(|index| {
+            script.start_loop(script.get_clients()[2], async move |session, _| {
+                session.get(torpor_sim::get_key(REGION, index), options).await.is_ok()
+            })
+        });
         script.advance(SECOND);
         assert!(script.get_count("overloads") > 0);
         // In each of 10 rounds, each of 16 reads asks 2 followers, and they reply.

@@ -63,6 +63,8 @@ fn reelected_leader_confirms_no_barrier_of_its_earlier_term() {
         put.cancel();
         let read_ts = script.fetch_timestamp();
         script.advance(450 * MILLISECOND);
+        // Only a retransmission carries the write to a follower that has acknowledged nothing.
+        script.wait_until(SECOND, |script| script.get_count("retransmissions") > 0);
 
         assert_eq!(script.get_status(REGION, leader).leader, Some(leader));
         script.repair(inbound);
