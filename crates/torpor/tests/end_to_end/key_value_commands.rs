@@ -159,7 +159,7 @@ async fn txn_commits_across_regions_or_reports_the_failed_condition() {
 async fn status_and_region_describe_hibernation_and_a_lost_majority() {
     let cluster = TestCluster::start().await;
     let commit_ts = cluster.put("b1", "v").await;
-    let all_hibernated = json!({"total": REGION_COUNT, "hibernated": REGION_COUNT, "active": 0, "under_replicated": 0});
+    let all_hibernated = json!({"total": REGION_COUNT, "hibernated": REGION_COUNT, "active": 0, "leaderless": 0, "under_replicated": 0, "without_majority": 0});
     let get_status = async || cluster.run_json_object("status").await;
     wait_until("every region hibernates", async || get_status().await["regions"] == all_hibernated)
         .await;
