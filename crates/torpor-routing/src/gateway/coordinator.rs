@@ -13,7 +13,6 @@ use std::time::Duration;
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
 use torpor_flow::estimate_coordination_cost;
-use torpor_proto::limits::MAX_LOCK_WAIT;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{

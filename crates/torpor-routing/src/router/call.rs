@@ -71,6 +71,10 @@ impl<N: Network> Router<N> {
             retry.may_have_effect &= matches!(target, Target::Leader | Target::Coordinator);
             let shedder = self.shared.nodes.get_health(path.node).get_shedder(&request);
             if retry.is_refusable && retry.is_first_try() && shedder.should_shed(now) {
+                if self.shared.retry_budget.try_spend(now) {
+                    self.back_off(retry).await?;
+                    continue;
+                }
                 let message = format!(
                     "store {} has just refused such requests; lower the request rate",
                     path.node
