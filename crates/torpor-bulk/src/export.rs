@@ -51,6 +51,7 @@ pub async fn export_rows(
     options: ExportOptions,
     progress: &Progress,
 ) -> Result<ExportSummary> {
+    let client = &client.with_overload_wait();
     let read_ts = match options.read_ts {
         Some(read_ts) => read_ts,
         None => client.get_timestamp().await?,

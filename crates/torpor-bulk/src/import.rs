@@ -43,6 +43,7 @@ pub async fn import_rows(
     progress: &Progress,
 ) -> Result<ImportSummary> {
     const INTERRUPTION: &str = "the import stopped after some of its rows; it can be run again";
+    let client = &client.with_overload_wait();
     progress.start_stage("Importing", None);
     let (sender, mut windows) = mpsc::channel(1);
     let parser = tokio::task::spawn_blocking(move || {

@@ -13,7 +13,8 @@
 //! ```
 //!
 //! Every operation streams in bounded memory, and the client's timeout applies to each of its
-//! requests. An error that has a stable code downcasts to [`torpor_client::Error`].
+//! requests. Overload slows an operation down, and never fails it.
+//! An error that has a stable code downcasts to [`torpor_client::Error`].
 
 mod backup;
 mod export;

@@ -19,6 +19,8 @@ use crate::pacer::ReplicaPacer;
 /// The memory of a window. A larger one gives each region larger batches if keys are scattered.
 const WINDOW_BYTES: usize = 32 << 20;
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// Small rows cost a store far more than their bytes. More would only wait there, or be sent again.
+const MAX_IN_FLIGHT_ROWS: usize = 16_384;
 const MAX_IN_FLIGHT_BATCHES: usize = 512;
 
 /// Consecutive mutations, which are written or stored together.
@@ -61,6 +63,7 @@ pub(crate) struct Writer {
     /// The first and the last key of each batch in flight. These intervals are disjoint.
     in_flight_keys: BTreeMap<Key, Key>,
     in_flight_bytes: usize,
+    in_flight_rows: usize,
     written_count: u64,
 }
 
@@ -79,6 +82,7 @@ impl Writer {
             tasks: JoinSet::new(),
             in_flight_keys: BTreeMap::new(),
             in_flight_bytes: 0,
+            in_flight_rows: 0,
             written_count: 0,
         }
     }
@@ -93,6 +97,7 @@ impl Writer {
             let (first_key, last_key) = (batch[0].key().clone(), batch[batch.len() - 1].key());
             // Waiting for every overlapping batch makes the later mutation of a key commit later.
             while self.in_flight_bytes >= MAX_IN_FLIGHT_BYTES
+                || self.in_flight_rows >= MAX_IN_FLIGHT_ROWS
                 || self.tasks.len() >= MAX_IN_FLIGHT_BATCHES
                 || self.overlaps_in_flight(&first_key, last_key)
             {
@@ -101,6 +106,7 @@ impl Writer {
             let (row_count, byte_count) =
                 (batch.len(), batch.iter().map(Mutation::count_bytes).sum());
             self.in_flight_bytes += byte_count;
+            self.in_flight_rows += row_count;
             self.in_flight_keys.insert(first_key.clone(), last_key.clone());
             let committer = self.committer.clone();
             self.tasks.spawn(async move {
@@ -130,6 +136,7 @@ impl Writer {
         let result = self.tasks.join_next().await.expect("a batch is in flight")??;
         self.in_flight_keys.remove(&result.first_key);
         self.in_flight_bytes -= result.byte_count;
+        self.in_flight_rows -= result.row_count;
         self.written_count += result.written_count as u64;
         self.progress.add_rows(result.row_count as u64, result.byte_count as u64);
         Ok(())

@@ -57,6 +57,12 @@ impl Client {
         Self { origin: origin.into(), ..self.clone() }
     }
 
+    /// Returns a clone for bulk work, whose reads and commits wait while a store is overloaded
+    /// instead of failing. Each refusal restarts the call's timeout.
+    pub fn with_overload_wait(&self) -> Self {
+        Self { router: self.router.with_overload_wait(self.timeout), ..self.clone() }
+    }
+
     /// Returns the limit of each call, all retries included.
     pub fn get_timeout(&self) -> Duration {
         self.timeout

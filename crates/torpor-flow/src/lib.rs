@@ -2,10 +2,12 @@
 
 mod batching;
 mod cost;
+mod memory;
 mod shedding;
 mod window;
 
 pub use batching::BatchingRule;
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
+pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge};
 pub use shedding::{RetryBudget, Shedder};
 pub use window::{Admission, Permit, Window};

@@ -54,6 +54,14 @@ impl Request {
         }
     }
 
+    pub fn get_client(&self) -> ClientId {
+        match self {
+            Self::Region(request) => request.client,
+            Self::Coordinate(request) => request.client,
+            _ => ClientId::default(),
+        }
+    }
+
     pub fn set_client(&mut self, client: ClientId) {
         match self {
             Self::Region(request) => request.client = client,
@@ -92,12 +100,13 @@ pub struct RegionRequest {
     pub operation: RegionOperation,
     /// How much longer the caller waits.
     pub timeout_ms: u32,
-    #[serde(skip)]
     pub client: ClientId,
 }
 
-/// The connection that a request arrived on. The receiver sets it, and shares its capacity by it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// The connection that a request arrived on, at its first store. Stores share their capacity by it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct ClientId(pub u64);
 
 impl RegionRequest {

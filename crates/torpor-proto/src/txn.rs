@@ -256,7 +256,6 @@ pub struct CoordinateRequest {
     pub txn: Txn,
     /// How much longer the caller waits.
     pub timeout_ms: u32,
-    #[serde(skip)]
     pub client: ClientId,
 }
 

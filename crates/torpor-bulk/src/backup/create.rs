@@ -77,6 +77,7 @@ pub async fn create_backup(
     options: BackupOptions,
     progress: &Progress,
 ) -> Result<BackupSummary> {
+    let client = &client.with_overload_wait();
     if client.get(RESTORE_MARKER_KEY).await?.is_some() {
         return Err(invalid_argument("a restore into this cluster is incomplete; finish it first"));
     }

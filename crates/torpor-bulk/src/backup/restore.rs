@@ -64,6 +64,7 @@ pub async fn restore_backup(
     progress: &Progress,
 ) -> Result<RestoreSummary> {
     let manifest = load_layers(directory, options.until_ts)?;
+    let client = &client.with_overload_wait();
     let marker = Marker::read(client, &manifest).await?;
     let is_resumed = marker.is_stored();
     verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;

@@ -183,6 +183,13 @@ impl<N: Network> Feed<N> {
         poll_fn(|context| self.poll_events(context)).await
     }
 
+    /// Makes ordered delivery aim to hold at most `max_bytes`, if that is less than by default.
+    pub fn limit_order_buffer(&mut self, max_bytes: usize) {
+        if let Some(buffer) = &mut self.order_buffer {
+            buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
+        }
+    }
+
     pub fn get_start_ts(&self) -> Timestamp {
         self.start_ts
     }

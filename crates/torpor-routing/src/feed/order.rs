@@ -19,7 +19,7 @@ pub(super) struct OrderBuffer {
     /// By the physical millisecond of their commit timestamps.
     buckets: BTreeMap<u64, Bucket>,
     byte_count: usize,
-    target_bytes: usize,
+    pub target_bytes: usize,
     minimum: Timestamp,
     window_ms: u64,
     /// The window can next grow when the minimum reaches this timestamp.

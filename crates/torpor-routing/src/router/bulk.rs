@@ -70,13 +70,13 @@ impl<N: Network> Router<N> {
             return Err(Error::InvalidArgument("prefix is empty, which matches every key".into()));
         }
         check_key(prefix)?;
+        let router = self.with_overload_wait(timeout);
         let cursor = DeleteCursor {
-            router: self.clone(),
+            router: router.clone(),
             timeout,
             page: Default::default(),
             remaining: Some(KeyRange::from_prefix(prefix)),
         };
-        let router = self.clone();
         let commit_batch = move |mutations: Vec<Mutation>| {
             let (router, key_count) = (router.clone(), mutations.len() as u64);
             let request =

@@ -50,6 +50,8 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
+        let waits_for_capacity = self.caller.timeout_after_refusal.is_some();
+        retry.is_refusable &= !waits_for_capacity;
         loop {
             let Some((path, now)) = self.choose_replica(route, target, retry)? else {
                 if retry.is_refusable
@@ -109,6 +111,10 @@ impl<N: Network> Router<N> {
                 TryResult::Refused(error @ Error::Overloaded(_)) => {
                     let now = self.get_network().now();
                     shedder.record_refusal(now);
+                    if waits_for_capacity {
+                        retry.deadline = self.extend_deadline(retry.deadline);
+                        retry.skip_short_backoffs();
+                    }
                     // After a try with an unknown outcome, only another try can tell the caller what happened.
                     if retry.is_refusable
                         && !retry.may_have_effect
@@ -229,6 +235,7 @@ impl<N: Network> Router<N> {
         let health = self.shared.nodes.get_health(path.node);
         let silence_timeout = retry.scale_timeout(path, health.get_silence_timeout());
         let try_deadline = send_time + silence_timeout;
+        request.set_client(self.caller.client);
         request.set_timeout(retry.deadline - send_time);
         let result = if matches!(request, Request::Region(_) | Request::Coordinate(_)) {
             let call = self.call_path(path, request, retry.deadline.min(send_time + LOSS_TIMEOUT));

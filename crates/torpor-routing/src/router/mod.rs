@@ -3,6 +3,7 @@
 mod bulk;
 mod cache;
 mod call;
+mod caller;
 mod cluster;
 mod commit;
 mod contended_keys;
@@ -30,6 +31,7 @@ use torpor_proto::{MonotonicTime, NodeId};
 
 use self::cache::RouteCache;
 pub(crate) use self::call::Target;
+use self::caller::CallerSettings;
 pub(crate) use self::cluster::DISCOVERY_INTERVAL;
 pub use self::cluster::RegionInfo;
 pub use self::commit::CommitRequest;
@@ -57,6 +59,7 @@ const MAX_ROUTE_LOADS: usize = 16;
 /// Every `timeout` parameter covers all retries of that call.
 pub struct Router<N> {
     shared: Arc<Shared<N>>,
+    caller: CallerSettings,
 }
 
 struct Shared<N> {
@@ -74,7 +77,7 @@ struct Shared<N> {
 
 impl<N> Clone for Router<N> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone() }
+        Self { shared: self.shared.clone(), caller: self.caller.clone() }
     }
 }
 
@@ -97,7 +100,7 @@ impl<N: Network> Router<N> {
             retry_budget: RetryBudget::default(),
             network,
         };
-        Self { shared: Arc::new(shared) }
+        Self { shared: Arc::new(shared), caller: CallerSettings::default() }
     }
 
     pub fn get_network(&self) -> &N {

@@ -114,7 +114,7 @@ impl<N: Network> Router<N> {
         &self,
         keys: &'a [Key],
         options: ReadOptions,
-        deadline: MonotonicTime,
+        mut deadline: MonotonicTime,
     ) -> Result<Vec<(&'a Key, ReadResponse)>, Error> {
         let mut consistency = self.choose_snapshot(options.freshness);
         let mut unread_keys = VecDeque::from([keys]);
@@ -137,6 +137,7 @@ impl<N: Network> Router<N> {
             }
             let Some(result) = reads.next().await else { break };
             let (first_key, response, rest) = result?;
+            deadline = self.extend_deadline(deadline);
             unread_keys.extend(Some(rest).filter(|rest| !rest.is_empty()));
             consistency = Consistency::At(get_read_ts(&response)?);
             byte_count += response.rows.iter().map(count_row_bytes).sum::<usize>();
@@ -157,7 +158,7 @@ impl<N: Network> Router<N> {
     ) -> Result<(&'a Key, ReadResponse, &'a [Key]), Error> {
         let mut retry = Retry::new_refusable(deadline);
         loop {
-            let (route, range) = self.locate_region(Position::At(&keys[0]), deadline).await?;
+            let (route, range) = self.locate_region(Position::At(&keys[0]), retry.deadline).await?;
             let part = &keys[..keys.partition_point(|key| range.contains(key))];
             let target = ReadTarget::Keys(part.into());
             match self.read_route(&keys[0], route, &target, consistency, store, &mut retry).await {
@@ -183,8 +184,9 @@ impl<N: Network> Router<N> {
     ) -> Result<ReadResponse, Error> {
         let mut retry = Retry::new_refusable(deadline);
         loop {
-            let route =
-                self.inspect_region(Position::At(key), deadline, |page, i| page.routes[i]).await?;
+            let route = self
+                .inspect_region(Position::At(key), retry.deadline, |page, i| page.routes[i])
+                .await?;
             match self.read_route(key, route, target, consistency, store, &mut retry).await {
                 Err(Error::StaleRoute(_)) => {}
                 result => return result,
@@ -221,7 +223,9 @@ impl<N: Network> Router<N> {
         };
         let replica = store.map_or(Target::Nearest, Target::Store);
         let response = self.call_region(key, route, replica, retry, build_request).await?;
-        expect_response!(response, Response::Read)
+        let response = expect_response!(response, Response::Read)?;
+        self.charge_response(&response)?;
+        Ok(response)
     }
 
     /// Returns the consistency of the first read of an operation that needs a `read_ts`.

@@ -206,7 +206,7 @@ impl<N: Network> Router<N> {
         let mut retry = Retry::new_refusable(deadline);
         loop {
             let position = scan.get_first_position(&scan.range);
-            let (route, region_range) = self.locate_region(position, deadline).await?;
+            let (route, region_range) = self.locate_region(position, retry.deadline).await?;
             let range = scan.range.intersect(&region_range).expect("the region holds the position");
             let target = ReadTarget::Scan { range: range.clone(), is_reverse, row_limit, shard };
             let store = options.store;

@@ -184,3 +184,19 @@ fn overloaded_store_gets_few_of_the_excess_requests_and_a_lone_one_is_retried() 
         assert_eq!(cluster.lock().model.writes.len(), 1);
     });
 }
+
+#[test]
+fn bulk_calls_outlast_an_overload_that_is_longer_than_their_timeout() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a").with_overload_wait(SECOND);
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let commits = join_all((0..200).map(|_| router.commit(make_commit(&[0], "v"), SECOND)));
+        let end_overload = async {
+            cluster.sleep(5 * SECOND).await;
+            cluster.lock().model.overloaded_store = None;
+        };
+        let (results, ()) = futures::join!(commits, end_overload);
+        assert_eq!(results.into_iter().find_map(Result::err), None);
+        assert_eq!(cluster.lock().model.writes.len(), 200);
+    });
+}

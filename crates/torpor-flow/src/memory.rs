@@ -1,0 +1,146 @@
+//! Bounds the memory that a node holds for its clients' requests and responses.
+//!
+//! A connection may hold at most as much as is still free. So one connection takes at most half of
+//! the limit, and N greedy ones leave 1/(N+1) of it to the others. A check and its charge are not
+//! atomic: each thread can exceed the limit by one charge.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use torpor_proto::Error;
+
+/// Every connection may hold this much, so small calls pass whatever the others hold.
+const GUARANTEED_BYTES: usize = 128 << 10;
+
+/// The limit of one node.
+pub struct MemoryBudget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+/// The share of one connection.
+pub struct MemoryAccount {
+    budget: Arc<MemoryBudget>,
+    used_bytes: AtomicUsize,
+    has_released: AtomicBool,
+}
+
+/// The share of one call or buffer, until it is dropped.
+pub struct MemoryCharge {
+    account: Arc<MemoryAccount>,
+    bytes: AtomicUsize,
+}
+
+impl MemoryBudget {
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { limit_bytes, used_bytes: 0.into() })
+    }
+
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn open_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
+        let budget = self.clone();
+        Arc::new(MemoryAccount { budget, used_bytes: 0.into(), has_released: true.into() })
+    }
+}
+
+impl MemoryAccount {
+    /// Charges `bytes` that already exist, also above the limit.
+    pub fn create_charge(self: &Arc<Self>, bytes: usize) -> MemoryCharge {
+        let charge = MemoryCharge { account: self.clone(), bytes: 0.into() };
+        charge.add_bytes(bytes);
+        charge
+    }
+
+    /// Gives `Overloaded` unless the connection may hold `bytes` more.
+    pub fn check_capacity(&self, bytes: usize) -> Result<(), Error> {
+        self.check_growth(0, bytes)
+    }
+
+    /// A call's own `held_bytes` count only once, so the calls that are nearest to their end survive.
+    fn check_growth(&self, held_bytes: usize, bytes: usize) -> Result<(), Error> {
+        let (own_bytes, limit_bytes) = (self.used_bytes.load(Relaxed), self.budget.limit_bytes);
+        let total_bytes = self.budget.used_bytes.load(Relaxed);
+        if own_bytes + bytes <= GUARANTEED_BYTES
+            || own_bytes.saturating_sub(held_bytes) + total_bytes + bytes <= limit_bytes
+        {
+            return Ok(());
+        }
+        Err(Error::Overloaded(format!(
+            "requests and responses hold {total_bytes} of the store's {limit_bytes} bytes for them, \
+             {own_bytes} on this connection; send fewer at once, or raise --memory"
+        )))
+    }
+
+    /// Returns whether the budget is nearly used up, and this connection holds more than its
+    /// guaranteed share and has released nothing since the previous call.
+    pub fn poll_stall(&self) -> bool {
+        let is_small = self.used_bytes.load(Relaxed) <= GUARANTEED_BYTES;
+        !self.has_released.swap(is_small, Relaxed)
+            && !is_small
+            && self.budget.used_bytes.load(Relaxed) >= self.budget.limit_bytes / 4 * 3
+    }
+}
+
+impl MemoryCharge {
+    pub fn try_add_bytes(&self, bytes: usize) -> Result<(), Error> {
+        self.account.check_growth(self.bytes.load(Relaxed), bytes).map(|()| self.add_bytes(bytes))
+    }
+
+    fn add_bytes(&self, bytes: usize) {
+        for counter in [&self.bytes, &self.account.used_bytes, &self.account.budget.used_bytes] {
+            counter.fetch_add(bytes, Relaxed);
+        }
+    }
+}
+
+impl Drop for MemoryCharge {
+    fn drop(&mut self) {
+        let bytes = *self.bytes.get_mut();
+        self.account.used_bytes.fetch_sub(bytes, Relaxed);
+        self.account.budget.used_bytes.fetch_sub(bytes, Relaxed);
+        self.account.has_released.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn fill_account(account: &Arc<MemoryAccount>) -> Vec<MemoryCharge> {
+        let try_charge = || account.check_capacity(MIB).ok().map(|()| account.create_charge(MIB));
+        std::iter::from_fn(try_charge).collect()
+    }
+
+    #[test]
+    fn each_greedy_connection_gets_half_of_the_free_memory() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let charges = [(); 3].map(|()| fill_account(&budget.open_account()));
+        assert_eq!(charges.each_ref().map(Vec::len), [32, 16, 8]);
+        drop(charges);
+        assert_eq!(budget.used_bytes.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn one_call_can_take_the_whole_limit_and_small_calls_still_pass() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let charge = budget.open_account().create_charge(0);
+        assert_eq!((0..100).filter(|_| charge.try_add_bytes(MIB).is_ok()).count(), 64);
+        assert_eq!(budget.open_account().check_capacity(GUARANTEED_BYTES), Ok(()));
+        assert!(matches!(budget.open_account().check_capacity(MIB), Err(Error::Overloaded(_))));
+    }
+
+    #[test]
+    fn connection_is_stalled_only_without_a_release_while_memory_is_scarce() {
+        let account = MemoryBudget::new(64 * MIB).open_account();
+        let mut charges = fill_account(&account);
+        assert_eq!([account.poll_stall(), account.poll_stall()], [false, false]);
+        charges[0] = account.create_charge(30 * MIB);
+        assert_eq!([account.poll_stall(), account.poll_stall()], [false, true]);
+    }
+}
