@@ -45,3 +45,13 @@ is still needed, for a delayed chunk that was read before the deletion committed
 0.2 s. Its first three versions passed without the repeated deletion: retry records filled most chunks, and steady commits
 overwrote a wrong row before the next comparison. With commits in bursts and a comparison after each move, seed 10 fails.
 The default seeds rely on a direct assertion about each exported chunk.
+
+## A pull that the log overtakes
+
+A script confirmed one more way. A follower starts a pull, and then catches up through the log of a new leader. The old
+leader still answers checks but gets no entries, so it later serves a version whose deletion the follower has collected.
+The check of the collection point passes, because the source takes on the follower's point without having the deletion.
+
+Filtering each chunk by the replica's complete timestamp, as recovery does, was the first idea. It leaves a chunk whose
+task is already queued, and one that covers keys which a split has taken away. So an applied write or change now abandons
+the pull, and that revokes its tasks under a lock. The worker waits for at most one chunk's write, and only in this case.

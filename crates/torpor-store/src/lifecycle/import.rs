@@ -1,7 +1,10 @@
 //! Writes one chunk of a snapshot to the engine. It runs as a task, since a chunk holds thousands of
 //! versions and a full write buffer blocks, and the worker's other regions must wait for neither.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use parking_lot::Mutex;
 use torpor_proto::message::{DataChunk, QueryId};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
@@ -9,6 +12,19 @@ use torpor_proto::{RegionId, codec};
 
 use crate::engine::{Engine, WriteBatch};
 use crate::region::LogItem;
+
+/// Lets the tasks of one pull write to the engine, until that pull is abandoned.
+#[derive(Clone, Default)]
+pub(crate) struct ImportPermit {
+    is_revoked: Arc<Mutex<bool>>,
+}
+
+impl ImportPermit {
+    /// Waits for a write in progress, so no chunk is written after this call.
+    pub fn revoke(&self) {
+        *self.is_revoked.lock() = true;
+    }
+}
 
 pub(crate) struct Import {
     pub region: RegionId,
@@ -18,6 +34,7 @@ pub(crate) struct Import {
     pub collection_point: CollectionPoint,
     /// The chunk can also lack the overwritten versions at or below these.
     pub span_points: Option<SpanPoints>,
+    pub permit: ImportPermit,
 }
 
 #[derive(Debug)]
@@ -37,7 +54,7 @@ pub(crate) struct ImportedChunk {
 
 impl Import {
     pub fn run(self, engine: &dyn Engine) -> ImportResult {
-        let Self { region, id, mut chunk, collection_point, span_points } = self;
+        let Self { region, id, mut chunk, collection_point, span_points, permit } = self;
         let next_cursor = chunk.next_cursor.take();
         let item = LogItem::Import { region, chunk, collection_point };
         let log_item = codec::encode(&item);
@@ -50,9 +67,13 @@ impl Import {
             log_items.push(codec::encode(&LogItem::SpanPoints(points)));
         }
         log_items.push(log_item);
+        let is_revoked = permit.is_revoked.lock();
         // A higher point may have collected a deletion whose older version is in the chunk.
-        let is_written = engine
-            .write_unless_collected(WriteBatch::from_chunk(*chunk), collection_point.history_ts);
+        let is_written = !*is_revoked
+            && engine.write_unless_collected(
+                WriteBatch::from_chunk(*chunk),
+                collection_point.history_ts,
+            );
         let imported = is_written.then_some(ImportedChunk { log_items, next_cursor });
         ImportResult { region, id, imported }
     }
@@ -60,8 +81,6 @@ impl Import {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
     use torpor_proto::{KeyRange, Timestamp};
 
@@ -89,7 +108,14 @@ mod tests {
             cursor.clone_from(&chunk.next_cursor);
             let (region, collection_point) = Default::default();
             let id = QueryId { incarnation: 0, sequence: 0 };
-            Import { region, id, chunk, collection_point, span_points: None }
+            Import {
+                region,
+                id,
+                chunk,
+                collection_point,
+                span_points: None,
+                permit: ImportPermit::default(),
+            }
         })
     }
 
@@ -99,6 +125,14 @@ mod tests {
         assert!(first.run(&engine).imported.is_some());
         engine.raise_collection_point(PAST_DELETION);
         assert!(second.run(&engine).imported.is_none());
+        assert!(!engine.has_data(&KeyRange::default()));
+    }
+
+    #[test]
+    fn chunk_of_an_abandoned_pull_is_not_written() {
+        let (engine, [_, import]) = (MemoryEngine::new(), export_deleted_key());
+        import.permit.revoke();
+        assert!(import.run(&engine).imported.is_none());
         assert!(!engine.has_data(&KeyRange::default()));
     }
 

@@ -156,7 +156,7 @@ impl Worker {
 
     /// Takes a replica out of the worker. The caller takes over its hold on its covered range.
     fn unload_replica(&mut self, region: RegionId) -> Option<Box<Replica>> {
-        self.abandon_pull(region);
+        self.context.abandon_pull(region);
         let mut replica = self.replicas.remove(&region)?;
         let context = &mut self.context;
         if replica.is_leader() {

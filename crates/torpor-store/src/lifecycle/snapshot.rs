@@ -16,7 +16,7 @@ use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, codec};
 use torpor_raft::{HardState, RaftGroup};
 
-use super::import::{Import, ImportResult, ImportedChunk};
+use super::import::{Import, ImportPermit, ImportResult, ImportedChunk};
 use super::rate_limit::{RateLimit, Urgency};
 use crate::Counter;
 use crate::election::Liveness;
@@ -107,6 +107,7 @@ struct Pull {
     request: Option<ChunkRequest>,
     /// The request whose chunk a task is writing to the engine.
     import: Option<QueryId>,
+    permit: ImportPermit,
     /// What the latest request took from the rate limit.
     reserved_cost: i64,
     /// Rises with each timeout, and falls with each chunk.
@@ -168,6 +169,19 @@ impl Pulls {
 }
 
 impl Context {
+    pub(crate) fn abandon_pull(&mut self, region: RegionId) {
+        let Some(pull) = self.pulls.pulls.remove(&region) else { return };
+        pull.permit.revoke();
+        self.pulls.in_flight_count -= usize::from(pull.request.is_some());
+        match pull.since {
+            None if !pull.has_received_data() => {
+                self.coverage.remove(&pull.offer.state.descriptor.range)
+            }
+            None => self.release(&pull.offer.state.descriptor.range),
+            Some(_) => {}
+        }
+    }
+
     /// Returns the first waiting pull, if the rate limit admits another chunk of it.
     fn take_next_pull(&mut self) -> Option<RegionId> {
         let (Pulls { pulls, queues, rate_limit, .. }, tuning) =
@@ -285,7 +299,7 @@ impl Worker {
             if is_current && pull.offer.recipient >= offer.recipient {
                 return;
             }
-            self.abandon_pull(region);
+            self.context.abandon_pull(region);
         }
         let Some(replica) = self.replicas.get_mut(&region) else {
             return self.start_creation(offer);
@@ -311,7 +325,7 @@ impl Worker {
     fn change_source(&mut self, offer: Offer) {
         let region = offer.state.descriptor.id;
         let timeout_doublings = self.context.pulls.pulls[&region].timeout_doublings;
-        self.abandon_pull(region);
+        self.context.abandon_pull(region);
         self.start_creation(offer);
         if let Some(pull) = self.context.pulls.pulls.get_mut(&region) {
             pull.timeout_doublings = timeout_doublings;
@@ -387,7 +401,7 @@ impl Worker {
         // The log has overtaken the pull, and an older state says nothing about a merge in progress.
         replica.observe_commit(offer.applied, &mut self.context);
         if offer.applied.index <= replica.wake(&mut self.context).group.get_commit().index {
-            return self.abandon_pull(region);
+            return self.context.abandon_pull(region);
         }
         // It may have reported the source as frozen, and must then keep that data for the merge.
         let is_undecided = offer.state.is_frozen()
@@ -396,7 +410,7 @@ impl Worker {
             && is_undecided
             && offer.state.descriptor.epoch == replica.state.descriptor.epoch
         {
-            return self.abandon_pull(region);
+            return self.context.abandon_pull(region);
         }
         let last = replica.wake(&mut self.context).group.get_last_position();
         let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
@@ -417,6 +431,7 @@ impl Worker {
             started_at,
             request: None,
             import: None,
+            permit: ImportPermit::default(),
             reserved_cost: 0,
             timeout_doublings: 0,
         };
@@ -466,7 +481,7 @@ impl Worker {
         }
         context.pulls.in_flight_count -= 1;
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(&pull.offer.state.descriptor.range));
-        let Some(chunk) = chunk else { return self.abandon_pull(region) };
+        let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
         // The sender may have collected a deletion, and this replica may hold the deleted version.
         let newest_delete_ts = pull.offer.state.summary.newest_delete_ts;
         if pull.since.is_some_and(|since| since < collection_point.history_ts.min(newest_delete_ts))
@@ -476,7 +491,8 @@ impl Worker {
         }
         pull.import = Some(id);
         context.pulls.in_flight_count += 1;
-        let import = Import { region, id, chunk, collection_point, span_points };
+        let permit = pull.permit.clone();
+        let import = Import { region, id, chunk, collection_point, span_points, permit };
         context.run_task(Job::Import(import));
     }
 
@@ -536,19 +552,6 @@ impl Worker {
         self.create_replica(record, Some(source), false);
     }
 
-    pub(crate) fn abandon_pull(&mut self, region: RegionId) {
-        let context = &mut self.context;
-        let Some(pull) = context.pulls.pulls.remove(&region) else { return };
-        context.pulls.in_flight_count -= usize::from(pull.request.is_some());
-        match pull.since {
-            None if !pull.has_received_data() => {
-                context.coverage.remove(&pull.offer.state.descriptor.range)
-            }
-            None => context.release(&pull.offer.state.descriptor.range),
-            Some(_) => {}
-        }
-    }
-
     /// Once a round: repeats lost requests, and gives up on silent sources.
     pub(crate) fn check_pulls(&mut self) {
         let context = &mut self.context;
@@ -570,7 +573,7 @@ impl Worker {
             }
         }
         for region in abandoned {
-            self.abandon_pull(region);
+            self.context.abandon_pull(region);
         }
         self.retry_blocked_offers();
     }

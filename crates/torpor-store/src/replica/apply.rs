@@ -51,6 +51,11 @@ impl Replica {
     fn apply_entry(&mut self, index: LogIndex, data: &Bytes, context: &mut Context) -> bool {
         let region = self.get_region_id();
         let effects = self.state.apply_entry(index, data);
+        // A pull's source may lack this entry. Its chunks could then restore a version whose deletion
+        // has been collected here, or write to keys that this replica no longer holds.
+        if effects.write.is_some() || effects.change.is_some() {
+            context.abandon_pull(region);
+        }
         if let Some(commit_ts) = effects.commit_ts {
             assert!(
                 commit_ts > self.resolved_ts,

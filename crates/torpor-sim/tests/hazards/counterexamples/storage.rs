@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::message::{NodeMessage, RegionBody};
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::region::RegionAction;
 use torpor_routing::Freshness::At;
 use torpor_sim::{
@@ -17,6 +17,10 @@ use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 const SNAPSHOT_PULLS: MessageFilter = MessageFilter {
     name: "SNAPSHOT_PULLS",
     matches: |message| matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::SnapshotPull(_))),
+};
+const ALL_OF_REGION_BUT_PULLS: MessageFilter = MessageFilter {
+    name: "ALL_OF_REGION_BUT_PULLS",
+    matches: |message| (MESSAGES_OF_REGION.matches)(message) && !(SNAPSHOT_PULLS.matches)(message),
 };
 
 #[test]
@@ -117,6 +121,33 @@ fn replica_that_missed_a_collected_deletion_is_rebuilt() {
         let (key, follower) = (script.key.clone(), script.followers[0]);
         assert_eq!(script.get(&key, follower), Ok(None));
         assert_eq!(script.get_count("replicas_discarded"), 1);
+    });
+}
+
+#[test]
+fn pull_that_the_log_has_overtaken_brings_back_no_deleted_key() {
+    run_script_with_config(create_collection_config(), |script| {
+        let (source, [follower, new_leader]) = script.get_roles();
+        let appends = script.hold_messages(source, follower, filters::APPENDS);
+        let pulls = script.hold_messages(follower, source, SNAPSHOT_PULLS);
+        script.put_value("deleted");
+        // A delayed message from before the replica's creation makes the leader offer a snapshot.
+        let descriptor = script.get_descriptor(REGION);
+        let [from, to] = [follower, source].map(|it| descriptor.find_peer(it).unwrap().replica);
+        let message = RegionMessage { region: REGION, from, to, body: RegionBody::ReplicaMissing };
+        script.deliver_message(follower, source, NodeMessage::Region(message));
+        script.expect_message(SNAPSHOT_PULLS);
+        script.repair(appends);
+        script.send_action(REGION, RegionAction::PreferLeader(new_leader));
+        script.wait_for_new_leader(MAX_LAG);
+
+        script.hold_messages(NodeSet::ALL, source, ALL_OF_REGION_BUT_PULLS);
+        let key = script.key.clone();
+        script.delete_key(key.clone());
+        script.advance(15 * SECOND);
+        script.repair(pulls);
+        script.advance(SECOND);
+        assert_eq!(script.get(&key, follower), Ok(None));
     });
 }
 
