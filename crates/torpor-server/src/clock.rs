@@ -4,15 +4,23 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 use torpor_proto::cluster_clock::ClusterClock;
 use torpor_proto::{MonotonicTime, Timestamp};
 
-static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+static ORIGIN: LazyLock<Duration> = LazyLock::new(get_uptime);
 static CLUSTER_CLOCK: LazyLock<ClusterClock> = LazyLock::new(ClusterClock::default);
 
+/// Unlike [`Instant`], this counts a suspend of the machine, during which a disaster recovery can
+/// replace this node.
+fn get_uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("CLOCK_BOOTTIME is not negative")
+}
+
 pub fn get_time() -> MonotonicTime {
-    MonotonicTime(ORIGIN.elapsed().as_micros() as u64)
+    let origin = *ORIGIN;
+    MonotonicTime((get_uptime() - origin).as_micros() as u64)
 }
 
 pub fn get_unix_ms() -> u64 {
@@ -31,8 +39,10 @@ pub fn find_confirmed_cluster_ms() -> Option<u64> {
     CLUSTER_CLOCK.find_confirmed_time_ms(get_time(), get_unix_ms())
 }
 
-pub fn convert_to_instant(time: MonotonicTime) -> Instant {
-    *ORIGIN + Duration::from_micros(time.0)
+/// A `deadline` in the past gives the current instant.
+pub fn convert_to_instant(deadline: MonotonicTime) -> Instant {
+    let remaining_time = Duration::from_micros(deadline.0.saturating_sub(get_time().0));
+    Instant::now() + remaining_time
 }
 
 /// Expires at the earliest scheduled deadline. Scheduling a later one costs no wake-up.
