@@ -28,7 +28,9 @@ use crate::bootstrap::FoundingPlan;
 use crate::bootstrap::disaster::{Fence, Successor};
 use crate::clock;
 
-const FORMAT_VERSION: u32 = 1;
+/// Covers the whole directory, including the records of its log and its engine. Version 2 adds seals,
+/// and the content hashes of transactions. Version 1 is a subset of it.
+const FORMAT_VERSION: u32 = 2;
 const IDENTITY_FILE: &str = "identity";
 const TOPOLOGY_FILE: &str = "topology";
 const REMOVAL_FILE: &str = "REMOVED";
@@ -175,6 +177,19 @@ impl DataDirectory {
         }
         self.write_identity(&new)?;
         Ok(new)
+    }
+
+    /// Must precede any write to the log or the engine, so that an earlier release refuses the
+    /// directory before it meets a record that it cannot decode.
+    pub fn upgrade_format(&self, identity: &Identity) -> Result<()> {
+        let path = self.path.join(IDENTITY_FILE);
+        let text =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        // A start on a full disk should need no space.
+        if !text.starts_with(&format!("torpor {FORMAT_VERSION} ")) {
+            self.write_identity(identity)?;
+        }
+        Ok(())
     }
 
     /// Draws another token for a directory that has not joined, and that starts at a new address. It
@@ -365,7 +380,7 @@ mod tests {
         let file_path = root.path().join(IDENTITY_FILE);
         let text = fs::read_to_string(&file_path).unwrap();
         for (original, replacement, expected) in
-            [("torpor 1", "torpor 2", "newer"), ("false", "true", "checksum mismatch")]
+            [("torpor 2", "torpor 3", "newer"), ("false", "true", "checksum mismatch")]
         {
             fs::write(&file_path, text.replace(original, replacement)).unwrap();
             assert!(get_open_error(root.path(), NodeRole::Store, "a").contains(expected));

@@ -143,6 +143,7 @@ impl Process {
             Some(opened) => opened,
             None => DataDirectory::create(path, role, zone)?,
         };
+        data_directory.upgrade_format(&identity)?;
         let identity = data_directory.set_old_files_aside(identity)?;
         let identity = data_directory.bind_token(identity, &listeners.addresses.peer)?;
         data_directory.complete_recovery(&identity)?;

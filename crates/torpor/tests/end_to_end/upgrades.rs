@@ -206,6 +206,10 @@ async fn check_fixture(path: &str) {
     assert_eq!(resumed, expected[1..]);
     assert!(cluster.commit_mutations(json!([{ "delete": "a" }, { "delete": "y" }])).await > third);
     cluster.stop_nodes(Signal::KILL).await;
+    for name in NODE_NAMES {
+        let identity = fs::read_to_string(cluster.directory.path().join(name).join("identity"));
+        assert!(identity.unwrap().starts_with("torpor 2 "), "release 0.1.0 would open {name}");
+    }
 }
 
 async fn start_blank_member(directory: &Path) -> Output {
