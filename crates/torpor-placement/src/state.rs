@@ -186,6 +186,9 @@ impl State {
                 self.decisions = DecisionTable::new(collection_point);
                 self.directory = Directory::from_header(directory);
             }
+            Chunk::SplitKeys(pages) if !pages.iter().all(|page| page.is_valid()) => {
+                return Err(codec::DecodeError::InvalidValue("a page of split keys"));
+            }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
             Chunk::SpanPoints(points) => self.span_points = points,
@@ -193,7 +196,9 @@ impl State {
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {
-                pages.into_iter().for_each(|(id, page)| self.directory.regions.push_page(id, page));
+                for (id, page) in pages {
+                    self.directory.regions.load_page(id, page)?;
+                }
             }
         }
         Ok(())

@@ -46,6 +46,16 @@ impl Page {
         }
     }
 
+    /// Returns whether a decoded page has a region, and a start key and a record for each.
+    pub(super) fn is_valid(&self, initial: &InitialRegions) -> bool {
+        match self {
+            Self::Initial(indexes) => !indexes.is_empty() && indexes.end <= initial.count_regions(),
+            Self::Changed(page) => {
+                page.start_keys.is_valid() && page.start_keys.count_keys() == page.records.len()
+            }
+        }
+    }
+
     pub(super) fn count_regions(&self) -> usize {
         match self {
             Self::Initial(indexes) => (indexes.end - indexes.start) as usize,

@@ -26,6 +26,12 @@ impl KeyPage {
         Self { bytes: bytes.into_boxed_slice().into(), end_offsets }
     }
 
+    /// Returns whether a decoded page has a key, and offsets that divide its buffer.
+    pub fn is_valid(&self) -> bool {
+        self.end_offsets.is_sorted()
+            && self.end_offsets.last().is_some_and(|end| *end as usize == self.bytes.len())
+    }
+
     pub fn count_keys(&self) -> usize {
         self.end_offsets.len()
     }

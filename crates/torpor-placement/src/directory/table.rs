@@ -6,6 +6,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::codec::DecodeError;
 use torpor_proto::inspection::RegionSpan;
 use torpor_proto::{Key, KeyRange};
 
@@ -23,8 +24,9 @@ pub(crate) struct RegionTable {
     pub totals: RegionTotals,
     /// By the start key of the page's first region.
     page_ids: BTreeMap<Key, PageId>,
-    /// By ID. A page whose regions have all been merged away leaves `None`.
-    pages: Vec<Option<Page>>,
+    /// A page whose regions have all been merged away is removed.
+    pages: BTreeMap<PageId, Page>,
+    next_page_id: PageId,
     /// The changed pages that hold a region of each copyset. The layout locates the other regions.
     copyset_pages: FxHashMap<Copyset, BTreeSet<PageId>>,
     /// The start keys of the regions with a move in progress.
@@ -45,15 +47,25 @@ impl RegionTable {
         self.page_ids = start_keys.zip((0..).map(PageId)).collect();
         let make_page =
             |first| Page::Initial(first..region_count.min(first + PAGE_CAPACITY as u64));
-        self.pages = first_indexes.map(|first| Some(make_page(first))).collect();
+        self.pages = (0..).map(PageId).zip(first_indexes.map(make_page)).collect();
+        self.next_page_id = PageId(self.pages.len() as u32);
     }
 
     pub fn list_pages(&self) -> impl Iterator<Item = (PageId, Page)> {
-        (0..).zip(&self.pages).filter_map(|(id, page)| Some((PageId(id), page.clone()?)))
+        self.pages.iter().map(|(id, page)| (*id, page.clone()))
+    }
+
+    /// Is [`Self::push_page`] for a page of an image, which may be malformed.
+    pub fn load_page(&mut self, id: PageId, page: Page) -> Result<(), DecodeError> {
+        if !(self.next_page_id..PageId(u32::MAX)).contains(&id) || !page.is_valid(&self.initial) {
+            return Err(DecodeError::InvalidValue("a page of regions"));
+        }
+        self.push_page(id, page);
+        Ok(())
     }
 
     /// Adds a page whose regions are already in `totals`. IDs ascend from call to call.
-    pub fn push_page(&mut self, id: PageId, page: Page) {
+    fn push_page(&mut self, id: PageId, page: Page) {
         let start_key = Key::copy_from_slice(&page.get_start_key(0, &self.initial));
         self.page_ids.insert(start_key, id);
         if let Page::Changed(page) = &page {
@@ -61,8 +73,8 @@ impl RegionTable {
                 self.index_record(id, page.start_keys.get_key(index), record);
             }
         }
-        self.pages.resize(id.0 as usize, None);
-        self.pages.push(Some(page));
+        self.pages.insert(id, page);
+        self.next_page_id = id.next();
     }
 
     pub fn get_region(&self, key: &[u8]) -> Region {
@@ -132,7 +144,7 @@ impl RegionTable {
         };
         iter::successors(find_initial_page(min_id), |id| find_initial_page(id.next()))
             .take_while(|id| changed_id.is_none_or(|changed_id| *id < changed_id))
-            .find(|id| matches!(self.pages[id.0 as usize], Some(Page::Initial(_))))
+            .find(|id| matches!(self.pages.get(id), Some(Page::Initial(_))))
             .or(changed_id)
     }
 
@@ -149,9 +161,8 @@ impl RegionTable {
 
     /// Lists the regions of a page that has changed. Returns `None` if `id` is past the last page.
     pub fn list_changed_regions(&self, id: PageId) -> Option<impl Iterator<Item = Region>> {
-        let page =
-            self.pages.get(id.0 as usize)?.iter().filter(|it| matches!(it, Page::Changed(_)));
-        Some(page.flat_map(move |page| {
+        let page = self.pages.get(&id).into_iter().filter(|it| matches!(it, Page::Changed(_)));
+        (id < self.next_page_id).then_some(page.flat_map(move |page| {
             (0..page.count_regions()).map(move |index| self.get_page_region(page, index))
         }))
     }
@@ -182,7 +193,7 @@ impl RegionTable {
             self.page_ids.remove(start_key);
             let page = self.get_changed_page(id);
             if page.records.is_empty() {
-                self.pages[id.0 as usize] = None;
+                self.pages.remove(&id);
             } else {
                 let start_key = Key::copy_from_slice(page.start_keys.get_key(0));
                 self.page_ids.insert(start_key, id);
@@ -198,7 +209,7 @@ impl RegionTable {
             for record in &page.records {
                 self.copyset_pages.entry(record.get_copyset()).or_default().insert(id);
             }
-            self.pages[id.0 as usize] = Some(Page::Changed(Arc::new(page)));
+            self.pages.insert(id, Page::Changed(Arc::new(page)));
         }
         (id, self.get_page(id).find_index(key, &self.initial))
     }
@@ -206,7 +217,7 @@ impl RegionTable {
     fn split_page(&mut self, id: PageId) {
         let right_half = self.get_changed_page(id).split_off_half();
         right_half.records.iter().for_each(|record| self.unindex_copyset(id, record.get_copyset()));
-        self.push_page(PageId(self.pages.len() as u32), Page::Changed(Arc::new(right_half)));
+        self.push_page(self.next_page_id, Page::Changed(Arc::new(right_half)));
     }
 
     fn index_record(&mut self, id: PageId, start_key: &[u8], record: &RegionRecord) {
@@ -238,12 +249,12 @@ impl RegionTable {
     }
 
     fn get_page(&self, id: PageId) -> &Page {
-        self.pages[id.0 as usize].as_ref().expect("an indexed page exists")
+        self.pages.get(&id).expect("an indexed page exists")
     }
 
     /// Copies the page if an image shares it.
     fn get_changed_page(&mut self, id: PageId) -> &mut ChangedPage {
-        match &mut self.pages[id.0 as usize] {
+        match self.pages.get_mut(&id) {
             Some(Page::Changed(page)) => Arc::make_mut(page),
             _ => unreachable!("{id:?} was not prepared for a change"),
         }

@@ -7,11 +7,12 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use torpor_proto::placement::RegionReport;
 use torpor_proto::region::Peer;
-use torpor_proto::{Epoch, ReplicaId};
+use torpor_proto::{Epoch, ReplicaId, codec};
 
+use super::page::ChangedPage;
 use super::record::Region;
 use super::*;
-use crate::state::State;
+use crate::state::{Chunk, State};
 
 const KEY_COUNT: u16 = 2000;
 
@@ -160,4 +161,29 @@ fn reports_in_any_order_converge_and_never_remove_a_live_replica() {
             assert_eq!(table.is_replica_removed(&report), !is_live(&report), "{report:?}");
         }
     }
+}
+
+#[test]
+fn malformed_page_of_an_image_is_refused() {
+    let empty_keys = KeyPage::new(std::iter::empty());
+    let truncated_keys: KeyPage = codec::decode(&codec::encode(&("a", vec![2_u32]))).unwrap();
+    let without_records =
+        |start_keys| Page::Changed(Arc::new(ChangedPage { start_keys, records: Vec::new() }));
+    let make_chunk = |id, page| Chunk::Regions(vec![(PageId(id), page)]);
+    let load_chunk = |chunk: Chunk| create_state(1).load_chunk(&codec::encode(&chunk));
+    let chunks = [
+        make_chunk(1, without_records(empty_keys.clone())),
+        make_chunk(1, without_records(KeyPage::new([&b"a"[..]].into_iter()))),
+        make_chunk(1, Page::Initial(1..1)),
+        make_chunk(1, Page::Initial(2..3)),
+        make_chunk(0, Page::Initial(1..2)),
+        make_chunk(u32::MAX, Page::Initial(1..2)),
+        Chunk::SplitKeys(vec![Arc::new(empty_keys)]),
+        Chunk::SplitKeys(vec![Arc::new(truncated_keys)]),
+    ];
+    for (index, chunk) in chunks.into_iter().enumerate() {
+        assert!(load_chunk(chunk).is_err(), "chunk {index} was accepted");
+    }
+    // Memory does not follow the page ID.
+    load_chunk(make_chunk(u32::MAX - 1, Page::Initial(1..2))).unwrap();
 }
