@@ -59,10 +59,14 @@ pub fn parse_identity(identity: v1::TxnIdentity) -> Result<TxnIdentity, Error> {
     let id = identity.id[..].try_into().map_err(|_| {
         invalid_argument(format!("identity.id has {} bytes; it must have 16", identity.id.len()))
     })?;
-    if identity.first_try_ms == 0 {
-        return Err(invalid_argument("identity.first_try_ms is 0; it must be the Unix time in ms"));
+    let first_try_ms = identity.first_try_ms;
+    // A time in microseconds is above every timestamp, so its retry record would never be collected.
+    if !(1..=Timestamp::MAX.physical_ms()).contains(&first_try_ms) {
+        return Err(invalid_argument(format!(
+            "identity.first_try_ms is {first_try_ms}; it must be the Unix time in ms"
+        )));
     }
-    Ok(TxnIdentity { first_try_ms: identity.first_try_ms, id: TxnId(id) })
+    Ok(TxnIdentity { first_try_ms, id: TxnId(id) })
 }
 
 /// Protobuf decodes a kind from a later release as no kind. Skipping it would commit only a part of
@@ -125,5 +129,18 @@ impl TryFrom<Outcome> for v1::CommitResponse {
             }
             Outcome::Conflict => Err(Error::Conflict),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_try_time_in_another_unit_is_refused() {
+        let results = [0, 1_800_000_000_000, 1_800_000_000_000_000].map(|first_try_ms| {
+            parse_identity(v1::TxnIdentity { id: vec![1; 16].into(), first_try_ms }).is_ok()
+        });
+        assert_eq!(results, [false, true, false]);
     }
 }
