@@ -30,7 +30,7 @@ connections, and a node that was found stale while it served would have no quies
 record would leave an ID that nobody owns, and `init` could put regions on it.
 
 **Seals are files, not log records.** Replaying the log already writes to the engine, and can fail on a foreign one before
-it reaches such a record. Files are compared before either is opened, and need no new format version. A counter cannot
+it reaches such a record. Files are compared before either is opened, and leave their formats unchanged. A counter cannot
 tell two diverged copies apart, so the seals chain random IDs. The engine's may be one step ahead after a crash, so a
 checkpoint takes two steps. They advance only after the witnesses have answered: otherwise one start with the wrong log
 would make the engine refuse the right one. A directory of release 0.1.0 is unprotected until its first start.
@@ -59,6 +59,8 @@ that equals the most recent one, which includes the idle regions. Mistakes on th
 - Dropping unapplied entries loses old writes, because an idle region's last entry has no logged commit index.
 - Stopping at the first administrative entry is not deterministic: a merge's preparation keeps the epoch, so two equal logs
   can be applied to either side of it. The limit is the end of the epoch.
+- Equal logs do not mean equal data: a copy that was taken during a pull also has some newer versions. Finding them in the
+  engine costs a pass over all retained changes, so a store logs each region's highest imported timestamp instead.
 - Keeping the replica IDs fails where a later copy has a tombstone for one.
 - A store with a full disk refused the second replica of a rolled-back region, since no voter looked failed. The test
   machine's disk filled during a run, and showed that.

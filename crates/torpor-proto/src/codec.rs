@@ -15,6 +15,8 @@ pub enum DecodeError {
     Malformed(#[from] postcard::Error),
     #[error("malformed encoding: {0} trailing bytes")]
     TrailingBytes(usize),
+    #[error("malformed encoding: {0} is invalid")]
+    InvalidValue(&'static str),
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

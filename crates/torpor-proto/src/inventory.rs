@@ -32,6 +32,8 @@ pub struct ReplicaInventory {
     /// Applied, and so committed.
     pub descriptor: RegionDescriptor,
     pub log_end: LogPosition,
+    /// A snapshot may have left versions that the log lacks. Only a stopped store reports this.
+    pub has_unlogged_versions: bool,
     pub size_bytes: u64,
     /// The locks at `log_end` that write.
     pub locks: Vec<LockInventory>,

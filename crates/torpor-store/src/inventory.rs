@@ -65,6 +65,7 @@ pub(crate) fn add_replica(
             index: LogIndex(applied.index.0 + unapplied_entries.len() as u64),
             term: unapplied_entries.last().map_or(applied.term, |entry| entry.term),
         },
+        has_unlogged_versions: false,
         size_bytes: state.get_estimated_bytes(),
         locks: locks.iter().filter_map(describe_lock).collect(),
     });

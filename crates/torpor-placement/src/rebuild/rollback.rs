@@ -14,6 +14,12 @@ fn get_recency(replica: &ReplicaInventory) -> (Epoch, Term, LogIndex, RegionId) 
     (replica.descriptor.epoch, replica.log_end.term, replica.log_end.index, replica.descriptor.id)
 }
 
+/// `chosen` has unlogged versions only if every replica with its log has some, and those can differ.
+fn is_equal_replica(chosen: &ReplicaInventory, replica: &ReplicaInventory) -> bool {
+    std::ptr::eq(chosen, replica)
+        || (get_recency(chosen) == get_recency(replica) && !replica.has_unlogged_versions)
+}
+
 /// Returns the replicas that each store keeps.
 pub fn plan_rollback(
     inventories: &BTreeMap<NodeId, Inventory>,
@@ -24,7 +30,8 @@ pub fn plan_rollback(
         replicas.filter(move |it| it.descriptor.voters.iter().any(|voter| voter.store == store))
     };
     let mut candidates = Vec::from_iter(inventories.keys().copied().flat_map(list_voters));
-    candidates.sort_by_key(|replica| Reverse(get_recency(replica)));
+    candidates
+        .sort_by_key(|replica| (Reverse(get_recency(replica)), replica.has_unlogged_versions));
     let mut chosen_replicas = BTreeMap::<&Key, &ReplicaInventory>::new();
     for candidate in candidates {
         let range = &candidate.descriptor.range;
@@ -38,7 +45,7 @@ pub fn plan_rollback(
     let select_kept = |store: &NodeId| {
         let kept = list_voters(*store).filter(|replica| {
             (chosen_replicas.get(&replica.descriptor.range.start))
-                .is_some_and(|chosen| get_recency(chosen) == get_recency(replica))
+                .is_some_and(|chosen| is_equal_replica(chosen, replica))
         });
         (*store, kept.map(|replica| (replica.descriptor.id, replica.descriptor.epoch)).collect())
     };
@@ -70,8 +77,8 @@ mod tests {
     /// The region ID, the start and end keys, the epoch and the last log index.
     type Replica = (u64, &'static str, &'static str, u32, u64);
 
-    /// The voters are on the first three stores. Returns the region IDs that each store keeps.
-    fn list_kept_regions(stores: &[&[Replica]]) -> Result<Vec<Vec<u64>>, Error> {
+    /// The voters are on the first three stores.
+    fn create_inventories(stores: &[&[Replica]]) -> BTreeMap<NodeId, Inventory> {
         let create_peer = |id| Peer { replica: ReplicaId(id), store: NodeId(id) };
         let create_replica = |&(id, start, end, epoch, index): &Replica| ReplicaInventory {
             descriptor: RegionDescriptor {
@@ -82,6 +89,7 @@ mod tests {
                 replica_move: None,
             },
             log_end: LogPosition { index: LogIndex(index), term: Term(1) },
+            has_unlogged_versions: false,
             size_bytes: 0,
             locks: Vec::new(),
         };
@@ -89,7 +97,12 @@ mod tests {
             replicas: replicas.iter().map(create_replica).collect(),
             ..Inventory::default()
         });
-        let plan = plan_rollback(&(4..).map(NodeId).zip(inventories).collect())?;
+        (4..).map(NodeId).zip(inventories).collect()
+    }
+
+    /// Returns the region IDs that each store keeps.
+    fn list_kept_regions(stores: &[&[Replica]]) -> Result<Vec<Vec<u64>>, Error> {
+        let plan = plan_rollback(&create_inventories(stores))?;
         Ok(plan.values().map(|kept| kept.keys().map(|region| region.0).collect()).collect())
     }
 
@@ -102,6 +115,18 @@ mod tests {
             &[(2, "m", "", 1, 8)],
         ]);
         assert_eq!(kept_regions.unwrap(), [vec![], vec![2], vec![1, 2, 3], vec![]]);
+    }
+
+    #[test]
+    fn replica_with_unlogged_versions_is_kept_only_as_the_single_one() {
+        for (importing_count, expected) in [(1, [0, 1, 1]), (3, [1, 0, 0])] {
+            let mut inventories = create_inventories(&[&[(1, "", "", 1, 9)][..]; 3]);
+            for inventory in inventories.values_mut().take(importing_count) {
+                inventory.replicas[0].has_unlogged_versions = true;
+            }
+            let plan = plan_rollback(&inventories).unwrap();
+            assert_eq!(Vec::from_iter(plan.values().map(KeptReplicas::len)), expected);
+        }
     }
 
     #[test]

@@ -37,7 +37,13 @@ fn create_replica(id: u64, epoch: u32, range: [&'static str; 2], txns: &[u8]) ->
     let (id, epoch, locks) = (RegionId(id), Epoch(epoch), txns.iter().map(create_lock).collect());
     let range = KeyRange::new(range[0], range[1]);
     let descriptor = RegionDescriptor { id, epoch, range, voters, replica_move: None };
-    ReplicaInventory { descriptor, log_end: FIRST_POSITION, size_bytes: 1, locks }
+    ReplicaInventory {
+        descriptor,
+        log_end: FIRST_POSITION,
+        has_unlogged_versions: false,
+        size_bytes: 1,
+        locks,
+    }
 }
 
 fn create_attempt(txn: u8) -> AttemptId {

@@ -13,9 +13,11 @@ mod thread;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_log::MemoryDisk;
+use torpor_log::{Log, MemoryDisk, Stream};
 use torpor_proto::NodeId;
+use torpor_proto::inventory::Inventory;
 use torpor_proto::message::NodeMessage;
+use torpor_store::Recovery;
 use torpor_store::Task;
 use torpor_store::engine::MemoryEngine;
 
@@ -66,6 +68,17 @@ impl Storage {
             is_first_start: false,
             is_old: false,
         }
+    }
+
+    /// Replays a copy of a store's disk, as the recovery of a restored cluster does.
+    pub fn take_inventory(self) -> Inventory {
+        let mut recovery = Recovery::new(self.engine).expect("the engine recovers");
+        let log = Log::open(self.log_disk, |stream, record| match stream {
+            Stream::Data => Ok(recovery.replay(record)?),
+            Stream::Witness => Ok(()),
+        });
+        log.expect("the log recovers");
+        recovery.take_inventory()
     }
 
     /// Returns what a snapshot of the block device would hold.

@@ -98,6 +98,7 @@ impl Worker {
     /// Makes the log segments before the current one unnecessary. Its cost follows the number of
     /// replicas that have been awake since the previous checkpoint.
     fn collect_dirty_records(&mut self) -> Vec<(RegionId, Vec<u8>)> {
+        self.log_import_bounds();
         let context = &mut self.context;
         let regions = mem::replace(&mut context.dirty_regions, context.awake_regions.clone());
         let encode_record = |region| {

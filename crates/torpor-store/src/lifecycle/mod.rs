@@ -8,6 +8,7 @@ mod coverage;
 mod directory;
 mod disaster;
 mod import;
+mod import_bounds;
 mod rate_limit;
 mod snapshot;
 mod vacancy;

@@ -150,6 +150,8 @@ pub(crate) struct Pulls {
     /// Offers that wait for a vacant range.
     blocked_offers: BTreeMap<RegionId, BlockedOffer>,
     in_flight_count: usize,
+    /// The highest commit timestamp that was imported for each region, until its replica reaches it.
+    pub import_bounds: BTreeMap<RegionId, Timestamp>,
     /// A request reserves a learner's chunk, and the import settles the difference.
     pub rate_limit: RateLimit,
 }
@@ -492,6 +494,7 @@ impl Worker {
         pull.import = Some(id);
         context.pulls.in_flight_count += 1;
         let permit = pull.permit.clone();
+        context.raise_import_bound(region, &chunk);
         let import = Import { region, id, chunk, collection_point, span_points, permit };
         context.run_task(Job::Import(import));
     }

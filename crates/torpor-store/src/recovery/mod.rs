@@ -13,7 +13,7 @@ use torpor_proto::inventory::Inventory;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId};
+use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_raft::{DurableState, LogAppend, LogGap};
 
 use crate::engine::{Engine, WriteBatch};
@@ -88,6 +88,7 @@ pub struct Recovery {
     /// gap can precede that write, but none may remain at the end of the log.
     gaps: BTreeMap<RegionId, LogGap>,
     released_ranges: Vec<KeyRange>,
+    import_bounds: BTreeMap<RegionId, Timestamp>,
 }
 
 impl Recovery {
@@ -109,6 +110,7 @@ impl Recovery {
             logged_tombstones: BTreeSet::new(),
             gaps: BTreeMap::new(),
             released_ranges: Vec::new(),
+            import_bounds: BTreeMap::new(),
         })
     }
 
@@ -128,8 +130,16 @@ impl Recovery {
         for (region, record) in &self.records {
             let unapplied_entries = self.logs.get(region).map_or(&[][..], |log| &log.entries);
             add_replica(&mut inventory, &record.state, record.applied, unapplied_entries);
+            let import_bound = self.get_import_bound(*region);
+            inventory.newest_ts = inventory.newest_ts.max(import_bound);
+            let replica = inventory.replicas.last_mut().expect("the replica was just added");
+            replica.has_unlogged_versions = import_bound > record.state.get_complete_ts();
         }
         inventory
+    }
+
+    fn get_import_bound(&self, region: RegionId) -> Timestamp {
+        self.import_bounds.get(&region).copied().unwrap_or_default()
     }
 
     /// Replays one record of the log. Records older than the engine's state are harmless.
@@ -147,6 +157,10 @@ impl Recovery {
                 }
                 LogItem::Release(range) => self.released_ranges.push(range),
                 LogItem::SpanPoints(points) => self.engine.raise_span_points(&points),
+                LogItem::ImportBound { region, max_commit_ts } => {
+                    self.import_bounds
+                        .insert(region, max_commit_ts.max(self.get_import_bound(region)));
+                }
             }
         }
         Ok(())
@@ -297,6 +311,10 @@ impl Recovery {
         for (region, tombstone) in self.tombstones {
             let is_logged = self.logged_tombstones.contains(&region);
             workers[config.get_worker_index(region)].load_tombstone(region, tombstone, is_logged);
+        }
+        for (region, bound) in self.import_bounds {
+            let pulls = &mut workers[config.get_worker_index(region)].context.pulls;
+            pulls.import_bounds.insert(region, bound);
         }
         coverage.compact();
         for worker in &mut workers {

@@ -25,7 +25,10 @@ impl Recovery {
                 Some(epoch) if *epoch == record.state.descriptor.epoch => {
                     let index = self.find_last_index_of_epoch(region);
                     self.apply_through(region, index)?;
-                    let record = start_recovery_epoch(&self.records[&region])?;
+                    let mut record = start_recovery_epoch(&self.records[&region])?;
+                    // The summary must cover the versions of an interrupted pull.
+                    let newest_ts = &mut record.state.summary.newest_commit_ts;
+                    *newest_ts = self.get_import_bound(region).max(*newest_ts);
                     items.extend([LogItem::Applied { region, index }, LogItem::Snapshot(record)]);
                 }
                 // The request is a repetition.

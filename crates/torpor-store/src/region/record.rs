@@ -5,7 +5,7 @@ use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term};
+use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::{HardState, LogAppend};
 
 use super::RegionState;
@@ -118,4 +118,9 @@ pub(crate) enum LogItem {
     Release(KeyRange),
     /// Precedes an import whose sender may have collected up to these points.
     SpanPoints(SpanPoints),
+    /// A pull has written versions of the region up to `max_commit_ts`.
+    ImportBound {
+        region: RegionId,
+        max_commit_ts: Timestamp,
+    },
 }

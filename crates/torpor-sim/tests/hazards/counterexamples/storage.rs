@@ -102,6 +102,34 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
     });
 }
 
+#[test]
+fn disk_copy_reports_a_partial_snapshot_until_it_is_installed() {
+    run_script_with_config(create_snapshot_config(), |script| {
+        let follower = script.followers[0];
+        let has_unlogged_versions = |script: &mut Script| {
+            script.advance(100 * MILLISECOND);
+            let inventory = script.copy_disk(follower).take_inventory();
+            inventory.replicas.iter().any(|replica| replica.has_unlogged_versions)
+        };
+        let cut = script.make_snapshot_necessary(follower);
+        assert!(!has_unlogged_versions(script));
+        script.repair(cut);
+        // Eight chunks of retry records precede the eight versions.
+        (0..10).for_each(|_| script.wait_for_count("snapshot_chunks", MAX_LAG));
+        let pulls = script.hold_all_messages(SNAPSHOT_PULLS);
+        for _ in 0..2 {
+            assert!(has_unlogged_versions(script));
+            script.start_checkpoint(follower);
+            assert!(has_unlogged_versions(script));
+            script.restart_node(follower);
+        }
+
+        script.repair(pulls);
+        script.wait_until(2 * MAX_LAG, |script| !script.is_behind(follower));
+        assert!(!has_unlogged_versions(script));
+    });
+}
+
 /// Deletes `key` while the first follower is cut off, and waits until the deletion is collected.
 pub fn make_rebuild_necessary(script: &mut Script) -> FaultId {
     let cut = script.cut_links(script.followers[0], script.get_stores());
