@@ -42,9 +42,11 @@ fn answer_of_the_uninformed_replica_is_not_enough() {
     for nodes in [STORES, MEMBERS] {
         let (mut cluster, old_disk) = miss_same_writes(nodes);
         cluster.cut_links(nodes[2], get_all_nodes().filter(|node| *node != nodes[1]));
+        cluster.start_node(nodes[1]);
+        cluster.run_for(3000);
+        assert_eq!(cluster.get_status(nodes[1]), Status::Serving);
         // Otherwise it would relay the objection of a placement member.
         cluster.cut_links(nodes[1], get_all_nodes().filter(|node| *node != nodes[2]));
-        cluster.start_node(nodes[1]);
         cluster.start_with_disk(nodes[2], old_disk);
         cluster.run_for(20_000);
         assert_eq!(cluster.get_status(nodes[2]), Status::Starting);
