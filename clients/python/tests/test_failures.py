@@ -194,9 +194,15 @@ def test_events_after_the_last_checkpoint_are_delivered_once(client, proxy, pref
     assert proxy.feed_call_count == 2
 
 
-def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefix):
+def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefix, monkeypatch):
     commit_ts = client.put(prefix, "value")
-    with torpor.Client(cluster.stores["store-1"], timeout=0.5) as single_store_client:
+    with (
+        torpor.Client(cluster.stores["store-1"], timeout=0.5) as single_store_client,
+        torpor.Client(cluster.stores["store-1"], timeout=TIMEOUT_S) as connected_client,
+    ):
+        monkeypatch.setattr("torpor._connection.TIME_SAMPLE_LIFETIME_S", TIMEOUT_S)
+        connected_client.delete(b"outside/" + prefix)
+        connected_client._connection.timeout = 0.5
         feed = single_store_client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts)
         cluster.run_command("kill", "store-1")
         try:
@@ -205,6 +211,8 @@ def test_timeout_raises_and_the_feed_continues_afterwards(cluster, client, prefi
             # The client has never reached a store, so it has sent no commit.
             with pytest.raises(torpor.UnavailableError):
                 single_store_client.put(prefix, "value")
+            with pytest.raises(torpor.OutcomeUnknownError):
+                connected_client.put(prefix, "value")
             with pytest.raises(torpor.UnavailableError):
                 next(feed)
         finally:

@@ -1,6 +1,7 @@
 """Reads, writes and transactions against a healthy cluster."""
 
 import random
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -24,9 +25,11 @@ def test_reads_return_current_and_past_values(client, prefix):
 
 
 def test_client_whose_clock_is_behind_can_write(client, prefix, monkeypatch):
-    # gRPC computes its deadlines from `time.time`, so only the client's module gets this clock.
+    # gRPC computes its deadlines from `time.time`, so only the client's modules get this clock.
     clock = SimpleNamespace(**vars(time) | {"time": lambda: 1.0, "time_ns": lambda: 10**9})
-    monkeypatch.setattr("torpor._connection.time", clock)
+    for name, module in list(sys.modules.items()):
+        if name.startswith("torpor.") and getattr(module, "time", None) is time:
+            monkeypatch.setattr(module, "time", clock)
     client.put(prefix, "1")
     assert client.get(prefix) == b"1"
 
