@@ -98,6 +98,7 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workspace::TESTED_PACKAGES;
 
     #[test]
     fn every_test_of_the_table_exists() -> Result<()> {
@@ -105,6 +106,8 @@ mod tests {
         let mut package_sources = std::collections::BTreeMap::new();
         for mutation in &Table::load(&workspace_directory)?.mutations {
             let Some((package, test)) = mutation.get_test() else { continue };
+            let is_built = package == SIMULATOR_PACKAGE || TESTED_PACKAGES.contains(&package);
+            ensure!(is_built, "mutation {}: {package} is not in TESTED_PACKAGES", mutation.name);
             let sources = package_sources.entry(package.to_owned()).or_insert_with(|| {
                 let entries =
                     walkdir::WalkDir::new(workspace_directory.join("crates").join(package));
