@@ -27,8 +27,14 @@ code that first uses a decoded snapshot:
 After these fixes, libFuzzer ran 9.2 million inputs in 601 s on one core, without a sanitizer, and found nothing. It covered
 12,575 edges, and that number was still rising slowly.
 
+## Memory of a request
+
+Memory was linear in the input, but with a large factor. One message of 16 MiB with empty list elements took a store to a peak
+of 316 MB (`MultiGet`), 574 MB (`Direct`) or 1,852 MB (`Batch`). A limit on each list does not help, since a batch holds any number
+of lists, and prost has no hook for one. Both decoders now read from an input that counts the reads other than those of byte
+strings, and ends at a limit. That needs no description of any type.
+
 ## What remains
 
-- Memory is linear in the input, but the factor is large: one byte encodes an empty key, which takes 32 bytes.
 - A placement member trusts a well-formed image chunk. By reading, an empty page makes it panic, and a page ID sizes a vector.
   The target for those chunks therefore only decodes them.

@@ -15,6 +15,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         output_directory.join("descriptors.bin"),
         compiler.encode_file_descriptor_set(),
     )?;
-    tonic_prost_build::configure().bytes(".").compile_fds(compiler.file_descriptor_set())?;
+    let descriptors = compiler.file_descriptor_set();
+    tonic_prost_build::configure()
+        .bytes(".")
+        .build_server(false)
+        .compile_fds(descriptors.clone())?;
+    // The servers are generated separately, because only requests have a limit on their fields.
+    let server_directory = output_directory.join("servers");
+    std::fs::create_dir_all(&server_directory)?;
+    tonic_prost_build::configure()
+        .build_client(false)
+        .extern_path(".torpor.v1", "crate::v1")
+        .codec_path("crate::request_codec::RequestCodec")
+        .out_dir(server_directory)
+        .compile_fds(descriptors)?;
     Ok(())
 }

@@ -2,11 +2,13 @@
 
 use std::str::FromStr;
 
-use serde::Serialize;
+use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 use torpor_proto::codec::{DecodeError, encode_into};
+use torpor_proto::request::Request;
 use torpor_proto::{ClusterId, NodeId};
 
 pub use crate::coalescer::Coalescer;
@@ -17,6 +19,11 @@ pub const PROTOCOL_VERSION: u32 = 3;
 
 /// A sender adds no further entry to a payload of this size.
 pub const TARGET_BATCH_BYTES: usize = 1 << 20;
+/// As many of the shortest requests as a client puts in one message.
+const MAX_BATCH_LENGTH: usize = TARGET_BATCH_BYTES / 2;
+/// The most bytes of a request payload apart from its keys and values: a full batch, and one more
+/// request. One such byte can encode an empty key, which takes 32 bytes when it is decoded.
+const MAX_STRUCTURE_BYTES: usize = 2 * TARGET_BATCH_BYTES;
 
 const VERSION_HEADER: &str = "torpor-protocol-version";
 /// Unlike the other two, this header is part of the public API.
@@ -110,9 +117,76 @@ pub fn decode_batch<T: DeserializeOwned>(
     })
 }
 
+/// Is [`decode_batch`] in bounded memory, for the payload of a client.
+pub fn decode_requests(mut payload: &[u8]) -> Result<Vec<(u64, Request)>, Status> {
+    let (mut entries, mut structure_bytes) = (Vec::new(), 0);
+    while !payload.is_empty() {
+        let input = CountingInput { source: Slice::new(payload), structure_bytes };
+        let mut deserializer = postcard::Deserializer::from_flavor(input);
+        let entry = Deserialize::deserialize(&mut deserializer).map_err(DecodeError::from);
+        (payload, structure_bytes) = deserializer.finalize().expect("a slice has a remainder");
+        if structure_bytes > MAX_STRUCTURE_BYTES || entries.len() == MAX_BATCH_LENGTH {
+            return Err(Status::invalid_argument(format!(
+                "the message has more than {MAX_BATCH_LENGTH} requests, or more than \
+                 {MAX_STRUCTURE_BYTES} bytes apart from its keys and values"
+            )));
+        }
+        entries.push(entry.map_err(|error| Status::invalid_argument(error.to_string()))?);
+    }
+    Ok(entries)
+}
+
+/// Ends after `MAX_STRUCTURE_BYTES` single bytes. Postcard takes a byte string as one slice.
+struct CountingInput<'de> {
+    source: Slice<'de>,
+    structure_bytes: usize,
+}
+
+impl<'de> Flavor<'de> for CountingInput<'de> {
+    type Remainder = (&'de [u8], usize);
+    type Source = &'de [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.structure_bytes += 1;
+        if self.structure_bytes > MAX_STRUCTURE_BYTES {
+            return Err(postcard::Error::DeserializeUnexpectedEnd);
+        }
+        self.source.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.source.size_hint().min(Some(MAX_STRUCTURE_BYTES))
+    }
+
+    fn try_take_n(&mut self, byte_count: usize) -> postcard::Result<&'de [u8]> {
+        self.source.try_take_n(byte_count)
+    }
+
+    fn finalize(self) -> postcard::Result<Self::Remainder> {
+        Ok((self.source.finalize()?, self.structure_bytes))
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use torpor_proto::Key;
+    use torpor_proto::placement::PlacementRequest;
+
     use super::*;
+
+    #[test]
+    fn request_payload_is_limited_by_its_key_count_and_not_by_its_key_bytes() {
+        let decode_keys = |key_bytes: usize, key_count: usize| {
+            let keys = vec![Key::from(vec![1; key_bytes]); key_count];
+            let request = PlacementRequest::StageSplitKeys { offset: 0, keys };
+            let mut payload = Vec::new();
+            append_entry(&mut payload, 0, &Request::Placement(request.into()));
+            decode_requests(&payload.repeat(3))
+        };
+        assert_eq!(decode_keys(4096, 2000).unwrap().len(), 3);
+        let status = decode_keys(0, MAX_STRUCTURE_BYTES / 3).map(drop).unwrap_err();
+        assert!(status.message().contains("apart from its keys"), "{status}");
+    }
 
     #[test]
     fn truncated_batch_ends_with_one_error() {

@@ -10,6 +10,7 @@ pub mod feed;
 pub mod feed_delivery;
 pub mod named_feed;
 pub mod read;
+mod request_codec;
 mod verify;
 pub mod write;
 
@@ -17,6 +18,7 @@ pub mod write;
 #[allow(clippy::doc_overindented_list_items, clippy::large_enum_variant)]
 pub mod v1 {
     tonic::include_proto!("torpor.v1");
+    tonic::include_proto!("servers/torpor.v1");
 }
 
 /// The encoded `FileDescriptorSet` of every service, for gRPC reflection.

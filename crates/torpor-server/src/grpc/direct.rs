@@ -19,9 +19,6 @@ use crate::outbox::ReplyTarget;
 use crate::process::{Process, StartupPhase};
 use crate::{bootstrap, clock};
 
-/// As many of the shortest requests as a client puts in one message.
-const MAX_BATCH_LENGTH: usize = direct::TARGET_BATCH_BYTES / 2;
-
 pub struct DirectService {
     process: Arc<Process>,
 }
@@ -84,12 +81,7 @@ pub struct ExchangeStream {
 
 impl ExchangeStream {
     fn dispatch_requests(&self, payload: &[u8]) -> Result<(), Status> {
-        let entries = direct::decode_batch(payload).take(MAX_BATCH_LENGTH + 1);
-        let entries = entries.collect::<Result<Vec<_>, _>>().map_err(convert_decode_error)?;
-        if entries.len() > MAX_BATCH_LENGTH {
-            let message = format!("the message has more than {MAX_BATCH_LENGTH} requests");
-            return Err(Status::invalid_argument(message));
-        }
+        let entries = direct::decode_requests(payload)?;
         self.process.metrics.add(Metric::DirectBatches, 1);
         self.process.metrics.add(Metric::DirectRequests, entries.len() as u64);
         self.replies.expect_replies(entries.len());

@@ -186,6 +186,8 @@ async fn refused_requests_have_stable_codes_and_change_nothing() {
     let oversized =
         v1::PutRequest { key: "a1".into(), value: vec![0; 9 << 20].into(), ..Default::default() };
     assert_error(stub.put(oversized).await, Code::InvalidArgument, "too_large");
+    let empty_mutations = build_commit(vec![v1::Mutation::default(); 600_000]);
+    assert_error(stub.commit(empty_mutations).await, Code::InvalidArgument, "too_large");
     assert_error(
         stub.get(v1::GetRequest::default()).await,
         Code::InvalidArgument,
