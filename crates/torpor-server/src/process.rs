@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
+use torpor_proto::ClusterId;
 use torpor_proto::placement::{NodeAddresses, NodeRole};
 use torpor_tls::Credentials;
 
@@ -63,6 +64,8 @@ pub struct Process {
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
+    /// The `cluster_id` setting.
+    pub configured_cluster: Option<ClusterId>,
     pub descriptors: DescriptorBudget,
     pub client_connections: ConnectionCounter,
     pub health: HealthReporter,
@@ -154,6 +157,7 @@ impl Process {
             data_directory,
             addresses: listeners.addresses,
             credentials: options.credentials.clone(),
+            configured_cluster: options.cluster_id,
             descriptors,
             client_connections: ConnectionCounter::default(),
             health: HealthReporter::new(),

@@ -21,6 +21,8 @@ const KEY_PAGE_LENGTH: usize = 2000;
 pub struct InitOptions {
     /// The client addresses of the three placement members.
     pub endpoints: Vec<String>,
+    /// If set, only an interrupted creation of this cluster is completed.
+    pub cluster_id: Option<ClusterId>,
     /// An administrator's, if the cluster has TLS.
     pub credentials: Option<Credentials>,
     /// The number of stores to wait for.
@@ -47,7 +49,7 @@ pub async fn init_cluster(
     let timeout = Some(options.timeout);
     report(InitProgress::ContactingMembers);
     let descriptions = retry_attempt(timeout, async || describe_members(&endpoints).await).await?;
-    let cluster = found_group(&endpoints, &descriptions, timeout).await?;
+    let cluster = found_group(&endpoints, &descriptions, options.cluster_id, timeout).await?;
 
     let wait_for_stores = async || {
         let topology = endpoints.fetch_topology(cluster).await?;
@@ -109,6 +111,7 @@ async fn describe_members(endpoints: &Endpoints) -> Result<Vec<NodeDescription>,
 async fn found_group(
     endpoints: &Endpoints,
     descriptions: &[NodeDescription],
+    expected_cluster: Option<ClusterId>,
     timeout: Option<Duration>,
 ) -> Result<ClusterId> {
     let mut members: Vec<_> = endpoints.list.iter().zip(descriptions).collect();
@@ -116,8 +119,10 @@ async fn found_group(
         Some(plan) => plan,
         None => create_plan(descriptions)?,
     };
+    check_configured_cluster("this command", expected_cluster, &plan)?;
     for (endpoint, description) in &members {
         let address = &endpoint.address;
+        check_configured_cluster(address, description.configured_cluster, &plan)?;
         ensure!(description.role == NodeRole::Placement, "{address} is not a placement member");
         ensure!(
             plan.find_member(description.token).is_some(),
@@ -138,6 +143,22 @@ async fn found_group(
         plan = adopted_plan;
     }
     Ok(plan.cluster)
+}
+
+/// Members whose disks failed to mount look new, and must not found a second cluster.
+fn check_configured_cluster(
+    subject: &str,
+    configured_cluster: Option<ClusterId>,
+    plan: &FoundingPlan,
+) -> Result<(), Error> {
+    match configured_cluster {
+        Some(cluster) if cluster != plan.cluster => Err(Error::InvalidArgument(format!(
+            "{subject} is configured for cluster {cluster}, but `torpor init` would create another \
+             one; check the endpoints and the members' data directories, or remove --cluster-id \
+             (TORPOR_CLUSTER_ID) to create a new cluster"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn create_plan(descriptions: &[NodeDescription]) -> Result<FoundingPlan> {

@@ -67,6 +67,8 @@ pub struct NodeDescription {
     pub addresses: NodeAddresses,
     pub token: u64,
     pub cluster: Option<ClusterId>,
+    /// The `cluster_id` setting, which outlasts a lost or unmounted data directory.
+    pub configured_cluster: Option<ClusterId>,
     pub plan: Option<FoundingPlan>,
     /// Why the node does not serve, unless it does.
     pub unavailable_reason: Option<String>,

@@ -43,6 +43,7 @@ async fn describe_node(process: &Process) -> NodeDescription {
         addresses: process.addresses.clone(),
         token: identity.token,
         cluster: identity.membership.map(|membership| membership.cluster),
+        configured_cluster: process.configured_cluster,
         plan: identity.plan,
         unavailable_reason: process.get_core().err().map(|phase| phase.to_string()),
         has_regions,

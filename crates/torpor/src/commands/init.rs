@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use torpor_proto::Key;
 use torpor_proto::limits::{check_key, check_limit};
 use torpor_proto::placement::NodeRole;
+use torpor_proto::{ClusterId, Key};
 use torpor_server::{InitOptions, InitProgress};
 
 use crate::output::{print_json, print_line};
@@ -25,6 +25,9 @@ pub struct Args {
         value_name = "HOST:PORT,..."
     )]
     endpoints: Vec<String>,
+    /// Create no new cluster, and only complete an interrupted creation of the one with this ID
+    #[arg(long, env = "TORPOR_CLUSTER_ID", value_name = "ID")]
+    cluster_id: Option<u64>,
     /// The number of stores to wait for. Regions are created on the stores that have joined by then
     #[arg(
         long = "stores",
@@ -68,6 +71,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (store_count, key_count) = (args.store_count as usize, split_keys.len());
     let options = InitOptions {
         endpoints: args.endpoints,
+        cluster_id: args.cluster_id.map(ClusterId),
         credentials: args.tls.credentials,
         store_count,
         split_keys,

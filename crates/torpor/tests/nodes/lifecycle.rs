@@ -40,6 +40,24 @@ async fn init_completes_an_interrupted_run_and_refuses_an_existing_cluster() {
 }
 
 #[tokio::test]
+async fn init_creates_no_cluster_if_it_or_a_member_names_an_existing_one() {
+    let mut cluster = TestCluster::new();
+    cluster.nodes[..STORES[0]].iter_mut().for_each(TestNode::start);
+    let error = cluster.run_init(&["--cluster-id=7", "--timeout=60s"]).await.unwrap_err();
+    assert_contains(&error, "this command is configured for cluster 7");
+
+    let member = &mut cluster.nodes[MEMBERS[2]];
+    member.kill().await;
+    member.extra_arguments.push("--cluster-id=8".into());
+    member.start();
+    let expected = format!("{} is configured for cluster 8", member.get_address());
+    assert_contains(&cluster.run_init(&["--timeout=60s"]).await.unwrap_err(), &expected);
+    for slot in MEMBERS {
+        cluster.nodes[slot].wait_for_readiness("torpor init").await;
+    }
+}
+
+#[tokio::test]
 async fn member_with_an_empty_disk_and_no_endpoints_stays_out_of_its_old_group() {
     let mut cluster = TestCluster::create().await;
     let member = &mut cluster.nodes[MEMBERS[0]];
