@@ -120,3 +120,21 @@ one chunk. The backup now verifies every file first. Comparing sizes alone would
 | Follow the feed, skipping the restore's own origin | Chosen. It also sees writes during a run, and the stores filter it |
 
 The feed needs history, so a restore holds it for 30 days. A writer that passes `--origin restore` is not seen.
+
+## Recognizing a restore's own writes
+
+A restore's feed skipped the origin `restore`. So it missed a `delete --origin restore`, and a delayed transaction of an earlier
+run, which can put a snapshot's value over an increment's. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse that origin from users | It breaks programs, and does not tell two runs apart |
+| A random origin for each run | `--skip-origin restore` would stop working |
+| Read the whole feed, and compare transaction IDs | Every restored byte returns to the command |
+| A random prefix for each run's transaction IDs, which the stores skip | Chosen. No visible property changes |
+
+A write of an earlier run must be no error, since a killed run leaves some in flight. The first version repeated the incremental
+layers after one. That could not stop a suspended run that continued after another had completed: it overwrote the application's
+rows. A condition on the marker would make every batch a transaction across regions. Instead each batch has its own range as its
+read set, at a timestamp at which its run held the marker. A late batch then conflicts, and the repetition was removed.
+A restore of 410 MB on 8 cores took 6.03, 6.07 and 6.02 s without the read sets, and 6.07, 5.89 and 6.35 s with them.

@@ -23,8 +23,10 @@ undid a seek.
 | A flag that resumes the checkpoint's session | A consumer that has no checkpoint yet still takes over |
 | **The first response has the session, and a reconnect names it** | Chosen. Resuming needs no log entry |
 
-Remaining: a first call that fails before any response is repeated as a new consumer. If a paused store later runs the abandoned
-call before it notices the cancellation, that fences the consumer, which stops with `fenced` and loses nothing.
+That left the calls that fail before any response, which a paused store can run late. We first judged this harmless, since a
+late first call only fences its own consumer. But a late `SeekFeed` skipped changes, and a late `DropFeed` or `CreateFeed` undid
+a later one. The placement service already ignored late copies by their `request_ts`. The store chose that timestamp, so each gRPC
+try was a new request. The caller can now pass it.
 
 ## Rights
 

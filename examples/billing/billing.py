@@ -72,6 +72,8 @@ class FeedShard:
     count: int
     session: int = 0
     """A reconnect without it would fence a successor of this process, or undo a seek."""
+    request_ts: int = 0
+    """Without it, a first call that a paused store runs late would fence this process."""
 
 
 @dataclass(frozen=True)
@@ -217,10 +219,18 @@ def open_feed(
     if start.checkpoint is not None:
         # The database's checkpoint is ahead of the cluster's after a crash between the two writes.
         request.from_checkpoint = start.checkpoint
-        return stub.Feed(request)
-    if start.snapshot_ts is not None:
+    elif start.snapshot_ts is not None:
         request.from_ts = start.snapshot_ts
-        return stub.Feed(request)
+    else:
+        create_feed(stub, shard)
+    if not shard.request_ts:
+        response = stub.GetTimestamp(torpor_pb2.GetTimestampRequest(), timeout=CALL_TIMEOUT_S)
+        shard.request_ts = response.timestamp
+    request.request_ts = shard.request_ts
+    return stub.Feed(request)
+
+
+def create_feed(stub: torpor_pb2_grpc.TorporStub, shard: FeedShard) -> None:
     definition = torpor_pb2.CreateFeedRequest(
         name=shard.name,
         prefixes=[CHARGE_PREFIX],
@@ -235,7 +245,6 @@ def open_feed(
             f"shard {shard.index} of feed {shard.name!r} has been acknowledged, but the database "
             "has no checkpoint; restore the database, or start again with a new --feed and database"
         )
-    return stub.Feed(request)
 
 
 def consume_feed(

@@ -15,6 +15,7 @@ use torpor_routing::{
 };
 
 use crate::error::invalid_argument;
+use crate::named_feed::parse_request_ts;
 use crate::v1::feed_event::Event;
 use crate::v1::{self, feed_request};
 
@@ -60,9 +61,11 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         has_initial_scan: request.initial_scan,
         has_old_values: request.old_values,
         skipped_origins: request.skip_origins,
+        skipped_id_prefix: None,
         accepted_gaps: request.accept_gaps.into_iter().map(Timestamp).collect(),
         named: Some(named).filter(|named| !named.name.is_empty()),
         resumed_session: (request.session != 0).then_some(Timestamp(request.session)),
+        request_ts: parse_request_ts(request.request_ts),
         max_txn_bytes: Some(max_txn_bytes),
     };
     let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };

@@ -41,6 +41,10 @@ impl From<v1::ShardBy> for Option<ShardBy> {
     }
 }
 
+pub fn parse_request_ts(request_ts: u64) -> Option<Timestamp> {
+    (request_ts != 0).then_some(Timestamp(request_ts))
+}
+
 pub fn parse_seek_target(target: Option<seek_feed_request::To>) -> Result<FeedStart, Error> {
     match target {
         Some(seek_feed_request::To::ToTs(ts)) => Ok(FeedStart::After(Timestamp(ts))),

@@ -59,7 +59,7 @@ pub async fn import_rows(
         send_window(&mut window)?;
         result
     });
-    let committer = Committer::new(client, IMPORT_ORIGIN, options.is_if_absent);
+    let committer = Committer::new(client, IMPORT_ORIGIN, None, options.is_if_absent);
     let mut loader = Loader::new(client, || Writer::new(&committer, progress));
     while let Some(mutations) = windows.recv().await {
         loader.write_window(mutations).await.context(INTERRUPTION)?;

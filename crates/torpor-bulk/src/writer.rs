@@ -14,6 +14,7 @@ use torpor_client::{
 };
 
 use crate::Progress;
+use crate::backup::run::RestoreRun;
 use crate::pacer::ReplicaPacer;
 
 /// The memory of a window. A larger one gives each region larger batches if keys are scattered.
@@ -147,6 +148,7 @@ impl Writer {
 pub(crate) struct Committer {
     client: Client,
     origin: Bytes,
+    restore_run: Option<Arc<RestoreRun>>,
     pacer: ReplicaPacer,
     /// Set for `is_if_absent`. Each transaction has its own commit timestamp, so these identify the
     /// values that an earlier mutation of the same sequence wrote.
@@ -155,21 +157,31 @@ pub(crate) struct Committer {
 
 impl Committer {
     /// With `is_if_absent`, a key keeps any value that this committer did not write.
-    pub fn new(client: &Client, origin: &'static str, is_if_absent: bool) -> Arc<Self> {
+    pub fn new(
+        client: &Client,
+        origin: &'static str,
+        restore_run: Option<Arc<RestoreRun>>,
+        is_if_absent: bool,
+    ) -> Arc<Self> {
         let own_commits = is_if_absent.then(Mutex::default);
         let pacer = ReplicaPacer::default();
-        Arc::new(Self { client: client.clone(), origin: origin.into(), pacer, own_commits })
+        Arc::new(Self {
+            client: client.clone(),
+            origin: origin.into(),
+            restore_run,
+            pacer,
+            own_commits,
+        })
     }
 
     /// Returns the number of mutations that were committed.
     async fn commit_batch(&self, mut mutations: Vec<Mutation>) -> Result<usize, Error> {
         let Some(own_commits) = &self.own_commits else {
-            let key_count = mutations.len();
-            return self
-                .try_commit(Vec::new(), mutations)
-                .await?
-                .map(|_| key_count)
-                .ok_or(Error::Conflict);
+            while self.try_commit(Vec::new(), mutations.clone()).await?.is_none() {
+                let run = self.restore_run.as_ref().ok_or(Error::Conflict)?;
+                run.confirm_ownership(&self.client).await?;
+            }
+            return Ok(mutations.len());
         };
         // The first try assumes that every key is absent, which saves the read in a first import.
         let mut rows: Vec<Option<Row>> = vec![None; mutations.len()];
@@ -198,14 +210,19 @@ impl Committer {
         }
     }
 
-    /// Returns `None` if a condition failed.
+    /// Returns `None` after a failed condition or a conflict.
     async fn try_commit(
         &self,
         conditions: Vec<Condition>,
         mutations: Vec<Mutation>,
     ) -> Result<Option<Timestamp>, Error> {
         let origin = self.origin.clone();
-        let request = CommitRequest { conditions, mutations, origin, ..CommitRequest::default() };
+        let mut request =
+            CommitRequest { conditions, mutations, origin, ..CommitRequest::default() };
+        if let Some(run) = &self.restore_run {
+            request.id = Some(run.generate_txn_id());
+            request.read_set = run.build_read_set(&request.mutations);
+        }
         match self.client.commit_txn(&self.client.prepare_txn(request)?).await? {
             Outcome::Committed(commit_ts) => Ok(Some(commit_ts)),
             Outcome::ConditionFailed { .. } | Outcome::Conflict => Ok(None),

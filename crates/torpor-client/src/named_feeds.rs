@@ -31,7 +31,7 @@ impl Client {
         name: &str,
         options: CreateFeedOptions,
     ) -> Result<NamedFeed, Error> {
-        self.get_router().create_feed(name, options, self.get_timeout()).await
+        self.get_router().create_feed(name, options, None, self.get_timeout()).await
     }
 
     pub async fn list_feeds(&self) -> Result<Vec<NamedFeed>, Error> {
@@ -57,11 +57,11 @@ impl Client {
         shard_index: Option<u32>,
         target: FeedStart,
     ) -> Result<NamedFeed, Error> {
-        self.get_router().seek_feed(name, shard_index, target, self.get_timeout()).await
+        self.get_router().seek_feed(name, shard_index, target, None, self.get_timeout()).await
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.
     pub async fn drop_feed(&self, name: &str) -> Result<(), Error> {
-        self.get_router().drop_feed(name, self.get_timeout()).await
+        self.get_router().drop_feed(name, None, self.get_timeout()).await
     }
 }

@@ -25,11 +25,15 @@ pub struct SubscriptionId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
 
+/// The first half of a [`TxnId`](crate::TxnId). A writer can give one to all of its transactions.
+pub type TxnIdPrefix = [u8; 8];
+
 /// Which transactions a store sends, and with what content.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedFilter {
     pub shard: Shard,
     pub skipped_origins: Vec<Bytes>,
+    pub skipped_id_prefix: Option<TxnIdPrefix>,
     /// Fills [`CommittedWrite::old_values`].
     pub has_old_values: bool,
 }
@@ -39,6 +43,7 @@ impl FeedFilter {
     pub fn is_selected(&self, header: &TxnHeader) -> bool {
         self.shard.may_contain_txn(header.partition_hash)
             && !self.skipped_origins.contains(&header.origin)
+            && self.skipped_id_prefix.is_none_or(|prefix| !header.id.0.starts_with(&prefix))
     }
 }
 

@@ -250,6 +250,7 @@ class Client:
             max_hold_ms=math.ceil(max_hold * 1000),
             if_not_exists=True,
         )
+        request.request_ts = self._connection.fetch_timestamp().timestamp
         return self._connection.send_request(lambda stub, t: stub.CreateFeed(request, timeout=t))
 
     def list_feeds(self) -> list[torpor_pb2.NamedFeed]:
@@ -266,10 +267,12 @@ class Client:
             request.to_checkpoint = after
         else:
             request.to_ts = after
+        request.request_ts = self._connection.fetch_timestamp().timestamp
         return self._connection.send_request(lambda stub, t: stub.SeekFeed(request, timeout=t))
 
     def drop_feed(self, name: str) -> None:
         request = torpor_pb2.DropFeedRequest(name=name)
+        request.request_ts = self._connection.fetch_timestamp().timestamp
         self._connection.send_request(lambda stub, t: stub.DropFeed(request, timeout=t))
 
 

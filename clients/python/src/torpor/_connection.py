@@ -213,10 +213,13 @@ class Connection:
         sample = self._time_sample
         if sample is not None and (age_s := sample.get_age_s()) < TIME_SAMPLE_LIFETIME_S:
             return sample.cluster_time_ms + int(age_s * 1000)
+        return self.fetch_timestamp().time_ms
+
+    def fetch_timestamp(self) -> torpor_pb2.GetTimestampResponse:
         request = torpor_pb2.GetTimestampRequest()
         response = self.send_request(lambda stub, t: stub.GetTimestamp(request, timeout=t))
         self._time_sample = TimeSample(response.time_ms, time.monotonic(), time.time())
-        return response.time_ms
+        return response
 
     def _discover_cluster(self, timeout: float) -> None:
         channels = {endpoint.address: endpoint.channel for endpoint in self._endpoints}

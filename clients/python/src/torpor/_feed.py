@@ -114,17 +114,23 @@ class Feed:
     def _receive_batches(self) -> Iterator[FeedBatch]:
         """Yields the batches of one call."""
         endpoint = self._connection.get_endpoint()
-        with self._lock:
-            if self._is_closed:
-                return
-            self._call = call = endpoint.stub.Feed(self._request)
         try:
+            if self._request.name and not self._request.request_ts:
+                # Otherwise a first call that a paused store runs late would fence this consumer.
+                self._request.request_ts = endpoint.stub.GetTimestamp(
+                    torpor_pb2.GetTimestampRequest(), timeout=self._connection.timeout
+                ).timestamp
+            with self._lock:
+                if self._is_closed:
+                    return
+                self._call = call = endpoint.stub.Feed(self._request)
             yield from group_events(map(self._record_session, call))
             error: TorporError = TransportError(f"unavailable: {endpoint.address} ended the feed")
         except grpc.RpcError as rpc_error:
             error = convert_rpc_error(rpc_error, endpoint.address)
         finally:
-            call.cancel()
+            if self._call is not None:
+                self._call.cancel()
         if self._is_closed:
             return
         if isinstance(error, RETRYABLE_ERRORS):

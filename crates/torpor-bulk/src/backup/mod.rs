@@ -8,6 +8,7 @@ mod create;
 mod manifest;
 mod marker;
 mod restore;
+pub(crate) mod run;
 
 use torpor_client::{Client, Error, Feed, FeedEvent};
 

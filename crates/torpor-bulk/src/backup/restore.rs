@@ -131,7 +131,7 @@ async fn write_layers(
     progress.start_stage("Restoring", Some(remaining_bytes.sum()));
     let mut chunk_count = first_number;
     marker.save_progress(chunk_count).await?;
-    let committer = Committer::new(client, RESTORE_ORIGIN, false);
+    let committer = Committer::new(client, RESTORE_ORIGIN, Some(marker.get_run()), false);
     for (layer_index, layer) in manifest.layers.iter().enumerate() {
         // Only the chunks of the snapshot have disjoint keys, and so may be written in any order.
         let is_snapshot = layer_index == 0;

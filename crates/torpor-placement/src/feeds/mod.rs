@@ -386,18 +386,18 @@ fn plan_attachment(
     history: &History,
 ) -> Result<(usize, ShardState), Error> {
     let index = consumer.shard.index as usize;
+    start.map_or(Ok(()), |start| check_target_shard(feed, consumer.shard.index, start))?;
     if feed.shards[index].session >= consumer.session {
         // This is a copy of the current consumer's request, or of a fenced one's.
         return Ok((index, check_consumer(feed, consumer)?.clone()));
     }
     check_not_failed(feed, consumer.shard.index)?;
     let mut shard = feed.shards[index].clone();
-    if let Some(start) = start {
-        check_target_shard(feed, consumer.shard.index, start)?;
-        if start.position.timestamp < shard.retained_ts {
-            history.check_start(&feed.definition, start.position.timestamp)?;
-            shard.retained_ts = start.position.timestamp;
-        }
+    if let Some(start) = start
+        && start.position.timestamp < shard.retained_ts
+    {
+        history.check_start(&feed.definition, start.position.timestamp)?;
+        shard.retained_ts = start.position.timestamp;
     }
     (shard.session, shard.is_attached) = (consumer.session, true);
     Ok((index, shard))

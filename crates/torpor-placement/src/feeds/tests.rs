@@ -234,6 +234,19 @@ fn only_the_current_session_is_resumed() {
 }
 
 #[test]
+fn resumed_session_refuses_the_checkpoint_of_another_shard() {
+    let mut fixture = Fixture::new();
+    let definition = FeedDefinition { shard_count: 2, ..Default::default() };
+    fixture.create_feed(100, definition.clone()).unwrap();
+    let request_ts = fixture.attach_consumer(definition.get_shard(0), None).unwrap().session;
+    for (index, expected) in [(0, Ok(())), (1, Err(ErrorCode::InvalidArgument))] {
+        let start = FeedTarget { shard: Some(definition.get_shard(index)), ..build_target(200) };
+        let update = FeedUpdate::Attach { request_ts, shard_index: Some(0), start: Some(start) };
+        assert_eq!(fixture.apply_update(&update), expected);
+    }
+}
+
+#[test]
 fn consumer_must_be_able_to_read_every_key_of_its_feed() {
     let mut fixture = Fixture::new();
     let ranges = vec![KeyRange::new("a", "b"), KeyRange::new("c", "d")];

@@ -26,11 +26,28 @@ pub struct CreateFeedOptions {
 }
 
 impl<N: Network> Router<N> {
+    /// Returns the timestamp that identifies a request, and orders it among the others of its feed.
+    /// A caller that retries at several routers passes the same `request_ts` to each.
+    async fn resolve_request_ts(
+        &self,
+        request_ts: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<Timestamp, Error> {
+        let fresh_ts = self.get_timestamp(timeout).await?;
+        match request_ts.unwrap_or(fresh_ts) {
+            request_ts if request_ts <= fresh_ts => Ok(request_ts),
+            request_ts => Err(Error::InvalidArgument(format!(
+                "request_ts {request_ts} is in the future; pass a timestamp from GetTimestamp"
+            ))),
+        }
+    }
+
     /// Once this returns, the cluster keeps every change that the feed has not acknowledged.
     pub async fn create_feed(
         &self,
         name: &str,
         options: CreateFeedOptions,
+        request_ts: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<NamedFeed, Error> {
         let deadline = self.compute_deadline(timeout);
@@ -43,7 +60,7 @@ impl<N: Network> Router<N> {
             let existing = feeds.find(|feed| feed.name == name);
             definition.shard_by = existing.and_then(|feed| feed.definition.shard_by);
         }
-        let request_ts = self.get_timestamp(timeout).await?;
+        let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
         expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)
@@ -90,10 +107,11 @@ impl<N: Network> Router<N> {
         name: &str,
         shard_index: Option<u32>,
         target: FeedStart,
+        request_ts: Option<Timestamp>,
         timeout: Duration,
     ) -> Result<NamedFeed, Error> {
         let deadline = self.compute_deadline(timeout);
-        let request_ts = self.get_timestamp(timeout).await?;
+        let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
         let target = (self.resolve_start(&target, deadline).await?.0)
             .unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
         let update = FeedUpdate::Seek { request_ts, shard_index, target };
@@ -101,9 +119,14 @@ impl<N: Network> Router<N> {
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.
-    pub async fn drop_feed(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+    pub async fn drop_feed(
+        &self,
+        name: &str,
+        request_ts: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         let deadline = self.compute_deadline(timeout);
-        let request_ts = self.get_timestamp(timeout).await?;
+        let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
         self.update_feed(name, FeedUpdate::Drop { request_ts }, deadline).await.map(drop)
     }
 

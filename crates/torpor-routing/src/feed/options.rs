@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_proto::feed::{FeedFilter, Shard};
+use torpor_proto::feed::{FeedFilter, Shard, TxnIdPrefix};
 use torpor_proto::limits::{
     MAX_ORIGIN_BYTES, MAX_READ_KEYS, MAX_SKIPPED_ORIGINS, check_limit, check_range,
 };
@@ -31,12 +31,17 @@ pub struct FeedOptions {
     pub has_old_values: bool,
     /// Leaves out the transactions with these origins. The initial scan still has their rows.
     pub skipped_origins: Vec<Bytes>,
+    /// Leaves out the transactions whose IDs begin with these bytes.
+    pub skipped_id_prefix: Option<TxnIdPrefix>,
     /// Consumes a shard of a named feed, and fences its previous consumer. The named feed defines
     /// the ranges and the initial scan, and its delivery is ordered.
     pub named: Option<NamedShard>,
     /// Continues the consumer with this session, from [`Checkpoint::consumer`], and fences nobody.
     /// Gives `Fenced` if another consumer or a seek has followed it.
     pub resumed_session: Option<Timestamp>,
+    /// The session of a new consumer, by default a fresh timestamp. Calls with the same one do not
+    /// fence each other.
+    pub request_ts: Option<Timestamp>,
     /// The `to_ts` of each gap whose spans the feed rescans. It ends at any other gap.
     pub accepted_gaps: Vec<Timestamp>,
     /// Divides a transaction with more bytes of keys, values and old values into
@@ -149,7 +154,9 @@ impl<N: Network> Router<N> {
             start.scan_key = Some(Key::new());
         }
         let fresh_ts = fresh_ts.max(start.timestamp);
-        let filter = FeedFilter { shard: Shard::ALL, skipped_origins, has_old_values };
+        let skipped_id_prefix = options.skipped_id_prefix;
+        let filter =
+            FeedFilter { shard: Shard::ALL, skipped_origins, skipped_id_prefix, has_old_values };
         let mut subscription = Subscription {
             ranges,
             start,
@@ -163,7 +170,7 @@ impl<N: Network> Router<N> {
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
             let request = ConsumeRequest {
-                session: options.resumed_session.unwrap_or(fresh_ts),
+                session: options.resumed_session.or(options.request_ts).unwrap_or(fresh_ts),
                 is_resumed: options.resumed_session.is_some(),
                 shard_index,
                 start: target,

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::to_status;
-use torpor_api::named_feed::parse_seek_target;
+use torpor_api::named_feed::{parse_request_ts, parse_seek_target};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
@@ -136,8 +136,11 @@ impl<N: Network> Torpor for PublicService<N> {
     ) -> GrpcResult<v1::NamedFeed> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let name = request.name.clone();
+        let request_ts = parse_request_ts(request.request_ts);
         let options = request.try_into().map_err(to_status)?;
-        build_response(router.create_feed(&name, options, timeout).await.map(Into::into))
+        build_response(
+            router.create_feed(&name, options, request_ts, timeout).await.map(Into::into),
+        )
     }
 
     async fn list_feeds(
@@ -173,7 +176,9 @@ impl<N: Network> Torpor for PublicService<N> {
     async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
         let target = parse_seek_target(request.to).map_err(to_status)?;
-        let result = router.seek_feed(&request.name, request.shard, target, timeout).await;
+        let request_ts = parse_request_ts(request.request_ts);
+        let result =
+            router.seek_feed(&request.name, request.shard, target, request_ts, timeout).await;
         build_response(result.map(Into::into))
     }
 
@@ -182,9 +187,9 @@ impl<N: Network> Torpor for PublicService<N> {
         request: Request<v1::DropFeedRequest>,
     ) -> GrpcResult<v1::DropFeedResponse> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        build_response(
-            router.drop_feed(&request.name, timeout).await.map(|()| v1::DropFeedResponse {}),
-        )
+        let request_ts = parse_request_ts(request.request_ts);
+        let result = router.drop_feed(&request.name, request_ts, timeout).await;
+        build_response(result.map(|()| v1::DropFeedResponse {}))
     }
 
     async fn get_timestamp(

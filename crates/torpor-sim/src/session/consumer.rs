@@ -113,7 +113,7 @@ impl<N: Network> Session<N> {
         if resolved_ts.is_none() {
             let definition = FeedDefinition { ranges, ..FeedDefinition::default() };
             let creation = CreateFeedOptions { definition, start_ts: None, allows_existing: true };
-            self.router.create_feed(name, creation, self.timeout).await?;
+            self.router.create_feed(name, creation, None, self.timeout).await?;
         }
         let named = Some(NamedShard { name: name.into(), shard_index: None });
         let feed_options = FeedOptions { named, ..FeedOptions::default() };

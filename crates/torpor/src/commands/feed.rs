@@ -92,8 +92,8 @@ pub async fn run(args: Args) -> Result<()> {
         skipped_origins: args.skipped_origins,
         accepted_gaps: args.accepted_gaps.into_iter().map(Timestamp).collect(),
         named: args.name.clone().map(|name| NamedShard { name, shard_index: args.shard }),
-        resumed_session: None,
         max_txn_bytes: args.max_txn_bytes.map(NonZeroUsize::get),
+        ..FeedOptions::default()
     };
     let client = args.client.connect().await?;
     let feed = client.subscribe(options).await?;

@@ -5,14 +5,17 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use torpor_bulk::{BackupOptions, Progress, RestoreOptions, create_backup, restore_backup};
+use tokio::task::block_in_place;
+use torpor_bulk::{
+    BackupOptions, Progress, ProgressState, RestoreOptions, create_backup, restore_backup,
+};
 use torpor_client::{Client, Error, Freshness, NodeId, ReadOptions};
 use torpor_local::{ClusterOptions, LocalCluster};
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::PlacementRequest;
 
 use crate::bulk_support::{Rows, advance_until, assert_rows, generate_rows, load_rows};
-use crate::harness::{BINARY, TEST_TIMEOUT, TestCluster, wait_until};
+use crate::harness::{BINARY, TEST_TIMEOUT, TestCluster, limit_time, wait_until};
 
 async fn back_up(client: &Client, directory: &Path) -> anyhow::Result<torpor_bulk::BackupSummary> {
     create_backup(client, directory, BackupOptions::default(), &Progress::default()).await
@@ -240,6 +243,41 @@ async fn restore_starts_over_after_foreign_deletes_and_keeps_foreign_rows() {
     target.run(&restore_command).await.assert_success();
     assert_rows(&target_client, &rows).await;
     assert_eq!(target_client.list_feeds().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_undoes_a_delete_with_its_origin_and_a_replaced_run_overwrites_nothing() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, target_client) = (source.connect().await, target.connect().await);
+    let directory = source.directory.path().join("backup");
+    for key in ["deleted", "changed"] {
+        client.put(key, "restored").await.unwrap();
+        back_up(&client, &directory).await.unwrap();
+    }
+
+    // The tasks of the first run are suspended whenever this runtime is not driven.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let progress = Progress::default();
+    let mut first_run =
+        pin!(restore_backup(&target_client, &directory, RestoreOptions::default(), &progress));
+    let start_second_chunk = async {
+        let has_first_row =
+            |state: ProgressState| state.stage == "Restoring" && state.row_count == 1;
+        advance_until(first_run.as_mut(), &progress, has_first_row).await;
+        // One task reads the feed throughout.
+        let has_task = || runtime.metrics().num_alive_tasks() > 1;
+        wait_until("the first chunk's task has ended", async || !has_task()).await;
+        advance_until(first_run.as_mut(), &progress, |_| has_task()).await;
+    };
+    block_in_place(|| runtime.block_on(start_second_chunk));
+    target.run("delete deleted --origin restore").await.assert_success();
+    target.run(&format!("restore {}", directory.display())).await.assert_success();
+    target_client.put("changed", "later").await.unwrap();
+    let result = block_in_place(move || runtime.block_on(limit_time(first_run)));
+
+    let expected = [("changed".into(), "later".into()), ("deleted".into(), "restored".into())];
+    assert_rows(&target_client, &Rows::from(expected)).await;
+    assert!(format!("{result:?}").contains("another restore"), "{result:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -177,7 +177,9 @@ fn scan_below_a_span_point_conflicts_with_a_collected_change() {
         let mut options = CreateFeedOptions::default();
         options.definition.ranges = ranges;
         script
-            .execute(client, async |it| it.get_router().create_feed("late", options, SECOND).await)
+            .execute(client, async |it| {
+                it.get_router().create_feed("late", options, None, SECOND).await
+            })
             .unwrap();
         let read_ts = script.fetch_timestamp();
         script.put_value("concurrent");
