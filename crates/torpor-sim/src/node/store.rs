@@ -398,7 +398,7 @@ fn classify_operation(operation: &RegionOperation) -> Option<TrafficKind> {
     match operation {
         RegionOperation::GetReplicaStatus | RegionOperation::Checksum(_) => None,
         RegionOperation::Read(_) => Some(TrafficKind::ReadRequest),
-        RegionOperation::Reserve(_) => Some(TrafficKind::ReserveRequest),
+        RegionOperation::Reserve(it) if it.needs_read => Some(TrafficKind::ReserveRequest),
         RegionOperation::Lock(_) => Some(TrafficKind::LockRequest),
         _ => Some(TrafficKind::WriteRequest),
     }

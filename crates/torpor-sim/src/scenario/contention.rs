@@ -25,14 +25,20 @@ struct ContendedTxn {
     mutations: Vec<Mutation>,
 }
 
+/// A transaction's result and its latency.
+type TimedResult = (Result<Outcome, Error>, Duration);
+
 impl ContendedTxn {
-    async fn run<N: Network>(self, session: Session<N>) -> Result<Outcome, Error> {
+    async fn run<N: Network>(self, session: Session<N>) -> TimedResult {
         let Self { start_delay, read_keys, think_duration, mutations } = self;
         session.sleep(start_delay).await;
-        if read_keys.is_empty() {
-            return session.commit(TxnDraft { mutations, ..TxnDraft::default() }).await;
-        }
-        session.run_until_commit(&read_keys, think_duration, mutations).await
+        let network = session.get_router().get_network();
+        let start_time = network.now();
+        let result = match read_keys.is_empty() {
+            true => session.commit(TxnDraft { mutations, ..TxnDraft::default() }).await,
+            false => session.run_until_commit(&read_keys, think_duration, mutations).await,
+        };
+        (result, network.now() - start_time)
     }
 }
 
@@ -42,7 +48,7 @@ pub(super) struct Contention {
     keys: Vec<Key>,
     next_burst: VirtualTime,
     txn_count: u64,
-    in_progress: Vec<Pending<Result<Outcome, Error>>>,
+    in_progress: Vec<Pending<TimedResult>>,
 }
 
 impl Contention {
@@ -69,7 +75,7 @@ impl Contention {
     }
 
     /// Lets time pass until every transaction has ended, and returns their results.
-    pub fn finish(&mut self, cluster: &mut Cluster) -> Vec<Result<Outcome, Error>> {
+    pub fn finish(&mut self, cluster: &mut Cluster) -> Vec<TimedResult> {
         self.in_progress.drain(..).filter_map(|pending| cluster.wait_for_task(pending)).collect()
     }
 
@@ -83,13 +89,18 @@ impl Contention {
         }
         self.start_burst(cluster, FAULT_FREE_TIMEOUT, Duration::ZERO);
         let mut results = self.finish(cluster);
-        results.retain(|result| !matches!(result, Err(Error::Contended(_))));
-        assert!(!results.is_empty(), "a whole burst on {:?} was refused", self.keys);
-        results.retain(|result| !matches!(result, Ok(Outcome::Committed(_))));
+        results.retain(|(result, _)| !matches!(result, Err(Error::Contended(_))));
+
         // Some runs draw a retry window that is shorter than the waits at several keys.
-        if cluster.environment.config.settings.retry_window < FAULT_FREE_TIMEOUT {
-            results.retain(|result| !matches!(result, Err(Error::OutcomeUnknown(it)) if it.contains("retry window")));
-        }
+        let retry_window = cluster.environment.config.settings.retry_window;
+        let is_committed = |(result, _): &TimedResult| matches!(result, Ok(Outcome::Committed(_)));
+        assert!(results.iter().any(is_committed), "nothing committed in a burst: {results:?}");
+        results.retain(|timed| match timed {
+            (Err(Error::OutcomeUnknown(message)), latency) => {
+                !message.contains("retry window") || *latency < retry_window
+            }
+            _ => !is_committed(timed),
+        });
         assert!(results.is_empty(), "without a fault, a burst on {:?} gave {results:?}", self.keys);
     }
 
