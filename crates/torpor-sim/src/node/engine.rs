@@ -81,7 +81,17 @@ impl Engine for RecordingEngine {
         to: Timestamp,
         byte_limit: usize,
     ) -> ChangePage {
-        self.inner.read_changes(range, shard, from, to, byte_limit)
+        let mut page = self.inner.read_changes(range, shard, from, to, byte_limit);
+        // `inner` keeps each key's newest change below its span point, and RocksDB need not.
+        if let Some(points) = self.inner.get_span_points_above(from) {
+            page.writes.retain_mut(|write| {
+                let commit_ts = write.commit_ts;
+                let mutations = &mut Arc::make_mut(write).mutations;
+                mutations.retain(|mutation| commit_ts > points.get_key_ts(mutation.key()));
+                !mutations.is_empty()
+            });
+        }
+        page
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
