@@ -233,3 +233,26 @@ fn majority_that_was_paused_for_long_needs_the_placement_service_or_every_voter(
         assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
     });
 }
+
+#[test]
+fn get_shares_no_read_index_that_was_requested_before_it_began() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let replies = script.hold_messages(leader, follower, filters::READ_CONFIRMATIONS);
+        let pauses = [0, 1]
+            .map(|it| script.inject(Fault::PauseWorker { store: follower, worker_index: it }));
+        let earlier_reads = [(); 2].map(|()| script.start_read(follower, Fresh));
+        script.advance(10 * MILLISECOND);
+        pauses.into_iter().for_each(|pause| script.repair(pause));
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        script.hold_messages(leader, follower, filters::APPENDS);
+        script.put_value("new");
+
+        let read = script.start_read(follower, Fresh);
+        script.advance(10 * MILLISECOND);
+        script.repair(replies);
+        assert_eq!(earlier_reads.map(|read| script.wait_for_read(read).unwrap()), ["old"; 2]);
+        assert_eq!(script.wait_for_read(read), None);
+        assert_eq!(script.get_count("joined_gets"), 1);
+    });
+}

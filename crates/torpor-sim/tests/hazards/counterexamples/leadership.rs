@@ -3,7 +3,7 @@
 use torpor_proto::RegionId;
 use torpor_proto::region::RegionAction;
 use torpor_routing::Freshness::{At, Fresh};
-use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
+use torpor_sim::{ConsumerOptions, Fault, Links, NodeSet, filters, get_key};
 
 use super::storage::make_rebuild_necessary;
 use crate::fixture::*;
@@ -199,5 +199,32 @@ fn leader_that_commits_nothing_resolves_nothing() {
         assert_eq!(script.find_leader(REGION), Some(leader));
         let row = script.get(&get_key(REGION, 6), leader).unwrap();
         assert!(row.is_some() && script.get_max_resolved_ts(REGION) > stalled_ts);
+    });
+}
+
+/// The successor's claim is examined before the verdicts, so the leader is still attached.
+#[test]
+fn leader_that_steps_down_without_waking_leaves_its_feed_group() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        let client =
+            script.get_clients().into_iter().rfind(|it| is_same_zone(*it, leader)).unwrap();
+        script.cut_links(client, followers);
+        script.start_consumer(client, ConsumerOptions::default());
+        script.advance(SECOND);
+        script.hold_messages(followers, leader, filters::REGION_MESSAGES);
+        // Otherwise the leader would forward the polls of the consumer.
+        script.hold_messages(followers, leader, filters::REPLIES);
+        let checks = followers.map(|it| script.hold_messages(it, leader, filters::CHECKS));
+        let commit_ts = script.depose_leader();
+        script.advance(400 * MILLISECOND);
+
+        let successor_index = usize::from(script.find_leader(REGION) == Some(followers[1]));
+        script.repair(checks[successor_index]);
+        script.wait_until(SECOND, |it| it.get_status(REGION, leader).leader != Some(leader));
+        assert!(script.get_status(REGION, leader).is_hibernated);
+        script.advance(SECOND);
+        assert!(script.get_resolved_ts(leader) < commit_ts);
+        assert_eq!([At(commit_ts), Fresh].map(|it| script.read_value(leader, it)), [None, None]);
     });
 }
