@@ -57,6 +57,8 @@ pub(crate) struct Environment {
     pub greeted_peers: [NodeSet; NODE_ID_LIMIT],
     /// Numbers calls across all processes, so that no ID is reused.
     pub call_count: u64,
+    /// Multiplies the CPU time of every store.
+    pub cpu_slowdown: u32,
     pub awaited_filter: Option<MessageFilter>,
     pub awaited_message: Option<(SentMessage, NodeMessage)>,
 }
@@ -75,6 +77,7 @@ impl Environment {
             topology,
             greeted_peers: Default::default(),
             call_count: 0,
+            cpu_slowdown: 1,
             awaited_filter: None,
             awaited_message: None,
             config,

@@ -31,7 +31,7 @@ pub(crate) enum Payload {
 #[derive(Clone, Copy, Default)]
 struct Link {
     /// For each lane. Later packets arrive no earlier, unless a fault reorders them.
-    last_arrivals: [VirtualTime; 2],
+    last_arrivals: [VirtualTime; 3],
     /// Packets sent before this time are lost.
     connected_at: VirtualTime,
 }
@@ -128,6 +128,7 @@ impl SimulatedNetwork {
         let lane = match packet.get_message() {
             Some(NodeMessage::Region(message)) => message.get_lane(),
             Some(NodeMessage::ToPlacement(message)) => message.get_lane(),
+            Some(NodeMessage::Check(_)) => Lane::Control,
             _ => Lane::Interactive,
         };
         let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane as usize];

@@ -1,4 +1,4 @@
-//! An engine that notes which transactions reach it.
+//! An engine that notes which transactions reach it, and the CPU time of its keys.
 //!
 //! Only committed writes do. With a short retention the audit's feed lacks the old ones, so this
 //! tells the checkers which of the transactions without an outcome have committed.
@@ -16,19 +16,30 @@ use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, MemoryEngine, Version, WriteBatch};
 
+use super::cpu::CpuTime;
+
 /// The commit timestamp and the origin tag of every write that any store has applied.
 pub(crate) type AppliedWrites = Arc<Mutex<BTreeSet<(Timestamp, Bytes)>>>;
 
 pub(super) struct RecordingEngine {
     pub inner: Arc<MemoryEngine>,
     pub applied_writes: AppliedWrites,
+    pub cpu_time: Mutex<CpuTime>,
 }
 
 impl RecordingEngine {
+    /// Returns the CPU time of the calls since the previous call of this.
+    pub fn take_cpu_time(&self) -> CpuTime {
+        std::mem::take(&mut self.cpu_time.lock())
+    }
+
     fn record_writes(&self, batch: &WriteBatch) {
         let writes =
             batch.writes.iter().map(|write| (write.commit_ts, write.header.origin.clone()));
         self.applied_writes.lock().extend(writes);
+        for write in &batch.writes {
+            self.cpu_time.lock().add_keys(write.mutations.len(), write.count_bytes());
+        }
     }
 }
 
@@ -48,10 +59,12 @@ impl Engine for RecordingEngine {
     }
 
     fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
+        self.cpu_time.lock().add_keys(1, 0);
         self.inner.get(key, read_ts)
     }
 
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
+        self.cpu_time.lock().add_keys(1, 0);
         self.inner.get_cached(key, read_ts)
     }
 
@@ -62,7 +75,10 @@ impl Engine for RecordingEngine {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
-        self.inner.scan(range, read_ts, is_reverse, visit);
+        self.inner.scan(range, read_ts, is_reverse, &mut |key, version| {
+            self.cpu_time.lock().add_keys(1, 0);
+            visit(key, version)
+        });
     }
 
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {

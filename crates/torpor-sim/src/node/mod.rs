@@ -2,7 +2,9 @@
 
 mod checkpointer;
 mod context;
+mod cpu;
 mod engine;
+mod inbox;
 mod log_writer;
 mod member;
 mod process;

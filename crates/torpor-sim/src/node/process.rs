@@ -330,8 +330,11 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
         Recovery::Member(Box::default())
     } else {
         let applied_writes = environment.recorder.history.borrow().applied_writes.clone();
-        let engine =
-            Arc::new(RecordingEngine { inner: node.storage.engine.clone(), applied_writes });
+        let engine = Arc::new(RecordingEngine {
+            inner: node.storage.engine.clone(),
+            applied_writes,
+            cpu_time: Default::default(),
+        });
         let recovery = torpor_store::Recovery::new(engine.clone()).expect("the engine recovers");
         Recovery::Store {
             recovery: Box::new(recovery),

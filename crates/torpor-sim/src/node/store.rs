@@ -8,8 +8,8 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Decision;
-use torpor_proto::request::{RegionOperation, Reply, Request};
-use torpor_proto::{NodeId, RegionId, Timestamp};
+use torpor_proto::request::{ClientId, RegionOperation, Reply, Request};
+use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
 use torpor_routing::{Gateway, Network};
 use torpor_store::engine::Engine;
 use torpor_store::{
@@ -19,7 +19,9 @@ use torpor_store::{
 
 use super::checkpointer::Checkpointer;
 use super::context::Context;
+use super::cpu::CpuTime;
 use super::engine::RecordingEngine;
+use super::inbox::WorkerInbox;
 use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
 use super::thread::{Thread, ThreadId};
@@ -40,7 +42,9 @@ pub(super) struct StoreDriver {
     control: Control,
     control_thread: Thread<ControlInput>,
     workers: Vec<Worker>,
-    worker_threads: Vec<Thread<WorkerInput>>,
+    worker_threads: Vec<WorkerInbox>,
+    /// Each input has the index of its worker.
+    scan_thread: Thread<(usize, Task)>,
     pub gateway: Gateway<Runtime>,
     pub runtime_driver: RuntimeDriver,
     callers: Callers,
@@ -114,8 +118,9 @@ impl StoreDriver {
             control,
             control_thread: Thread::start(context, ThreadId::Main),
             worker_threads: (0..workers.len())
-                .map(|index| Thread::start(context, ThreadId::Worker(index)))
+                .map(|index| WorkerInbox::start(context, index))
                 .collect(),
+            scan_thread: Thread::start(context, ThreadId::Scanner),
             workers,
             gateway: Gateway::new(runtime_driver.runtime.clone(), store, topology),
             runtime_driver,
@@ -173,7 +178,8 @@ impl StoreDriver {
         }
     }
 
-    fn serve_request(&mut self, from: NodeId, id: u64, request: Request) {
+    fn serve_request(&mut self, from: NodeId, id: u64, mut request: Request) {
+        request.set_client(ClientId(from.0.into()));
         let gateway = self.gateway.clone();
         self.runtime_driver.spawn(Box::pin(async move {
             let reply = if is_client(from) {
@@ -198,14 +204,26 @@ impl StoreDriver {
                     self.run_control(context);
                 }
                 ThreadId::Worker(index)
-                    if self.worker_threads[index].handle_event(context, &event) =>
+                    if self.worker_threads[index].thread.handle_event(context, &event) =>
                 {
                     self.run_worker(context, index);
                 }
+                ThreadId::Scanner if self.scan_thread.handle_event(context, &event) => {
+                    if let Some((worker_index, task)) = self.scan_thread.take_input(context) {
+                        let cpu_time = self.run_task(context, worker_index, task);
+                        self.scan_thread.charge_cpu_time(context, cpu_time);
+                    }
+                }
                 _ => {}
             },
+            LocalEvent::RunTask { worker_index, task }
+                if task.is_client_read() && !task.is_cache_miss() =>
+            {
+                self.scan_thread.push_input(context, (worker_index, *task));
+            }
+            // Every other task has a thread of its own.
             LocalEvent::RunTask { worker_index, task } => {
-                self.run_task(context, worker_index, *task)
+                self.run_task(context, worker_index, *task);
             }
             LocalEvent::CheckpointTimer => self.checkpointer.handle_timer(context),
             LocalEvent::StartCheckpoint => self.checkpointer.request_checkpoint(context),
@@ -219,12 +237,19 @@ impl StoreDriver {
 
     fn run_control(&mut self, context: &mut Context<'_>) {
         let now = context.get_now();
-        self.control_thread.take_inputs().for_each(|input| self.control.handle_input(now, input));
+        let mut cpu_time = CpuTime::default();
+        for input in self.control_thread.take_inputs() {
+            cpu_time.add_input();
+            self.control.handle_input(now, input);
+        }
         self.control.flush(now);
         context.observe_timestamp(self.control.get_newest_timestamp());
         for action in self.control.drain_actions() {
             match action {
-                ControlAction::Send { to, message } => context.send_message(to, message),
+                ControlAction::Send { to, message } => {
+                    cpu_time.add_packet(0);
+                    context.send_message(to, message);
+                }
                 ControlAction::ToWorker { worker_index, message } => {
                     context.record_trace(
                         || Topic::Round,
@@ -246,20 +271,27 @@ impl StoreDriver {
                 },
             }
         }
+        self.control_thread.charge_cpu_time(context, cpu_time);
         self.control_thread.set_timeout(context, self.control.poll_timeout());
     }
 
     fn run_worker(&mut self, context: &mut Context<'_>, worker_index: usize) {
         let now = context.get_now();
-        let (worker, thread) =
+        let (worker, inbox) =
             (&mut self.workers[worker_index], &mut self.worker_threads[worker_index]);
         let change_count = count_changes(worker);
-        thread.take_inputs().for_each(|input| worker.handle_input(now, input));
+        let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
+        worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
+        for (input, message_bytes) in batch {
+            cpu_time.add_worker_input(&input, message_bytes);
+            worker.handle_input(now, input);
+        }
         worker.flush(now);
         if count_changes(worker) != change_count {
             record_descriptors(context, worker);
         }
         for action in worker.drain_actions() {
+            cpu_time.add_worker_action(&action);
             match action {
                 WorkerAction::Send { to, message } => {
                     context.send_message(to, NodeMessage::Region(message));
@@ -285,7 +317,9 @@ impl StoreDriver {
                 WorkerAction::CheckpointReady => self.checkpointer.handle_ready_worker(context),
             }
         }
-        thread.set_timeout(context, worker.poll_timeout());
+        inbox.thread.charge_cpu_time(context, cpu_time);
+        inbox.thread.charge_cpu_time(context, self.engine.take_cpu_time());
+        inbox.thread.set_timeout(context, worker.poll_timeout());
         self.trace_state_changes(context);
     }
 
@@ -305,9 +339,14 @@ impl StoreDriver {
         }
     }
 
-    fn run_task(&mut self, context: &mut Context<'_>, worker_index: usize, task: Task) {
-        match task.run(&*self.engine, context.get_now()) {
-            TaskOutput::Reply { token, reply } => self.callers.send_reply(context, token, reply),
+    fn run_task(&mut self, context: &mut Context<'_>, worker_index: usize, task: Task) -> CpuTime {
+        let output = task.run(&*self.engine, context.get_now());
+        let mut cpu_time = self.engine.take_cpu_time();
+        match output {
+            TaskOutput::Reply { token, reply } => {
+                cpu_time.add_packet(codec::encode(&reply).len());
+                self.callers.send_reply(context, token, reply)
+            }
             TaskOutput::Send { to, message } => {
                 context.send_message(to, NodeMessage::Region(message))
             }
@@ -316,6 +355,7 @@ impl StoreDriver {
                 thread.push_input(context, WorkerInput::TaskFinished(result));
             }
         }
+        cpu_time
     }
 
     /// A server reloads the topology when an unknown node contacts it, or a dial fails. A new member
@@ -338,6 +378,14 @@ impl StoreDriver {
         self.follow_members(context);
         for command in self.runtime_driver.run_tasks(context) {
             match command {
+                StoreCommand::CallWorker { worker_index, request, sender }
+                    if !self.worker_threads[worker_index].has_space(context, &request) =>
+                {
+                    context.environment.count_branch("full_inbox_refusals");
+                    _ = sender.send(Err(Error::Overloaded("the request queue is full".into())));
+                    // No call has ID 0, so this only runs the task that was just woken.
+                    context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
+                }
                 StoreCommand::CallWorker { worker_index, request, sender } => {
                     let region = request.region;
                     if let Some(kind) = classify_operation(&request.operation) {

@@ -6,6 +6,7 @@ use torpor_proto::MonotonicTime;
 
 use super::LocalEvent;
 use super::context::Context;
+use super::cpu::CpuTime;
 
 /// One run in this many waits ten times as long for a core.
 const LONG_WAIT_PERIOD: usize = 128;
@@ -15,6 +16,8 @@ pub(crate) enum ThreadId {
     /// A store's control, or a placement member.
     Main,
     Worker(usize),
+    /// Runs the scans of all workers of a store.
+    Scanner,
 }
 
 pub(super) struct Thread<I> {
@@ -25,13 +28,21 @@ pub(super) struct Thread<I> {
     timeout: Option<MonotonicTime>,
     /// The earliest timer event in the queue.
     timer: Option<MonotonicTime>,
+    /// When the CPU time of its previous runs has passed. Their output leaves at their start.
+    busy_until: MonotonicTime,
 }
 
 impl<I> Thread<I> {
     /// The thread runs once without input, so that the state machine can start its work.
     pub fn start(context: &mut Context<'_>, id: ThreadId) -> Self {
-        let mut thread =
-            Self { id, inputs: VecDeque::new(), is_scheduled: false, timeout: None, timer: None };
+        let mut thread = Self {
+            id,
+            inputs: VecDeque::new(),
+            is_scheduled: false,
+            timeout: None,
+            timer: None,
+            busy_until: context.get_now(),
+        };
         thread.schedule_run(context);
         thread
     }
@@ -41,7 +52,12 @@ impl<I> Thread<I> {
         self.schedule_run(context);
     }
 
-    fn schedule_run(&mut self, context: &mut Context<'_>) {
+    pub fn charge_cpu_time(&mut self, context: &Context<'_>, time: CpuTime) {
+        let duration = time.convert_to_duration(context.environment.cpu_slowdown);
+        self.busy_until = self.busy_until.max(context.get_now()) + duration;
+    }
+
+    pub fn schedule_run(&mut self, context: &mut Context<'_>) {
         if std::mem::replace(&mut self.is_scheduled, true) {
             return;
         }
@@ -54,15 +70,18 @@ impl<I> Thread<I> {
     /// Returns whether the thread runs now. It never runs without input before its timeout, so a
     /// state machine that asks for too late a timeout is not saved by chance.
     pub fn handle_event(&mut self, context: &mut Context<'_>, event: &LocalEvent) -> bool {
-        if matches!(event, LocalEvent::RunThread(_)) {
-            self.is_scheduled = false;
-            return true;
-        }
         let now = context.get_now();
+        if matches!(event, LocalEvent::RunThread(_)) {
+            self.is_scheduled = now < self.busy_until;
+            if self.is_scheduled {
+                context.schedule_at(self.busy_until, LocalEvent::RunThread(self.id));
+            }
+            return !self.is_scheduled;
+        }
         if self.timer.take_if(|time| *time <= now).is_none() {
             return false;
         }
-        if self.timeout.is_some_and(|timeout| timeout <= now) {
+        if self.timeout.is_some_and(|timeout| timeout.max(self.busy_until) <= now) {
             return true;
         }
         self.set_timeout(context, self.timeout);
@@ -73,11 +92,19 @@ impl<I> Thread<I> {
         self.inputs.drain(..)
     }
 
+    /// The thread runs again if any input remains.
+    pub fn take_input(&mut self, context: &mut Context<'_>) -> Option<I> {
+        if self.inputs.len() > 1 {
+            self.schedule_run(context);
+        }
+        self.inputs.pop_front()
+    }
+
     pub fn set_timeout(&mut self, context: &mut Context<'_>, timeout: Option<MonotonicTime>) {
         self.timeout = timeout;
         let Some(timeout) = timeout else { return };
         // A run takes time, so a timeout in the past does not stop the virtual clock.
-        let time = timeout.max(MonotonicTime(context.get_now().0 + 50));
+        let time = timeout.max(MonotonicTime(context.get_now().0 + 50)).max(self.busy_until);
         if self.timer.is_none_or(|timer| time < timer) {
             self.timer = Some(time);
             context.schedule_at(time, LocalEvent::ThreadTimer(self.id));
