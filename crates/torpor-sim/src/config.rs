@@ -16,6 +16,9 @@ pub(crate) const CLIENT_COUNT: u32 = 6;
 /// The client that creates and audits the cluster.
 pub(crate) const AUDITOR: NodeId = NodeId(FIRST_CLIENT_ID + CLIENT_COUNT);
 
+/// The CPU slowdown during an overload, so that a few thousand requests a second exceed the capacity.
+pub(crate) const OVERLOAD_CPU_SLOWDOWN: u32 = 64;
+
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
     /// Seeds every delay, and the randomness of the nodes.
@@ -73,6 +76,15 @@ impl Default for ClusterConfig {
 }
 
 impl ClusterConfig {
+    /// Returns the default with the limits that [`Cluster::run_overload`](crate::Cluster) needs.
+    pub fn with_scaled_limits() -> Self {
+        Self { store_tuning: scale_store_tuning(), ..Self::default() }
+    }
+
+    pub(crate) fn has_scaled_limits(&self) -> bool {
+        self.store_tuning.max_queued_cost == scale_store_tuning().max_queued_cost
+    }
+
     pub(crate) fn get_initial_stores(&self) -> NodeSet {
         (FIRST_STORE_ID..).take(self.worker_counts.len()).map(NodeId).collect()
     }
@@ -92,7 +104,10 @@ impl ClusterConfig {
             scheduling: draw_us(&[10, 100, 1000, 3000]),
             disk: draw_us(&[200, 1000, 5000, 15_000]),
         };
-        let store_tuning = draw_store_tuning(random, region_count as usize, latencies);
+        let store_tuning = match random.draw_bool(15) {
+            true => scale_store_tuning(),
+            false => draw_store_tuning(random, region_count as usize, latencies),
+        };
         Self {
             seed: random.draw_u64(),
             worker_counts: (0..store_count)
@@ -107,6 +122,21 @@ impl ClusterConfig {
             cache_miss_percent: random.choose(&[0, 10, 50, 100]),
             trace_filter: None,
         }
+    }
+}
+
+/// Divides the default limits of cost and size by [`OVERLOAD_CPU_SLOWDOWN`], so that each stands for
+/// the same time as on a real core.
+fn scale_store_tuning() -> torpor_store::Tuning {
+    let (default, divisor) = (torpor_store::Tuning::default(), OVERLOAD_CPU_SLOWDOWN as usize);
+    torpor_store::Tuning {
+        admission_window: torpor_store::Cost(default.admission_window.0 / divisor as u64),
+        max_queued_cost: torpor_store::Cost(default.max_queued_cost.0 / divisor as u64),
+        max_log_tail_bytes: default.max_log_tail_bytes / divisor,
+        recent_write_bytes: default.recent_write_bytes / divisor,
+        snapshot_chunk_bytes: default.snapshot_chunk_bytes / divisor,
+        feed_frame_bytes: default.feed_frame_bytes / divisor,
+        ..default
     }
 }
 

@@ -1,7 +1,9 @@
 //! What clients sent and received during a run, and the traffic that regions caused.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::read::Row;
@@ -9,6 +11,7 @@ use torpor_proto::read::Row;
 use torpor_proto::txn::{CommittedWrite, Condition, Mutation, Outcome};
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Term, Timestamp, Value};
 
+use crate::cluster::LoadKind;
 use crate::connectivity::Timeline;
 use crate::coverage::Coverage;
 use crate::node::AppliedWrites;
@@ -55,6 +58,29 @@ pub(crate) struct History {
     pub timeline: Timeline,
     /// When connections between stores were broken. The timeline shows only faults with a duration.
     pub session_breaks: Vec<VirtualTime>,
+    pub overloads: Vec<OverloadRecord>,
+}
+
+pub(crate) struct OverloadRecord {
+    /// When `excess_requests` began.
+    pub interval: Range<VirtualTime>,
+    /// These also precede and follow the overload.
+    pub light_requests: Vec<LoadRecord>,
+    pub excess_requests: Vec<LoadRecord>,
+}
+
+#[derive(Debug)]
+pub(crate) struct LoadRecord {
+    pub kind: LoadKind,
+    pub start_time: VirtualTime,
+    pub latency: Duration,
+    pub result: Result<(), Error>,
+}
+
+impl LoadRecord {
+    pub fn get_end_time(&self) -> VirtualTime {
+        self.start_time + self.latency
+    }
 }
 
 #[derive(Debug, Default)]
@@ -212,6 +238,14 @@ impl History {
                 "repeated_outcomes",
                 outcome_count.saturating_sub(1) as u64,
             );
+        }
+        for request in self.overloads.iter().flat_map(|overload| &overload.excess_requests) {
+            let component = match request.result {
+                Ok(()) => "overload_served",
+                Err(Error::Overloaded(_) | Error::Contended(_)) => "overload_refused",
+                Err(_) => "overload_failed",
+            };
+            coverage.add_count(component, request.kind.into(), 1);
         }
         coverage.add_count("client", "reads_served", self.reads.len() as u64);
         coverage.add_count("client", "subscriptions", self.subscriptions.len() as u64);

@@ -26,7 +26,7 @@ mod time;
 mod trace;
 
 pub use checker::{Property, Violation};
-pub use cluster::{Cluster, Joining, Pending};
+pub use cluster::{Cluster, Joining, LoadKind, Pending};
 pub use config::{ClusterConfig, Latencies, get_key};
 pub use coverage::{Coverage, CoverageSummary};
 pub use environment::SentMessage;

@@ -37,6 +37,11 @@ pub trait Host: Network {
 
     fn get_worker_index(&self, region: RegionId) -> usize;
 
+    /// Returns the cost of the transactions of one class that the store coordinates at once.
+    fn get_coordination_window(&self) -> Cost {
+        Cost(COORDINATION_WINDOW_PER_WORKER.0 * self.get_worker_count() as u64)
+    }
+
     fn call_worker(
         &self,
         worker_index: usize,
@@ -94,7 +99,7 @@ impl<H: Host> Gateway<H> {
     pub fn new(host: H, store: NodeId, topology: Topology) -> Self {
         let node = topology.nodes.iter().find(|node| node.id == store);
         let location = Location { zone: node.map(|node| node.zone.clone()), store: Some(store) };
-        let window_size = Cost(COORDINATION_WINDOW_PER_WORKER.0 * host.get_worker_count() as u64);
+        let window_size = host.get_coordination_window();
         let shared = Arc::new_cyclic(|gateway| {
             let network = GatewayNetwork { host, store, gateway: gateway.clone() };
             Shared {

@@ -4,6 +4,7 @@ mod durability;
 mod feed;
 mod fresh_reads;
 mod model;
+pub(crate) mod overload;
 pub(crate) mod recovery;
 mod resolved_freshness;
 mod resolved_safety;
@@ -116,6 +117,7 @@ pub(crate) fn check_history(
         silence::check_silence(history, config),
         serializability::check_serializability(history, audit, &model),
         feed::check_feeds(config, history, &model),
+        overload::check_overloads(history),
     ];
     results.into_iter().filter_map(Result::err).collect()
 }

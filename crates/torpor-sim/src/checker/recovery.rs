@@ -182,21 +182,17 @@ pub(crate) fn audit_cluster(cluster: &mut Cluster) -> Result<Audit, Violation> {
         })
         .map_err(|error| report_error(cluster, None, "a timestamp request".into(), error))?;
 
-    let mut scans = Vec::new();
+    // The scans run one at a time, since together they would exceed the scaled `max_queued_cost`.
+    let mut replicas = Vec::new();
     for region in cluster.get_regions() {
         for store in (get_voter_stores(&region) - cluster.get_old_disk_nodes()).iter() {
             let scan = Scan { range: region.range.clone(), is_reverse: false, row_limit: 1000 };
             let options = ReadOptions { freshness: Freshness::At(end_ts), store: Some(store) };
             let task = async move |session: Session<Runtime>| session.scan_all(scan, options).await;
-            scans.push((region.clone(), store, cluster.spawn(AUDITOR, task)));
+            let (rows, step) = (cluster.execute(AUDITOR, task), format!("a scan at store {store}"));
+            let rows = rows.map_err(|error| report_error(cluster, Some(region.id), step, error))?;
+            replicas.push((region.clone(), store, rows.iter().map(ObservedRow::from).collect()));
         }
-    }
-    let mut replicas = Vec::new();
-    for (region, store, pending) in scans {
-        let rows = cluster.wait_for_task(pending).expect("the auditor never crashes");
-        let step = format!("a scan at store {store}");
-        let rows = rows.map_err(|error| report_error(cluster, Some(region.id), step, error))?;
-        replicas.push((region, store, rows.iter().map(ObservedRow::from).collect()));
     }
 
     let start_ts = cluster

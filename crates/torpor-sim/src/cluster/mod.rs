@@ -4,6 +4,7 @@
 
 mod bootstrap;
 mod faults;
+mod load;
 mod operator;
 mod replacement;
 mod requests;
@@ -30,6 +31,7 @@ use crate::regions::get_voter_stores;
 use crate::time::VirtualTime;
 use crate::trace::Trace;
 pub(crate) use bootstrap::create_initial_topology;
+pub use load::LoadKind;
 pub use operator::Joining;
 pub use requests::Pending;
 

@@ -14,7 +14,7 @@ use torpor_proto::request::{RegionRequest, Reply, Request};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Host, Network};
-use torpor_store::StoreConfig;
+use torpor_store::{Cost, StoreConfig};
 
 use super::LocalEvent;
 use super::context::Context;
@@ -132,6 +132,12 @@ impl Host for Runtime {
 
     fn get_worker_index(&self, region: RegionId) -> usize {
         self.get_store_config().get_worker_index(region)
+    }
+
+    /// Has the server's ratio to `max_queued_cost`, which only the scaled limits lower.
+    fn get_coordination_window(&self) -> Cost {
+        let config = self.get_store_config();
+        Cost(config.tuning.max_queued_cost.0 / 4 * config.worker_count as u64)
     }
 
     async fn call_worker(&self, worker_index: usize, request: RegionRequest) -> Reply {

@@ -7,6 +7,7 @@ mod fault_schedule;
 mod member_replacer;
 mod operations;
 mod operator;
+mod overloads;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -23,6 +24,7 @@ use contention::Contention;
 use fault_schedule::FaultSchedule;
 use member_replacer::MemberReplacer;
 use operator::Operator;
+use overloads::Overloads;
 use workload::Workload;
 
 #[derive(Clone, Debug)]
@@ -82,6 +84,7 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     let mut faults = FaultSchedule::draw(random.fork(), cluster);
     let mut operator = Operator::draw(random.fork(), cluster);
     let mut replacer = MemberReplacer::draw(random.fork(), cluster);
+    let mut overloads = Overloads::draw(random.fork(), cluster);
     while cluster.get_time() < end_time {
         let next_times = [
             workload.run_due(cluster),
@@ -90,6 +93,7 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
             operator.run_due(cluster),
             faults.run_due(cluster),
             replacer.run_due(cluster),
+            overloads.run_due(cluster),
         ];
         let next_time = next_times.into_iter().fold(end_time, Ord::min);
         faults.advance_until(cluster, next_time);
@@ -99,5 +103,8 @@ fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -
     contention.finish(cluster);
     operator.finish(cluster);
     replacer.finish(cluster);
-    cluster.find_violations()
+    match overloads.finish(cluster) {
+        Ok(()) => cluster.find_violations(),
+        Err(violation) => vec![violation],
+    }
 }

@@ -10,6 +10,7 @@ mod impaired_links;
 mod lock_waits;
 mod malformed_snapshots;
 mod missing_voters;
+mod overload;
 mod reads;
 mod region_changes;
 mod resolved_timestamps;

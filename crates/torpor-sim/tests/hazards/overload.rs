@@ -1,0 +1,66 @@
+//! Loads of several times the capacity, without a fault.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use torpor_routing::Network;
+use torpor_sim::{ClusterConfig, LoadKind};
+
+use crate::fixture::*;
+
+fn assert_excess_is_refused(kinds: &[LoadKind]) {
+    let config = ClusterConfig { worker_counts: vec![1; 3], ..ClusterConfig::with_scaled_limits() };
+    run_script_with_config(config, |script| {
+        let max_lag_ms = Rc::new(Cell::new(0));
+        let (progress, shared_lag_ms) = (script.progress.clone(), max_lag_ms.clone());
+        let client = script.consumer;
+        script.start_loop(client, async move |session, _| {
+            let unix_ms = session.get_router().get_network().get_unix_ms();
+            let lag_ms = unix_ms - progress.get_resolved_ts().unwrap().physical_ms();
+            shared_lag_ms.update(|max_lag_ms| lag_ms.max(max_lag_ms));
+            true
+        });
+        script.run_overload(kinds, 5 * SECOND);
+        println!("{kinds:?}: lag {} ms", max_lag_ms.get());
+        assert!(max_lag_ms.get() <= 1000);
+        assert_eq!(script.get_count("elections"), 0);
+        for kind in kinds {
+            let [served_count, refused_count] = ["overload_served", "overload_refused"]
+                .map(|component| script.get_coverage().get_count(component, kind.into()));
+            println!("{kinds:?}: {kind:?} has {served_count} served, {refused_count} refused");
+            assert!((25..refused_count).contains(&served_count));
+        }
+    });
+}
+
+#[test]
+fn overload_of_reads_ends_with_its_cause() {
+    assert_excess_is_refused(&[LoadKind::Get]);
+    assert_excess_is_refused(&[LoadKind::Scan]);
+}
+
+#[test]
+fn overload_of_small_puts_ends_with_its_cause() {
+    assert_excess_is_refused(&[LoadKind::Put]);
+}
+
+#[test]
+fn overload_of_large_puts_ends_with_its_cause() {
+    assert_excess_is_refused(&[LoadKind::LargePut]);
+}
+
+#[test]
+fn overload_of_cross_region_puts_ends_with_its_cause() {
+    assert_excess_is_refused(&[LoadKind::CrossRegionPut]);
+    assert_excess_is_refused(&[LoadKind::WidePut]);
+}
+
+#[test]
+fn mixed_overload_starves_no_kind_of_request() {
+    assert_excess_is_refused(&[
+        LoadKind::Get,
+        LoadKind::Scan,
+        LoadKind::CrossRegionPut,
+        LoadKind::LargePut,
+    ]);
+}
