@@ -53,8 +53,8 @@ fn one_region_write_passes_older_attempts_that_wait_for_the_same_lock() {
     run_script(|script| {
         let decisions = hold_locks(script);
         let attempts = [(); 3].map(|()| script.start_cross_region_commit());
-        // Each attempt waits in two regions.
-        script.wait_until(SECOND, |script| script.get_count("lock_waits") == 6);
+        // Each transaction is refused in both regions, and then waits in one.
+        script.wait_until(SECOND, |script| script.get_count("lock_waits") == 9);
         let write = start_locked_write(script);
         script.wait_for_count("lock_waits", SECOND);
 

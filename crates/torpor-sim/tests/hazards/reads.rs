@@ -51,6 +51,10 @@ fn delayed_acknowledgement_of_a_round_does_not_confirm_a_later_round() {
 fn new_leader_gives_no_read_index_before_its_first_commit() {
     run_script(|script| {
         let (leader, followers) = script.get_roles();
+        // A round during the write would tell the followers of its commit.
+        for filter in [filters::CHECKS, filters::COMMIT_NOTICES] {
+            script.hold_messages(leader, followers, filter);
+        }
         script.put_value("new");
         let commit_index = script.get_status(REGION, leader).applied_index;
         script.cut_power(leader);
