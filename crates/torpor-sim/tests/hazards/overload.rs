@@ -8,9 +8,12 @@ use torpor_sim::{ClusterConfig, LoadKind};
 
 use crate::fixture::*;
 
+fn create_overload_config() -> ClusterConfig {
+    ClusterConfig { worker_counts: vec![1; 3], ..ClusterConfig::with_scaled_limits() }
+}
+
 fn assert_excess_is_refused(kinds: &[LoadKind]) {
-    let config = ClusterConfig { worker_counts: vec![1; 3], ..ClusterConfig::with_scaled_limits() };
-    run_script_with_config(config, |script| {
+    run_script_with_config(create_overload_config(), |script| {
         let max_lag_ms = Rc::new(Cell::new(0));
         let (progress, shared_lag_ms) = (script.progress.clone(), max_lag_ms.clone());
         let client = script.consumer;
@@ -63,4 +66,13 @@ fn mixed_overload_starves_no_kind_of_request() {
         LoadKind::CrossRegionPut,
         LoadKind::LargePut,
     ]);
+}
+
+/// Both consumers read from one follower, which is then busier than the leader.
+#[test]
+fn feeds_keep_up_with_a_long_overload_of_large_puts() {
+    run_script_with_config(create_overload_config(), |script| {
+        assert!(!is_same_zone(script.consumer, script.leader));
+        script.run_overload(&[LoadKind::LargePut], 15 * SECOND);
+    });
 }

@@ -69,8 +69,7 @@ impl Feeds {
                     id.0, poll.sequence
                 ))
             })?;
-        subscription.next_sequence += 1;
-        subscription.last_poll_at = now;
+        subscription.record_poll(now);
         Ok(subscription)
     }
 }
@@ -80,6 +79,7 @@ impl Context {
         let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
         subscription.poll_state = PollState::Answered;
         subscription.last_poll_at = self.now;
+        subscription.was_frame_full = subscription.frame.has_more;
         let frame = Box::new(mem::take(&mut subscription.frame));
         self.counters.increment(Counter::FeedFrames);
         self.reply(token, Ok(Response::Feed(frame)));

@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::feed::{FeedBatch, FeedFrame, FeedPoll, GroupId, RegionSubscription};
+use torpor_proto::feed::{
+    FeedBatch, FeedFrame, FeedPoll, GroupId, MAX_FRAME_WRITE_BYTES, RegionSubscription,
+};
 use torpor_proto::{Epoch, Error, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
@@ -18,6 +21,13 @@ use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
 use crate::replica::Replica;
 use crate::worker::Replicas;
+
+/// A feed gets one frame for each batch of its worker, and a batch can apply several frames of writes.
+/// So the frames of a live feed grow up to this factor, while they are full and the next poll is prompt.
+const MAX_FRAME_FACTOR: usize = 8;
+const MAX_PROMPT_POLL_DELAY: Duration = Duration::from_millis(250);
+/// A feed that is further behind reads history, which yields to other work.
+const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
 
 struct Cursor {
     /// The consumer expects the range of this epoch.
@@ -56,6 +66,8 @@ pub(super) struct Subscription {
     pub poll_state: PollState,
     /// The frame under construction.
     pub frame: FeedFrame,
+    pub was_frame_full: bool,
+    frame_factor: usize,
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
     /// For each member of a group, its cursor when it joined. The group is that of its attachment.
@@ -72,12 +84,35 @@ impl Subscription {
             last_poll_at: now,
             poll_state: PollState::Answered,
             frame: FeedFrame::default(),
+            was_frame_full: false,
+            frame_factor: 1,
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
             members: FxHashMap::default(),
             groups: BTreeMap::new(),
             created_group_count: 0,
         }
+    }
+
+    pub fn record_poll(&mut self, now: MonotonicTime) {
+        let is_prompt = now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY;
+        self.frame_factor = match self.was_frame_full && is_prompt {
+            true => MAX_FRAME_FACTOR.min(2 * self.frame_factor),
+            false => self.frame_factor.div_ceil(2),
+        };
+        self.next_sequence += 1;
+        self.last_poll_at = now;
+    }
+
+    /// Returns the byte limit of a frame whose oldest change follows `from`.
+    fn get_frame_limit(&self, from: Timestamp, config: &StoreConfig) -> usize {
+        let min_bytes = config.tuning.feed_frame_bytes;
+        if from < self.frame.newest_ts.saturating_sub(MAX_LIVE_LAG) {
+            return min_bytes;
+        }
+        (self.frame_factor * min_bytes)
+            .min(MAX_FRAME_WRITE_BYTES / 2 / config.worker_count)
+            .max(min_bytes)
     }
 
     pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &dyn Engine) {
@@ -133,7 +168,8 @@ impl Subscription {
         let mut changed = self.advance_unchanged_regions(source);
         // The regions that are furthest behind hold the consumer back, so they go first.
         changed.sort_unstable_by_key(|&(from, _, replica)| (from, replica.get_region_id()));
-        let mut remaining_bytes = source.config.tuning.feed_frame_bytes;
+        let oldest_ts = changed.first().map_or(Timestamp::ZERO, |(from, ..)| *from);
+        let mut remaining_bytes = self.get_frame_limit(oldest_ts, source.config);
         let mut intervals = Vec::new();
         for (from, to, replica) in changed {
             if remaining_bytes == 0 || intervals.len() == MAX_CATCH_UP_REGIONS {
