@@ -93,7 +93,10 @@ impl StoreOptions {
         let memory_bytes = self.node.memory_bytes;
         Tuning {
             recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
-            max_log_tail_bytes: self.tuning.max_log_tail_bytes.min(memory_bytes / 32),
+            max_log_tail_bytes: self
+                .tuning
+                .max_log_tail_bytes
+                .min(memory_bytes / 16 / self.get_worker_count().max(2)),
             max_queued_cost: Cost::of_bytes(self.get_queue_bytes()),
             ..self.tuning.clone()
         }

@@ -77,7 +77,7 @@ impl Default for Tuning {
             max_claims_per_round: 16_384,
             admission_window: Cost::of_gets(1024),
             max_queued_cost: Cost::of_gets(16_384),
-            max_log_tail_bytes: 64 << 20,
+            max_log_tail_bytes: 256 << 20,
             recent_write_bytes: 64 << 20,
             snapshot_chunk_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,

@@ -12,6 +12,9 @@ use crate::worker::Context;
 /// How many rounds of writes are kept while memory allows. It covers a failover, during which an
 /// ordered consumer's ceiling can hold every region back.
 const RETAINED_ROUNDS: u32 = 25;
+/// Up to this many more are kept while half the budget is free. A consumer that has fallen behind
+/// in an overload then catches up without the engine, which would add to the overload.
+const EXTRA_ROUNDS: f64 = 75.0;
 
 pub(crate) struct RecentWrites {
     /// `writes` holds every applied write above this timestamp.
@@ -107,12 +110,13 @@ impl RecentWrites {
 }
 
 impl Replica {
-    /// `load` is the worker's recent-write bytes divided by its budget, rounded down.
-    pub(crate) fn trim_recent_writes(&mut self, load: usize, context: &mut Context) {
+    /// `memory_use` is the used share of the worker's budget for recent writes.
+    pub(crate) fn trim_recent_writes(&mut self, memory_use: f64, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
-        let round_count = match load {
-            0 => RETAINED_ROUNDS,
-            1 => 4,
+        let round_count = match memory_use {
+            ..0.5 => RETAINED_ROUNDS + (EXTRA_ROUNDS * (1.0 - 2.0 * memory_use)) as u32,
+            ..1.0 => RETAINED_ROUNDS,
+            ..2.0 => 4,
             _ => 0,
         };
         let current_ts = context.round_ts.max(self.state.summary.newest_commit_ts);

@@ -28,6 +28,9 @@ use crate::worker::{Context, Worker};
 
 /// The most chunks that one worker has requested or is importing, one per region.
 const MAX_CHUNKS_IN_FLIGHT: usize = 16;
+/// After an absence, most voters lack only a few writes, and their pulls wait mostly for the network.
+/// So a voter's first chunk is this many times smaller, and as many times more may be in flight.
+const FIRST_CHUNK_DIVISOR: usize = 16;
 /// No commit waits for a learner, so its chunks are small enough not to delay other messages and syncs.
 const MAX_LEARNER_CHUNK_BYTES: usize = 256 << 10;
 /// A chunk is requested again after this many rounds. It is short because the region may have no
@@ -115,6 +118,10 @@ struct Pull {
 }
 
 impl Pull {
+    fn get_chunk_divisor(&self) -> usize {
+        if self.cursor.is_empty() && self.offer.is_for_voter() { FIRST_CHUNK_DIVISOR } else { 1 }
+    }
+
     fn has_received_data(&self) -> bool {
         !self.cursor.is_empty() || self.import.is_some()
     }
@@ -184,9 +191,9 @@ impl Context {
         }
     }
 
-    /// Returns the first waiting pull, if the rate limit admits another chunk of it.
+    /// Returns the first waiting pull, if the limits admit another chunk of it.
     fn take_next_pull(&mut self) -> Option<RegionId> {
-        let (Pulls { pulls, queues, rate_limit, .. }, tuning) =
+        let (Pulls { pulls, queues, rate_limit, in_flight_count, .. }, tuning) =
             (&mut self.pulls, &self.config.tuning);
         loop {
             let queue = queues.iter_mut().find(|queue| !queue.is_empty())?;
@@ -196,10 +203,13 @@ impl Context {
                 continue;
             };
             let urgency = pull.offer.get_urgency(&self.liveness);
-            if !rate_limit.has_tokens(urgency, self.now, tuning) {
+            let divisor = pull.get_chunk_divisor();
+            if *in_flight_count >= divisor * MAX_CHUNKS_IN_FLIGHT
+                || !rate_limit.has_tokens(urgency, self.now, tuning)
+            {
                 return None;
             }
-            pull.reserved_cost = urgency.get_cost(MAX_LEARNER_CHUNK_BYTES, tuning);
+            pull.reserved_cost = urgency.get_cost(MAX_LEARNER_CHUNK_BYTES / divisor, tuning);
             rate_limit.take_tokens(pull.reserved_cost);
             return queue.pop_front();
         }
@@ -250,6 +260,8 @@ impl Replica {
             (self.get_region_id(), context.config.tuning.snapshot_chunk_bytes);
         if !self.state.descriptor.has_voter(to.replica) {
             byte_limit = byte_limit.min(MAX_LEARNER_CHUNK_BYTES);
+        } else if pull.cursor.is_empty() {
+            byte_limit = byte_limit.div_ceil(FIRST_CHUNK_DIVISOR);
         }
         context.run_task(Job::Export(Export { region, from: self.id, to, pull, byte_limit }));
     }
@@ -444,9 +456,7 @@ impl Worker {
     /// A request waits for the log, so a slow disk slows the transfer instead of filling memory.
     pub(crate) fn request_chunks(&mut self) {
         let context = &mut self.context;
-        while context.pulls.in_flight_count < MAX_CHUNKS_IN_FLIGHT
-            && let Some(region) = context.take_next_pull()
-        {
+        while let Some(region) = context.take_next_pull() {
             let (id, collection_point) =
                 (context.take_query_id(), context.engine.get_collection_point());
             let pull = context.pulls.pulls.get_mut(&region).expect("the pull was just found");

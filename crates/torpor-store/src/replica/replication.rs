@@ -17,6 +17,9 @@ use crate::worker::Context;
 
 /// A leader sends again to a follower that has acknowledged nothing new for this many rounds.
 const RETRANSMIT_ROUNDS: u32 = 3;
+/// Entries stay for absent followers up to this share of the budget, so that a busy region needs no
+/// snapshot after a short outage.
+const MAX_ABSENT_LOG_USE: f64 = 0.5;
 
 impl Awake {
     /// Has the worker collect the group's output at its next flush.
@@ -220,7 +223,8 @@ impl Replica {
     }
 
     /// Once a round: retransmits to followers without progress, and frees applied entries.
-    pub fn check_replication(&mut self, is_log_full: bool, context: &mut Context) {
+    /// `log_use` is the used share of the worker's budget for log tails.
+    pub fn check_replication(&mut self, log_use: f64, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
         // One round's entries stay, so that a new leader can serve a follower that is just behind.
         let applied_index = awake.group.get_applied().index;
@@ -242,14 +246,16 @@ impl Replica {
                 link.retransmit_at = None;
                 continue;
             }
-            if !context.liveness.can_replicate_to(link.peer.store) {
+            let is_reachable = context.liveness.can_replicate_to(link.peer.store);
+            if log_use <= if is_reachable { 1.0 } else { MAX_ABSENT_LOG_USE } {
+                discard_index = discard_index.min(matched_index);
+            }
+            if !is_reachable {
                 awake.group.pause_replication(follower);
                 link.retransmit_at = Some(context.now);
                 continue;
             }
-            if !is_log_full {
-                discard_index = discard_index.min(matched_index);
-            }
+
             match link.retransmit_at {
                 Some(deadline) if !has_progress && context.now < deadline => continue,
                 Some(_) if !has_progress => {

@@ -117,8 +117,9 @@ impl Worker {
         let context = &mut self.context;
         let previous_use = mem::take(&mut self.memory_use);
         let tuning = &context.config.tuning;
-        let is_log_full = previous_use.log_tail_bytes > tuning.max_log_tail_bytes;
-        let recent_write_load = previous_use.recent_write_bytes / tuning.recent_write_bytes.max(1);
+        let log_use = previous_use.log_tail_bytes as f64 / tuning.max_log_tail_bytes.max(1) as f64;
+        let recent_write_use =
+            previous_use.recent_write_bytes as f64 / tuning.recent_write_bytes.max(1) as f64;
         let mut awake_leader_count = 0;
         let regions = Vec::from_iter(context.awake_regions.iter().copied());
         context.expired_writes.drop_all();
@@ -133,8 +134,8 @@ impl Worker {
                 replica.run_barrier(context);
                 replica.check_pipeline(context);
                 replica.check_changes(context);
-                replica.check_replication(is_log_full, context);
-                replica.trim_recent_writes(recent_write_load, context);
+                replica.check_replication(log_use, context);
+                replica.trim_recent_writes(recent_write_use, context);
                 replica.try_hibernate(context);
                 if let Some(awake) = replica.get_awake() {
                     awake_leader_count += u64::from(replica.is_leader());
