@@ -28,6 +28,9 @@ pub struct CheckMessage {
     pub is_synchronized: bool,
     /// The newest round of the receiver that every worker of the sender has examined.
     pub acknowledged: Option<RoundAcknowledgement>,
+    /// The receiver's newest round that has arrived, examined or not. It serves only liveness, so
+    /// that busy workers do not look like a failed store.
+    pub received_round: Option<u64>,
     /// The receiver's claims whose acceptance changed, up to and including that examination.
     pub verdicts: Vec<Verdict>,
     pub replica_queries: Vec<ReplicaQuery>,

@@ -14,7 +14,7 @@ use crate::metrics::{Metric, Metrics};
 const UPDATE_PERIOD: Duration = Duration::from_millis(100);
 /// A transaction crosses about ten peer links in a row, and its client's stream two to four times.
 const MAX_PEER_INTERVAL: Duration = Duration::from_millis(8);
-const MAX_CLIENT_INTERVAL: Duration = Duration::from_millis(60);
+const MAX_CLIENT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The least time between two packets of one connection, in microseconds.
 #[derive(Default)]

@@ -94,12 +94,13 @@ impl Pass<'_, '_> {
         hot_regions.next_plan_at = self.context.now + PLANNING_INTERVAL;
         for zone in self.view.zones.clone() {
             for from in self.list_overloaded_stores(&zone, |store| store.write_rate) {
-                self.relocate_hot_region(from, |pass, hot| pass.choose_hot_move(from, hot));
+                // The hottest region has the most history to copy, and its leader the least time for it.
+                self.relocate_hot_region(from, 1, |pass, hot| pass.choose_hot_move(from, hot));
             }
         }
         let stores = Vec::from_iter(self.view.list_stores());
         for from in self.list_overloaded_stores(&stores, |store| store.leader_write_rate) {
-            self.relocate_hot_region(from, |pass, hot| pass.choose_hot_leader(from, hot));
+            self.relocate_hot_region(from, 0, |pass, hot| pass.choose_hot_leader(from, hot));
         }
     }
 
@@ -122,10 +123,12 @@ impl Pass<'_, '_> {
         rates.into_iter().rev().map(|(_, store)| store).collect()
     }
 
-    /// Starts the action that `choose_action` gives for the hottest possible region on `store`.
+    /// Starts the action that `choose_action` gives for the hottest possible region on `store`, after
+    /// the first `skip_count`.
     fn relocate_hot_region(
         &mut self,
         store: NodeId,
+        skip_count: usize,
         choose_action: impl Fn(&Self, &HotRegion) -> Option<RegionAction>,
     ) {
         if !self.can_continue() {
@@ -139,7 +142,7 @@ impl Pass<'_, '_> {
         }));
         candidates.sort_by_key(|(_, hot)| std::cmp::Reverse(hot.write_rate));
         let mut cost = regions.len() / 4;
-        let choice = candidates.into_iter().find_map(|(id, hot)| {
+        let choice = candidates.into_iter().skip(skip_count).find_map(|(id, hot)| {
             cost += self.view.get_zone(store).len();
             let action = choose_action(self, hot)?;
             let region = self.context.directory.regions.get_region(&hot.start_key);

@@ -57,7 +57,7 @@ impl<N: Network> Router<N> {
                 if retry.is_refusable
                     && !self.shared.retry_budget.try_spend(self.get_network().now())
                 {
-                    retry.skip_short_backoffs();
+                    retry.extend_backoff(target == Target::Nearest);
                 }
                 self.back_off(retry).await?;
                 retry.start_pass();
@@ -113,7 +113,7 @@ impl<N: Network> Router<N> {
                     shedder.record_refusal(now);
                     if waits_for_capacity {
                         retry.deadline = self.extend_deadline(retry.deadline);
-                        retry.skip_short_backoffs();
+                        retry.extend_backoff(target == Target::Nearest);
                     }
                     // After a try with an unknown outcome, only another try can tell the caller what happened.
                     if retry.is_refusable
@@ -278,7 +278,7 @@ impl<N: Network> Router<N> {
 
     /// Returns once nothing has arrived on `path` for `timeout`, not even the answer to a ping. The
     /// calls that wait on one path share their pings.
-    async fn wait_for_silence(
+    pub(crate) async fn wait_for_silence(
         &self,
         path: Path,
         mut silence_start: MonotonicTime,

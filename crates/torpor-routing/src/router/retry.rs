@@ -11,6 +11,7 @@ use crate::Network;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(128);
+const MAX_OVER_BUDGET_DOUBLINGS: u8 = 3;
 /// How often a try's timeout doubles for one path.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 
@@ -33,6 +34,7 @@ pub(crate) struct Retry {
     /// Some node has answered, so not all of them are slow.
     pub(super) has_reply: bool,
     backoff_count: u32,
+    over_budget_count: u8,
     failed_paths: SmallVec<[PathKind; 2]>,
     /// One element for each timeout, in all passes.
     timed_out_paths: SmallVec<[PathKind; 2]>,
@@ -50,6 +52,7 @@ impl Retry {
             has_met_stale_route: false,
             has_reply: false,
             backoff_count: 0,
+            over_budget_count: 0,
             failed_paths: SmallVec::new(),
             timed_out_paths: SmallVec::new(),
             last_failure: None,
@@ -85,14 +88,20 @@ impl Retry {
 
     /// Returns a random delay whose mean doubles with each call.
     pub(super) fn draw_backoff(&mut self, network: &impl Network) -> Duration {
-        let limit = (MIN_BACKOFF * (1 << self.backoff_count.min(16))).min(MAX_BACKOFF);
+        let limit = match self.over_budget_count {
+            0 => (MIN_BACKOFF * (1 << self.backoff_count.min(16))).min(MAX_BACKOFF),
+            count => MAX_BACKOFF * (1 << count),
+        };
         self.backoff_count += 1;
         limit / 2 + limit / 2 * (network.get_random() % 256) as u32 / 256
     }
 
-    /// Makes the next backoff, and every later one, the longest.
-    pub(super) fn skip_short_backoffs(&mut self) {
+    /// Lengthens the backoff of a retry that the budget does not cover. A read's pass visits every
+    /// replica, so the reads that have collected during an outage would otherwise prolong it.
+    pub(super) fn extend_backoff(&mut self, is_read: bool) {
         self.backoff_count = u16::MAX.into();
+        self.over_budget_count =
+            (self.over_budget_count + u8::from(is_read)).min(MAX_OVER_BUDGET_DOUBLINGS);
     }
 
     pub(super) fn start_pass(&mut self) {

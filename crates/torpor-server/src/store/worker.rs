@@ -33,9 +33,9 @@ const REQUEST_QUEUE: usize = 2;
 pub const QUEUE_COUNT: usize = 3;
 /// So a round or a feed poll waits for one batch of a few milliseconds, whatever the backlog.
 const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
-    Backlog { item_count: 4096, bytes: 4 << 20 },
+    Backlog { item_count: 1536, bytes: 2 << 20 },
     Backlog::MAX,
-    Backlog { item_count: 2048, ..Backlog::MAX },
+    Backlog { item_count: 512, ..Backlog::MAX },
 ];
 /// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
 const CONGESTION_BYTES: usize = 12 << 20;

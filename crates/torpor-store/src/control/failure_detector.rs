@@ -114,9 +114,9 @@ impl FailureDetector {
             neighbor.unestablished_session_count += 1;
             neighbor.session_started_at = self.running_time;
         }
-        if let Some(acknowledged) = message.acknowledged
+        if let Some(received_round) = message.received_round
             && let Ok(index) =
-                self.sent_rounds.binary_search_by_key(&acknowledged.round, |(round, _)| *round)
+                self.sent_rounds.binary_search_by_key(&received_round, |(round, _)| *round)
         {
             let sent_at = self.sent_rounds[index].1;
             let min_duration = ESTABLISHMENT_ROUNDS * self.tuning.round_interval;

@@ -58,6 +58,12 @@ struct Stream {
     has_unsent_claims: bool,
 }
 
+impl Stream {
+    fn get_newest_round(&self) -> Option<u64> {
+        self.received_round.or(self.examined_round).map(|it| it.round)
+    }
+}
+
 impl Session {
     /// `local_nonce` must be above that of every earlier session of this store.
     pub fn new(local_nonce: SessionNonce) -> Self {
@@ -173,6 +179,7 @@ impl Session {
             claims: deltas.claims,
             is_synchronized: !mem::take(&mut stream.has_unsent_claims) && !stream.is_new,
             acknowledged: stream.examined_round,
+            received_round: stream.get_newest_round(),
             verdicts: deltas.verdicts,
             replica_queries: deltas.replica_queries,
             is_urgent: summary.is_urgent,

@@ -37,6 +37,8 @@ use crate::worker::{Context, Replicas, TicketHolder, Worker};
 
 /// A read that has waited this many rounds is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
+/// The same while the read waits for a live leader, for which every other replica would wait too.
+const CONFIRMATION_TIMEOUT_ROUNDS: u32 = 10;
 
 /// Joined gets count as one in the admission window, so their number is bounded.
 const MAX_JOINED_GETS: usize = 32;
@@ -300,6 +302,19 @@ impl Worker {
         }
     }
 
+    fn get_timeout_rounds(&self, id: ReadId) -> u32 {
+        let read = &self.context.reads.reads[&id];
+        let has_live_leader = |replica: &Replica| match replica.is_leader() {
+            true => replica.has_answering_majority(&self.context),
+            false => {
+                replica.find_leader().is_some_and(|it| self.context.liveness.is_answering(it.store))
+            }
+        };
+        let is_confirming = matches!(read.awaiting, Awaiting::Confirmation)
+            && read.find_replica(&self.replicas).is_some_and(has_live_leader);
+        if is_confirming { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
+    }
+
     /// Once a round: refuses the reads that timed out, and lets leaders ask their other follower.
     pub(crate) fn check_pending_reads(&mut self) {
         let (now, interval) = (self.context.now, self.context.get_rounds(1));
@@ -310,7 +325,7 @@ impl Worker {
             slow_reads.map(|(&id, read)| (id, read.region, now - read.started_at)).collect();
         slow_reads.sort_unstable();
         for (id, region, age) in slow_reads {
-            if age < READ_TIMEOUT_ROUNDS * interval {
+            if age < self.get_timeout_rounds(id) * interval {
                 self.with_replica(region, |replica, context| {
                     replica.repeat_term_request(id, context)
                 });
