@@ -84,6 +84,8 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
     config.checkpoint_interval = 3600 * SECOND;
     // Hibernation would log the commit index.
     config.store_tuning.hibernation_delay = 4500 * MILLISECOND;
+    // An awake leader would keep the entries that the follower misses.
+    config.store_tuning.max_log_tail_bytes = 1;
     run_script_with_config(config, |script| {
         let (leader, [follower, other]) = script.get_roles();
         let cut = script.make_snapshot_necessary(follower);
