@@ -1,15 +1,37 @@
 //! Sends a feed's polls to the stores, and handles their results.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use torpor_proto::feed::FeedFrame;
 use torpor_proto::request::{Reply, Request, Response};
-use torpor_proto::{Error, NodeId};
+use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
-use crate::{CallError, Network};
+use crate::router::Path;
+use crate::{CallError, Network, Router};
 
 const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const LIVE_STORE_GRACE: Duration = Duration::from_secs(1);
+/// A poll waits for a round, so a shorter one causes no ping.
+const NORMAL_POLL_DURATION: Duration = Duration::from_millis(250);
+
+/// Waits past `deadline` while the store answers pings. A new subscription would add to its load.
+async fn poll_live_store<N: Network>(
+    router: &Router<N>,
+    path: Path,
+    request: Request,
+    deadline: MonotonicTime,
+) -> Result<Reply, CallError> {
+    let call = router.call_path(path, request, deadline + LIVE_STORE_GRACE);
+    let ping_time = router.compute_deadline(NORMAL_POLL_DURATION);
+    let silence = router.wait_for_silence(path, ping_time, deadline - ping_time);
+    match select(pin!(call), pin!(silence)).await {
+        Either::Left((result, _)) => result,
+        Either::Right(_) => Err(CallError::NoReply),
+    }
+}
 
 impl<N: Network> Feed<N> {
     /// Keeps one poll in progress at each store that the frontier needs. They are independent, so
@@ -38,9 +60,14 @@ impl<N: Network> Feed<N> {
                 &self.filter,
                 ceiling,
             );
+            let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {
                 let request = Request::PollFeed(Box::new(poll));
-                Completion::Poll(store, router.call_path(path, request, deadline).await)
+                let result = match is_live {
+                    true => poll_live_store(&router, path, request, deadline).await,
+                    false => router.call_path(path, request, deadline).await,
+                };
+                Completion::Poll(store, result)
             }));
             if connection.is_probe_due() {
                 let router = self.router.clone();

@@ -291,7 +291,7 @@ impl<N: Network> Router<N> {
             if breaker.get_reply_time() <= silence_start {
                 // Counted from now, so that a pause of this process is not blamed on the node.
                 let ping_time = network.now();
-                let deadline = ping_time + (timeout - PING_DELAY);
+                let deadline = ping_time + timeout.saturating_sub(PING_DELAY);
                 if !breaker.claim_ping(ping_time) {
                     network.sleep_until(deadline).await;
                 } else if let Ok(Ok(_)) =
