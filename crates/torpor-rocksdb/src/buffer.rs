@@ -24,6 +24,7 @@ use crate::garbage::Garbage;
 use crate::partition::{Partition, read_sorted};
 
 const VERSIONS_PER_PARTITION: usize = 512;
+const VERSIONS_PER_LOCK: usize = 2048;
 const REGION_ENTRY_BYTES: usize = size_of::<(RegionId, Vec<u8>)>() * 2;
 
 pub struct WriteBuffer {
@@ -62,14 +63,12 @@ impl WriteBuffer {
         let mut boundaries = Vec::new();
         let mut version_count = 0;
         let all_versions = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
-        for partition in &self.partitions {
-            for (key, _) in read_sorted(partition, &all_versions).iterate_versions(&all_versions) {
-                version_count += 1;
-                if version_count % VERSIONS_PER_PARTITION == 0 {
-                    boundaries.push(EngineKey::from_slice(&get_row_prefix(key)[1..]));
-                }
+        self.visit_versions(&all_versions, |key, _| {
+            version_count += 1;
+            if version_count % VERSIONS_PER_PARTITION == 0 {
+                boundaries.push(EngineKey::from_slice(&get_row_prefix(key)[1..]));
             }
-        }
+        });
         boundaries.dedup();
         // A buffer that was flushed early says too little about the keys to come.
         let is_small = boundaries.len() < self.boundaries.len() / 2;
@@ -230,11 +229,21 @@ impl WriteBuffer {
         }
     }
 
-    /// Visits the versions in `bounds`, in key order.
+    /// Visits the versions in `bounds`, in key order. A new hot range makes one partition very large,
+    /// so its lock is released at intervals, for the workers that write there.
     pub fn visit_versions(&self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
         for partition in self.get_partitions(bounds) {
-            let partition = read_sorted(partition, bounds);
-            partition.iterate_versions(bounds).for_each(|(key, version)| visit(key, version));
+            let mut remaining = bounds.clone();
+            loop {
+                let partition = read_sorted(partition, &remaining);
+                let mut versions = partition.iterate_versions(&remaining);
+                versions
+                    .by_ref()
+                    .take(VERSIONS_PER_LOCK)
+                    .for_each(|(key, version)| visit(key, version));
+                let Some((next_key, _)) = versions.next() else { break };
+                remaining.start = next_key.into();
+            }
         }
     }
 

@@ -41,6 +41,7 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 use torpor_store::engine::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
 
 use crate::background::BackgroundThread;
+pub use crate::background::lower_thread_priority;
 use crate::collector::{Collector, is_pass_due};
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
@@ -61,6 +62,16 @@ pub struct RocksEngine {
 impl RocksEngine {
     /// Opens or creates the engine in `directory`. Buffers and caches share `memory_bytes`.
     pub fn open(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
+        // The engine's threads, and those of RocksDB, inherit the priority.
+        let open = || {
+            lower_thread_priority();
+            Self::start_threads(directory, memory_bytes)
+        };
+        thread::scope(|scope| scope.spawn(open).join())
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    fn start_threads(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
         let budget = MemoryBudget::new(memory_bytes);
         let storage = Arc::new(Storage::open(directory, budget)?);
         let convert_error = |source| OpenError::Io { path: directory.to_owned(), source };

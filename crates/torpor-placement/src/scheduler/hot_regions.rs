@@ -10,6 +10,7 @@ use torpor_proto::{Key, NodeId, RegionId};
 use super::pass::Pass;
 use super::view::StoreView;
 use crate::clock::RunningTime;
+use crate::config::MoveLimit;
 use crate::directory::{Region, to_copyset};
 
 /// A busy leader reports every 5 s, so a rate is not replicated: a new leader soon has it again.
@@ -23,6 +24,8 @@ const RELOCATION_COOLDOWN: Duration = Duration::from_secs(60);
 const OVERLOAD_FACTOR: f64 = 1.25;
 /// Rates are noisy, so two stores must differ by this many times the rate that changes sides.
 const MIN_GAIN_FACTOR: f64 = 1.5;
+/// A store that lags more has no capacity left for a relocation.
+const MAX_RESOLVED_LAG_MS: u64 = 500;
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct HotRegion {
@@ -135,10 +138,17 @@ impl Pass<'_, '_> {
             return;
         }
         let (now, regions) = (self.context.now, &self.scheduler.hot_regions.regions);
+        let is_late = |store| {
+            self.context
+                .liveness
+                .get_latest_report(store)
+                .is_some_and(|it| it.resolved_lag_ms > MAX_RESOLVED_LAG_MS)
+        };
         let mut candidates = Vec::from_iter(regions.iter().filter(|(_, hot)| {
             hot.stores.contains(&store)
                 && now >= hot.hot_since + MIN_HOT_DURATION
                 && self.view.is_in_service(hot.stores)
+                && !hot.stores.into_iter().any(is_late)
         }));
         candidates.sort_by_key(|(_, hot)| std::cmp::Reverse(hot.write_rate));
         let mut cost = regions.len() / 4;
@@ -157,7 +167,9 @@ impl Pass<'_, '_> {
     }
 
     fn choose_hot_move(&self, from: NodeId, hot: &HotRegion) -> Option<RegionAction> {
-        let (view, limit) = (&self.view, self.context.get_tuning().balance_limit);
+        // These stores are the busiest, so each takes part in one such move at a time.
+        let limit = MoveLimit { move_count: 1, ..self.context.get_tuning().balance_limit };
+        let view = &self.view;
         let targets = view.get_zone(from).iter().copied().filter(|to| {
             let target = view.get_store(*to);
             target.condition.can_receive()

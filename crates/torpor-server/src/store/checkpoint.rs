@@ -120,6 +120,7 @@ impl Store {
 
     /// The body of the checkpoint thread, which exists because an engine flush blocks.
     pub fn run_checkpoints(&self, data_directory: &DataDirectory) {
+        torpor_rocksdb::lower_thread_priority();
         let advance_seals = || {
             let result = data_directory.advance_seals(self.node.membership);
             result.unwrap_or_else(|error| fatal::stop_with_error(error));
