@@ -134,8 +134,14 @@ impl<N: Network> Router<N> {
         let mut region_count = 1;
         while let Some(remaining) = page.remaining.clone() {
             let old_row_count = page.rows.len();
-            self.scan_regions(&mut page, remaining, region_count, options, start_time + timeout)
-                .await?;
+            let deadline = start_time + timeout;
+            match self.scan_regions(&mut page, remaining, region_count, options, deadline).await {
+                // Failing the page would discard the work that the stores have admitted for it.
+                Err(Error::Overloaded(_)) if page.remaining.as_ref() != Some(&page.scan.range) => {
+                    break;
+                }
+                result => result?,
+            }
             if page.is_full() || self.get_network().now() - start_time >= timeout / 4 {
                 break;
             }

@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use torpor_proto::operator::OperatorRequest;
 use torpor_routing::Network;
-use torpor_sim::{ClusterConfig, LoadKind};
+use torpor_sim::{ClusterConfig, LoadKind, get_key};
 
 use crate::fixture::*;
 
@@ -74,5 +75,20 @@ fn feeds_keep_up_with_a_long_overload_of_large_puts() {
     run_script_with_config(create_overload_config(), |script| {
         assert!(!is_same_zone(script.consumer, script.leader));
         script.run_overload(&[LoadKind::LargePut], 15 * SECOND);
+    });
+}
+
+#[test]
+fn overload_of_scans_across_regions_discards_no_served_read() {
+    run_script_with_config(create_overload_config(), |script| {
+        for key_index in [30, 45, 60, 75] {
+            script.operate(OperatorRequest::Split(get_key(REGION, key_index))).unwrap();
+        }
+        script.advance(SECOND);
+        assert_eq!(script.get_regions().len(), 7);
+        script.run_overload(&[LoadKind::Scan], 5 * SECOND);
+        let page_count = script.get_coverage().get_count("overload_served", "scan");
+        println!("{page_count} pages for {} reads", script.get_count("reads"));
+        assert!(script.get_count("reads") <= 5 * page_count);
     });
 }
