@@ -226,5 +226,7 @@ fn leader_that_steps_down_without_waking_leaves_its_feed_group() {
         script.advance(SECOND);
         assert!(script.get_resolved_ts(leader) < commit_ts);
         assert_eq!([At(commit_ts), Fresh].map(|it| script.read_value(leader, it)), [None, None]);
+        // A replica that had stayed in its group would fail an assertion before the checkers run.
+        script.restart_node(leader);
     });
 }
