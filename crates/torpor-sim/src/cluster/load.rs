@@ -11,7 +11,7 @@ use crate::checker::overload::RECOVERY_DURATION;
 use crate::config::{OVERLOAD_CPU_SLOWDOWN, get_key};
 use crate::history::{LoadRecord, OverloadRecord};
 use crate::node::{AnySession, Runtime};
-use crate::session::{ConsumerOptions, Session, TxnDraft};
+use crate::session::{Session, TxnDraft};
 
 const REGIONS: [RegionId; 2] = [RegionId(1), RegionId(2)];
 const LOAD_CLIENT_COUNT: usize = 3;
@@ -74,15 +74,13 @@ impl LoadKind {
 }
 
 impl Cluster {
-    /// Runs a light load and a feed consumer on slow cores, and adds an overload of each of `kinds`
-    /// for `overload_duration`. The checkers judge the lag, the served rate and the recovery.
+    /// Runs a light load on slow cores, and adds an overload of each of `kinds` for
+    /// `overload_duration`. The checkers judge the served rate, the recovery and any consumer's lag.
     ///
     /// # Panics
     /// Unless the cluster has the limits of [`ClusterConfig::with_scaled_limits`](crate::ClusterConfig).
     pub fn run_overload(&mut self, kinds: &[LoadKind], overload_duration: Duration) {
         assert!(self.environment.config.has_scaled_limits(), "store_tuning is not scaled");
-        let consumer = self.get_clients()[LOAD_CLIENT_COUNT];
-        self.start_consumer(consumer, ConsumerOptions::default());
         let preload = self.start_load(LoadKind::WidePut, 5, Duration::from_secs(1));
         self.finish_load(preload);
 

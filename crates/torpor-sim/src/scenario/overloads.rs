@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use strum::VariantArray;
 
+use super::workload::OPERATION_CLIENT_COUNT;
 use crate::checker::Violation;
 use crate::checker::recovery::check_recovery;
 use crate::cluster::{Cluster, LoadKind, Pending};
@@ -58,6 +59,8 @@ impl Overloads {
         cluster.finish_load(self.in_progress);
         if cluster.environment.config.has_scaled_limits() {
             check_recovery(cluster)?;
+            let consumer = self.random.choose(&cluster.get_clients()[OPERATION_CLIENT_COUNT..]);
+            cluster.start_consumer(consumer, Default::default());
             let kinds = [(); 2].map(|()| self.random.choose(LoadKind::VARIANTS));
             cluster.run_overload(&kinds[..self.random.draw_usize(1, 2)], OVERLOAD_DURATION);
         }

@@ -24,7 +24,7 @@ fn assert_excess_is_refused(kinds: &[LoadKind]) {
             shared_lag_ms.update(|max_lag_ms| lag_ms.max(max_lag_ms));
             true
         });
-        script.run_overload(kinds, 5 * SECOND);
+        script.run_overload(kinds, 10 * SECOND);
         println!("{kinds:?}: lag {} ms", max_lag_ms.get());
         assert!(max_lag_ms.get() <= 1000);
         assert_eq!(script.get_count("elections"), 0);
@@ -32,7 +32,7 @@ fn assert_excess_is_refused(kinds: &[LoadKind]) {
             let [served_count, refused_count] = ["overload_served", "overload_refused"]
                 .map(|component| script.get_coverage().get_count(component, kind.into()));
             println!("{kinds:?}: {kind:?} has {served_count} served, {refused_count} refused");
-            assert!((25..refused_count).contains(&served_count));
+            assert!((50..refused_count).contains(&served_count));
         }
     });
 }
@@ -73,7 +73,9 @@ fn mixed_overload_starves_no_kind_of_request() {
 #[test]
 fn feeds_keep_up_with_a_long_overload_of_large_puts() {
     run_script_with_config(create_overload_config(), |script| {
-        assert!(!is_same_zone(script.consumer, script.leader));
+        let consumer = script.consumer;
+        assert!(!is_same_zone(consumer, script.leader));
+        script.start_consumer(consumer, Default::default());
         script.run_overload(&[LoadKind::LargePut], 15 * SECOND);
     });
 }
