@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;
@@ -18,6 +18,8 @@ use super::dial::Target;
 
 /// Dials overlap, so a slow one can still succeed. This bounds their number.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A busy node is often silent for a moment, and new connections from all its clients would add to its load.
+const REPLACEMENT_DELAY: Duration = Duration::from_millis(500);
 /// An unreachable node is dialed until it has had no call for this long.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -120,7 +122,9 @@ impl Shared {
                 Health::Responsive => health.changed().await.ok()?,
                 Health::Silent => tokio::select! {
                     change = health.changed() => change.ok()?,
-                    connection = self.dial_while_demanded() => return connection,
+                    connection = sleep(REPLACEMENT_DELAY).then(|()| self.dial_while_demanded()) => {
+                        return connection;
+                    }
                 },
             }
         }
@@ -140,7 +144,7 @@ impl Shared {
                     return Some(connection);
                 },
                 _ = redials.tick() => {
-                    if futures::FutureExt::now_or_never(self.demand.notified()).is_some() {
+                    if self.demand.notified().now_or_never().is_some() {
                         last_demand = Instant::now();
                     } else if last_demand.elapsed() > DEMAND_TIMEOUT {
                         return None;

@@ -26,7 +26,11 @@ async fn poll_live_store<N: Network>(
 ) -> Result<Reply, CallError> {
     let call = router.call_path(path, request, deadline + LIVE_STORE_GRACE);
     let ping_time = router.compute_deadline(NORMAL_POLL_DURATION);
-    let silence = router.wait_for_silence(path, ping_time, deadline - ping_time);
+    let silence = async {
+        router.wait_for_silence(path, ping_time, deadline - ping_time).await;
+        // A ping can fail at once, since it shares its connection with client work.
+        router.get_network().sleep_until(deadline).await;
+    };
     match select(pin!(call), pin!(silence)).await {
         Either::Left((result, _)) => result,
         Either::Right(_) => Err(CallError::NoReply),
