@@ -29,6 +29,11 @@ impl Cost {
         Self(bytes as u64 / BYTES_PER_COST)
     }
 
+    /// A byte that is read is only copied, so it costs a quarter of one that is written.
+    pub const fn of_response_bytes(bytes: usize) -> Self {
+        Self::of_bytes(bytes / 4)
+    }
+
     pub const fn of_gets(count: u64) -> Self {
         Self(count * (REQUEST_COST + KEY_COST))
     }

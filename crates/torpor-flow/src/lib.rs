@@ -3,11 +3,13 @@
 mod batching;
 mod cost;
 mod memory;
+mod response_cost;
 mod shedding;
 mod window;
 
 pub use batching::BatchingRule;
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
-pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge};
+pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
+pub use response_cost::ResponseCostEstimator;
 pub use shedding::{RetryBudget, Shedder};
 pub use window::{Admission, Permit, Window};

@@ -9,9 +9,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use torpor_proto::Error;
+use torpor_proto::read::ReadResponse;
 
 /// Every connection may hold this much, so small calls pass whatever the others hold.
 const GUARANTEED_BYTES: usize = 128 << 10;
+
+/// The fixed charge of a call covers a response of this size.
+const MAX_SMALL_RESPONSE_BYTES: usize = 2 << 10;
+
+/// Returns the memory of the rows in `response`, or `None` if it is too small to be counted.
+pub fn measure_response(response: &ReadResponse) -> Option<usize> {
+    let row_sizes =
+        response.rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len());
+    Some(row_sizes.sum()).filter(|bytes| *bytes > MAX_SMALL_RESPONSE_BYTES)
+}
 
 /// The limit of one node.
 pub struct MemoryBudget {
@@ -30,6 +41,8 @@ pub struct MemoryAccount {
 pub struct MemoryCharge {
     account: Arc<MemoryAccount>,
     bytes: AtomicUsize,
+    /// The part of `bytes` that is reserved and not yet used.
+    reserved_bytes: AtomicUsize,
 }
 
 impl MemoryBudget {
@@ -50,7 +63,8 @@ impl MemoryBudget {
 impl MemoryAccount {
     /// Charges `bytes` that already exist, also above the limit.
     pub fn create_charge(self: &Arc<Self>, bytes: usize) -> MemoryCharge {
-        let charge = MemoryCharge { account: self.clone(), bytes: 0.into() };
+        let charge =
+            MemoryCharge { account: self.clone(), bytes: 0.into(), reserved_bytes: 0.into() };
         charge.add_bytes(bytes);
         charge
     }
@@ -86,11 +100,20 @@ impl MemoryAccount {
 }
 
 impl MemoryCharge {
+    /// Charges `bytes` ahead of the calls of [`Self::try_add_bytes`] that use them.
+    pub fn try_reserve_bytes(&self, bytes: usize) -> Result<(), Error> {
+        self.try_add_bytes(bytes).map(|()| _ = self.reserved_bytes.fetch_add(bytes, Relaxed))
+    }
+
     pub fn try_add_bytes(&self, bytes: usize) -> Result<(), Error> {
+        if self.reserved_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes)).is_ok() {
+            return Ok(());
+        }
         self.account.check_growth(self.bytes.load(Relaxed), bytes).map(|()| self.add_bytes(bytes))
     }
 
-    fn add_bytes(&self, bytes: usize) {
+    /// Charges `bytes` that already exist, also above the limit.
+    pub fn add_bytes(&self, bytes: usize) {
         for counter in [&self.bytes, &self.account.used_bytes, &self.account.budget.used_bytes] {
             counter.fetch_add(bytes, Relaxed);
         }
@@ -133,6 +156,15 @@ mod tests {
         assert_eq!((0..100).filter(|_| charge.try_add_bytes(MIB).is_ok()).count(), 64);
         assert_eq!(budget.open_account().check_capacity(GUARANTEED_BYTES), Ok(()));
         assert!(matches!(budget.open_account().check_capacity(MIB), Err(Error::Overloaded(_))));
+    }
+
+    #[test]
+    fn reserved_bytes_stay_available_when_the_budget_is_used_up() {
+        let account = MemoryBudget::new(64 * MIB).open_account();
+        let charge = account.create_charge(0);
+        charge.try_reserve_bytes(3 * MIB).unwrap();
+        let _other_charge = account.create_charge(64 * MIB);
+        assert_eq!((0..100).filter(|_| charge.try_add_bytes(MIB).is_ok()).count(), 3);
     }
 
     #[test]

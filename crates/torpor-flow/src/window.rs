@@ -21,6 +21,13 @@ pub struct Permit {
     cost: Cost,
 }
 
+impl Permit {
+    pub fn add_cost(&mut self, cost: Cost) {
+        self.admitted_cost.fetch_add(cost.0, Relaxed);
+        self.cost.0 += cost.0;
+    }
+}
+
 impl Drop for Permit {
     fn drop(&mut self) {
         self.admitted_cost.fetch_sub(self.cost.0, Relaxed);
@@ -34,7 +41,9 @@ pub enum Admission<T> {
 
 struct Waiter<T> {
     item: T,
+    /// Includes that of the response.
     cost: Cost,
+    request_cost: Cost,
     arrival_time: MonotonicTime,
     expiry: MonotonicTime,
 }
@@ -100,6 +109,20 @@ impl<T> Window<T> {
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> Result<(), T> {
+        self.enqueue_with_response(item, client, cost, Cost(0), deadline, now)
+    }
+
+    /// `response_cost` counts against the window and the client's turn, but takes no space in the queue.
+    pub fn enqueue_with_response(
+        &mut self,
+        item: T,
+        client: ClientId,
+        cost: Cost,
+        response_cost: Cost,
+        deadline: MonotonicTime,
+        now: MonotonicTime,
+    ) -> Result<(), T> {
+        let total_cost = Cost(cost.0 + response_cost.0);
         let queue = self.queues.get(&client);
         let share = self.max_queued_cost.0 / (self.queues.len() as u64 + 1);
         let is_full = self.has_waiters()
@@ -109,11 +132,17 @@ impl<T> Window<T> {
             return Err(item);
         }
         let queue = self.queues.entry(client).or_insert_with(|| {
-            self.schedule.insert((self.virtual_time + cost.0, client));
+            self.schedule.insert((self.virtual_time + total_cost.0, client));
             ClientQueue { waiters: VecDeque::new(), queued_cost: 0 }
         });
         let expiry = deadline.min(now + self.max_wait);
-        queue.waiters.push_back(Waiter { item, cost, arrival_time: now, expiry });
+        queue.waiters.push_back(Waiter {
+            item,
+            cost: total_cost,
+            request_cost: cost,
+            arrival_time: now,
+            expiry,
+        });
         queue.queued_cost += cost.0;
         self.queued_cost += cost.0;
         Ok(())
@@ -149,8 +178,8 @@ impl<T> Window<T> {
         self.schedule.remove(&(finish_time, client));
         let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
         let waiter = queue.waiters.pop_front().expect("a queue is not empty");
-        queue.queued_cost -= waiter.cost.0;
-        self.queued_cost -= waiter.cost.0;
+        queue.queued_cost -= waiter.request_cost.0;
+        self.queued_cost -= waiter.request_cost.0;
         let start_time = finish_time - if waiter.expiry <= now { waiter.cost.0 } else { 0 };
         match queue.waiters.front() {
             Some(next) => _ = self.schedule.insert((start_time + next.cost.0, client)),
@@ -205,6 +234,22 @@ mod tests {
     fn modest_client_is_served_in_full_and_greedy_ones_share_the_rest_by_cost() {
         assert_eq!(measure_shares([(4, 50), (100, 25), (1, 2000)]), [200, 400, 400]);
         assert_eq!(measure_shares([(400, 25)]), [1000]);
+    }
+
+    #[test]
+    fn small_reads_precede_a_read_with_a_large_response() {
+        let (mut window, now) = (Window::new(Cost(10), Cost(100), MAX_WAIT), MonotonicTime(0));
+        for (client, response_cost) in [(1, 1000), (2, 0), (2, 0), (1, 1000)] {
+            let (id, response_cost) = (ClientId(client), Cost(response_cost));
+            window
+                .enqueue_with_response(client, id, Cost(1), response_cost, NO_DEADLINE, now)
+                .unwrap();
+        }
+        for expected in [2, 2, 1, 1] {
+            assert!(
+                matches!(window.poll_waiter(now), Some(Admission::Granted(it, _)) if it == expected)
+            );
+        }
     }
 
     #[test]

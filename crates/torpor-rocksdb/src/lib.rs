@@ -149,6 +149,14 @@ impl Engine for RocksEngine {
         self.storage.get_bytes_behind_flush() >= self.budget.buffer_bytes / 3 * 2
     }
 
+    fn is_flush_behind(&self) -> bool {
+        /// What a follower has queued, and receives until its leaders have seen its next check.
+        const INBOUND_BYTES: usize = 80 << 20;
+        let limit_bytes = self.budget.max_buffer_bytes.saturating_sub(INBOUND_BYTES);
+        self.storage.get_bytes_behind_flush() >= limit_bytes.max(self.budget.buffer_bytes / 8)
+            || self.is_write_buffer_full()
+    }
+
     fn wait_for_capacity(&self) {
         self.limit_buffer(self.budget.buffer_bytes);
     }

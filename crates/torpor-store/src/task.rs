@@ -123,7 +123,11 @@ impl Task {
 
         let result = match self.job {
             Job::Read { token, lookup } => {
-                return TaskOutput::Reply { token, reply: lookup.run(engine).map(Response::Read) };
+                let reply = lookup.run(engine).map(Response::Read);
+                if let Some(work) = &self.work {
+                    work.record_reply(&reply);
+                }
+                return TaskOutput::Reply { token, reply };
             }
             Job::MeasureHistory { token, timestamps } => {
                 let response = Response::HistoryBytes(count_history_bytes(engine, &timestamps));

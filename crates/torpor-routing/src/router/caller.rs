@@ -3,17 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_flow::MemoryCharge;
+use torpor_flow::{MemoryCharge, measure_response};
 use torpor_proto::read::ReadResponse;
 use torpor_proto::request::ClientId;
 use torpor_proto::{Error, MonotonicTime};
 
 use super::Router;
-use super::read::count_row_bytes;
 use crate::Network;
-
-/// The fixed charge of a call covers a response of this size.
-const MAX_UNCHARGED_BYTES: usize = 2 << 10;
 
 #[derive(Clone, Default)]
 pub(super) struct CallerSettings {
@@ -47,11 +43,12 @@ impl<N: Network> Router<N> {
         timeout.map_or(deadline, |timeout| deadline.max(self.compute_deadline(timeout)))
     }
 
+    pub(super) fn reserve_response_bytes(&self, bytes: usize) -> Result<(), Error> {
+        self.caller.memory.as_ref().map_or(Ok(()), |memory| memory.try_reserve_bytes(bytes))
+    }
+
     pub(super) fn charge_response(&self, response: &ReadResponse) -> Result<(), Error> {
         let Some(memory) = &self.caller.memory else { return Ok(()) };
-        match response.rows.iter().map(|row| size_of_val(row) + count_row_bytes(row)).sum() {
-            ..=MAX_UNCHARGED_BYTES => Ok(()),
-            bytes => memory.try_add_bytes(bytes),
-        }
+        measure_response(response).map_or(Ok(()), |bytes| memory.try_add_bytes(bytes))
     }
 }

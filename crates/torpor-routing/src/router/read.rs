@@ -142,6 +142,13 @@ impl<N: Network> Router<N> {
             consistency = Consistency::At(get_read_ts(&response)?);
             byte_count += response.rows.iter().map(count_row_bytes).sum::<usize>();
             check_limit("response size in bytes of the read", byte_count, MAX_MULTI_GET_BYTES)?;
+            let unread_count =
+                if responses.is_empty() { unread_keys.iter().map(|it| it.len()).sum() } else { 0 };
+            if unread_count > 0 {
+                // A refusal now saves the reads whose rows would be discarded.
+                let expected_bytes = byte_count * unread_count / (keys.len() - unread_count);
+                self.reserve_response_bytes(expected_bytes.min(MAX_MULTI_GET_BYTES))?;
+            }
             responses.push((first_key, response));
         }
         responses.sort_unstable_by_key(|(first_key, _)| *first_key);

@@ -71,6 +71,11 @@ pub trait Engine: Send + Sync {
     /// so that the remaining space keeps the workers' writes from blocking.
     fn wait_for_capacity(&self) {}
 
+    /// Warns earlier than [`Self::is_write_buffer_full`], in time for other stores' bulk writes to stop.
+    fn is_flush_behind(&self) -> bool {
+        self.is_write_buffer_full()
+    }
+
     /// Returns whether flushes are behind, so that [`Self::write`] will soon block. It is cheap.
     fn is_write_buffer_full(&self) -> bool {
         false

@@ -15,6 +15,8 @@ pub(super) const MAX_CATCH_UP_REGIONS: usize = 1024;
 /// The most bytes of one task. A get from disk takes about 10 µs, or much more on a busy store, and
 /// a consumer that waits 500 ms for a frame asks the other replicas to read the same changes.
 const MAX_CATCH_UP_BYTES: usize = 512 << 10;
+/// A larger value is still one get, so its other bytes count only against the frame's limit.
+const MAX_COUNTED_MUTATION_BYTES: usize = 32 << 10;
 
 /// One region's interval `(from, to]`, which is at or below its resolved timestamp.
 #[derive(Debug)]
@@ -64,14 +66,16 @@ impl CatchUp {
             remaining_bytes: self.byte_limit.min(MAX_CATCH_UP_BYTES),
             incomplete_commits: &mut result.incomplete_commits,
         };
+        let mut frame_bytes = 0;
         for interval in self.intervals {
-            if reader.remaining_bytes == 0 {
+            if reader.remaining_bytes == 0 || frame_bytes >= self.byte_limit {
                 result.has_more = true;
                 break;
             }
             let Interval { region, from, to, .. } = interval;
             let range = interval.range.clone();
             let page = reader.read_interval(interval);
+            frame_bytes += count_page_bytes(&page);
             match self.selection.check_history(&range, from, engine) {
                 Ok(()) => {
                     result.has_more |= page.to < to;
@@ -87,6 +91,10 @@ impl CatchUp {
         }
         result
     }
+}
+
+fn count_page_bytes(page: &ChangePage) -> usize {
+    page.writes.iter().map(|write| write.count_bytes()).sum()
 }
 
 struct Reader<'a> {
@@ -116,7 +124,10 @@ impl Reader<'_> {
         let Interval { ref range, from, to, newest_commit_ts, .. } = *interval;
         let (shard, last_ts) = (self.selection.filter.shard, to.min(newest_commit_ts));
         let page = self.engine.read_changes(range, shard, from, last_ts, self.remaining_bytes);
-        let page_bytes = page.writes.iter().map(|write| write.count_bytes()).sum();
+        let mutations = page.writes.iter().flat_map(|write| &write.mutations);
+        let excess_sizes =
+            mutations.map(|it| it.count_bytes().saturating_sub(MAX_COUNTED_MUTATION_BYTES));
+        let page_bytes = count_page_bytes(&page) - excess_sizes.sum::<usize>();
         self.remaining_bytes = self.remaining_bytes.saturating_sub(page_bytes);
         let writes = self.selection.select_writes(page.writes.iter(), range);
         ChangePage { writes, to: if page.to < last_ts { page.to } else { to } }

@@ -1,10 +1,14 @@
 //! Holds a worker's requests back until the window of their class has room.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_flow::{Admission, Cost, Permit, Window, WorkClass, classify_operation};
-use torpor_proto::request::RegionRequest;
+use torpor_flow::{
+    Admission, Cost, Permit, ResponseCostEstimator, Window, WorkClass, classify_operation,
+    measure_response,
+};
+use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
 use torpor_proto::{Error, MonotonicTime};
 
 use super::Worker;
@@ -18,9 +22,24 @@ const MAX_STARTS_PER_FLUSH: usize = 1024;
 
 /// Accompanies a request from its admission to its reply.
 pub(crate) struct AdmittedWork {
-    _permit: Permit,
+    permit: Permit,
+    client: ClientId,
+    /// Set for a read.
+    estimator: Option<Arc<ResponseCostEstimator>>,
     /// The caller has left by then.
     pub deadline: MonotonicTime,
+}
+
+impl AdmittedWork {
+    /// Returns the cost of the rows in `reply`, and makes later reads expect it.
+    pub fn record_reply(&self, reply: &Reply) -> Cost {
+        let (Some(estimator), Ok(Response::Read(response))) = (&self.estimator, reply) else {
+            return Cost(0);
+        };
+        let cost = Cost::of_response_bytes(measure_response(response).unwrap_or(0));
+        estimator.record_cost(self.client, cost);
+        cost
+    }
 }
 
 pub(super) struct PendingRequest {
@@ -34,6 +53,10 @@ pub(super) struct PendingRequest {
 pub(crate) struct AdmissionControl {
     windows: [Window<PendingRequest>; WorkClass::ALL.len()],
     admitted: FxHashMap<Token, AdmittedWork>,
+    /// For `Read` and `BulkRead`, by their index.
+    estimators: [Arc<ResponseCostEstimator>; 2],
+    /// Large reads that the worker has served itself count until its batch ends, which bounds the batch.
+    pub batch_permits: Vec<Permit>,
     /// The driver's queues hold much data for this worker, or for the log.
     pub has_backlog: bool,
 }
@@ -52,6 +75,8 @@ impl AdmissionControl {
         Self {
             windows: WorkClass::ALL.map(create_window),
             admitted: FxHashMap::default(),
+            estimators: Default::default(),
+            batch_permits: Vec::new(),
             has_backlog: false,
         }
     }
@@ -59,6 +84,11 @@ impl AdmissionControl {
     /// Stops counting a request, because it ends, or waits for something other than this store's work.
     pub fn take_work(&mut self, token: Token) -> Option<AdmittedWork> {
         self.admitted.remove(&token)
+    }
+
+    pub fn finish_work(&mut self, token: Token, reply: &Reply) {
+        let work = self.take_work(token).filter(|work| work.record_reply(reply) > Cost::of_gets(1));
+        self.batch_permits.extend(work.map(|work| work.permit));
     }
 
     pub fn poll_timeout(&self, now: MonotonicTime) -> Option<MonotonicTime> {
@@ -72,12 +102,16 @@ impl Worker {
             return self.start_request(pending);
         };
         let (is_open, now) = (self.is_class_open(class), self.context.now);
-        let window = &mut self.context.admission.windows[class as usize];
-        if is_open && let Some(permit) = window.try_admit(cost) {
-            return self.start_admitted_request(pending, permit);
-        }
         let (client, deadline) = (pending.request.client, pending.deadline);
-        if let Err(pending) = window.enqueue(pending, client, cost, deadline, now) {
+        let estimator = self.context.admission.estimators.get(class as usize);
+        let response_cost = estimator.map_or(Cost(0), |it| it.get_client_estimate(client));
+        let window = &mut self.context.admission.windows[class as usize];
+        if is_open && let Some(permit) = window.try_admit(Cost(cost.0 + response_cost.0)) {
+            return self.start_admitted_request(pending, class, permit);
+        }
+        if let Err(pending) =
+            window.enqueue_with_response(pending, client, cost, response_cost, deadline, now)
+        {
             self.refuse_request(pending);
         }
     }
@@ -92,7 +126,7 @@ impl Worker {
             for _ in 0..MAX_STARTS_PER_FLUSH {
                 match self.context.admission.windows[class as usize].poll_waiter(self.context.now) {
                     Some(Admission::Granted(pending, permit)) => {
-                        self.start_admitted_request(pending, permit)
+                        self.start_admitted_request(pending, class, permit)
                     }
                     Some(Admission::Expired(pending)) => self.refuse_request(pending),
                     None => break,
@@ -112,7 +146,7 @@ impl Worker {
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.context.admission.has_backlog || self.context.engine.is_write_buffer_full()
+        self.context.admission.has_backlog || self.context.engine.is_flush_behind()
     }
 
     /// A window follows only the fastest majority, and the engine's flush is on no request's path.
@@ -127,8 +161,18 @@ impl Worker {
         }
     }
 
-    fn start_admitted_request(&mut self, pending: PendingRequest, permit: Permit) {
-        let work = AdmittedWork { _permit: permit, deadline: pending.deadline };
+    fn start_admitted_request(
+        &mut self,
+        pending: PendingRequest,
+        class: WorkClass,
+        mut permit: Permit,
+    ) {
+        let estimator = self.context.admission.estimators.get(class as usize).cloned();
+        let client = pending.request.client;
+        if let Some(estimator) = &estimator {
+            permit.add_cost(estimator.get_overall_excess(client));
+        }
+        let work = AdmittedWork { permit, client, estimator, deadline: pending.deadline };
         self.context.admission.admitted.insert(pending.token, work);
         self.start_request(pending);
     }

@@ -204,7 +204,7 @@ impl Context {
     }
 
     pub fn reply(&mut self, token: Token, reply: Reply) {
-        self.admission.take_work(token);
+        self.admission.finish_work(token, &reply);
         self.actions.push(WorkerAction::Reply { token, reply });
     }
 

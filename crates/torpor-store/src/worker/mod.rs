@@ -121,6 +121,7 @@ impl Worker {
         self.advance_checkpoint();
         self.context.log.flush(self.context.running_time, &mut self.context.actions);
         self.context.flush_control_requests();
+        self.context.admission.batch_permits.clear();
         self.context.expired_writes.drop_some();
     }
 
