@@ -18,6 +18,7 @@ use tokio::time::MissedTickBehavior;
 use torpor_api::direct::{
     Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch,
 };
+use torpor_proto::Error;
 use torpor_proto::codec::DecodeError;
 use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;
@@ -91,6 +92,13 @@ impl Outbox {
         self.full_batches.push_back(batch.into());
     }
 
+    fn prepend_request(&mut self, id: u64, request: &Request) {
+        let mut batch = Vec::new();
+        append_entry(&mut batch, id, request);
+        self.full_batch_bytes += batch.len();
+        self.full_batches.push_front(batch.into());
+    }
+
     /// Returns how many of the connection's `pending_count` calls have left the open batch.
     fn count_sent_calls(&self, pending_count: usize) -> usize {
         pending_count.saturating_sub(self.open_request_count)
@@ -150,15 +158,27 @@ impl Connection {
         if state.is_closed
             || state.silent_sweep_count >= SILENCE_SWEEP_COUNT
             || state.pending_calls.len() >= MAX_PENDING_CALLS
-            || state.outbox.full_batch_bytes >= MAX_OUTBOX_BYTES
         {
             return Err(CallError::NotSent);
+        }
+        let is_ping = matches!(request, Request::Ping);
+        // The node answers, so `NotSent` would only move the load to a proxy and its peer links.
+        if state.outbox.full_batch_bytes >= MAX_OUTBOX_BYTES && !is_ping {
+            let message = format!(
+                "this client has over {MAX_OUTBOX_BYTES} unsent bytes for the store; lower the request rate"
+            );
+            _ = reply_sender.send(Err(Error::Overloaded(message)));
+            return Ok(reply_receiver);
         }
         let id = state.next_id;
         state.next_id += 1;
         state.pending_calls.insert(id, PendingCall { deadline, reply_sender });
-        append_entry(&mut state.outbox.open_batch, id, request);
-        state.outbox.open_request_count += 1;
+        if is_ping && !state.outbox.full_batches.is_empty() {
+            state.outbox.prepend_request(id, request);
+        } else {
+            append_entry(&mut state.outbox.open_batch, id, request);
+            state.outbox.open_request_count += 1;
+        }
 
         if request.is_urgent() {
             state.outbox.coalescer.skip_interval();
