@@ -26,8 +26,10 @@ const MAX_BATCH_LENGTH: usize = TARGET_BATCH_BYTES / 2;
 const MAX_STRUCTURE_BYTES: usize = 2 * TARGET_BATCH_BYTES;
 
 const VERSION_HEADER: &str = "torpor-protocol-version";
-/// Unlike the other two, this header is part of the public API.
+/// Unlike the others, this header is part of the public API.
 pub const CLUSTER_HEADER: &str = "torpor-cluster-id";
+/// Marks a stream that carries only feed polls.
+pub const FEED_HEADER: &str = "torpor-feed-polls";
 const NODE_HEADER: &str = "torpor-node-id";
 
 impl Envelope {

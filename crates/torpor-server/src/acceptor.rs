@@ -111,6 +111,6 @@ impl Listener for Acceptor {
 
 impl Connected<IncomingStream<'_, Acceptor>> for Caller {
     fn connect_info(stream: IncomingStream<'_, Acceptor>) -> Self {
-        Self(tonic::transport::server::Connected::connect_info(stream.io()))
+        Self(stream.io().get_peer())
     }
 }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep};
-use tonic::transport::server::Connected;
 use torpor_tls::{Connection, Peer};
+
+use crate::grpc::ReadPacer;
 
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than two intervals of the gRPC server's pings, which every live client answers.
@@ -30,6 +31,7 @@ pub struct AcceptedConnection {
     connection: Connection,
     /// The connection is above the limit, and stays open only to be told so.
     pub is_refused: bool,
+    pub read_pacer: Option<ReadPacer>,
     timer: Pin<Box<Sleep>>,
     /// Bytes have arrived since `timer` was set.
     has_received: bool,
@@ -40,14 +42,17 @@ impl AcceptedConnection {
     pub fn new(connection: Connection, counter: ConnectionCounter, is_refused: bool) -> Self {
         let timeout = if is_refused { REFUSED_CONNECTION_LIFETIME } else { FIRST_BYTE_TIMEOUT };
         let timer = Box::pin(tokio::time::sleep(timeout));
-        Self { connection, is_refused, timer, has_received: false, _counter: counter }
+        Self {
+            connection,
+            is_refused,
+            read_pacer: None,
+            timer,
+            has_received: false,
+            _counter: counter,
+        }
     }
-}
 
-impl Connected for AcceptedConnection {
-    type ConnectInfo = Peer;
-
-    fn connect_info(&self) -> Peer {
+    pub fn get_peer(&self) -> Peer {
         self.connection.get_peer()
     }
 }
@@ -58,7 +63,12 @@ impl AsyncRead for AcceptedConnection {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if let Poll::Ready(result) = Pin::new(&mut self.connection).poll_read(context, buffer) {
+        let Self { connection, read_pacer, .. } = &mut *self;
+        let read = match read_pacer {
+            Some(pacer) => pacer.poll_read(connection, context, buffer),
+            None => Pin::new(connection).poll_read(context, buffer),
+        };
+        if let Poll::Ready(result) = read {
             self.has_received = true;
             return Poll::Ready(result);
         }

@@ -62,6 +62,11 @@ impl NodeOptions {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         (core_count / 2).min(self.memory_bytes / (256 * MIB)).clamp(1, 8)
     }
+
+    /// Returns the budget of the clients' requests and responses. It holds the largest message.
+    pub fn get_client_bytes(&self) -> usize {
+        (self.memory_bytes / 8).max(torpor_api::MAX_MESSAGE_BYTES / 4 * 5)
+    }
 }
 
 impl StoreOptions {

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use torpor_flow::{MemoryAccount, MemoryCharge, measure_response};
 use torpor_proto::limits::check_limit;
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::request::{ClientId, Reply};
+use torpor_proto::request::{ClientId, Reply, Response};
 use torpor_proto::{Error, NodeId, codec};
 
 use crate::grpc::ReplyQueue;
@@ -20,18 +21,31 @@ const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 
 /// Where the reply to a request goes.
 pub enum ReplyTarget {
-    Client { queue: Arc<ReplyQueue>, id: u64, is_urgent: bool },
-    Peer { node: NodeId, lane: Lane, id: u64 },
+    Client {
+        queue: Arc<ReplyQueue>,
+        id: u64,
+        is_urgent: bool,
+    },
+    Peer {
+        node: NodeId,
+        lane: Lane,
+        id: u64,
+    },
     Local(oneshot::Sender<Reply>),
+    /// `memory` bounds the rows that wait for their callers to run.
+    Gateway {
+        sender: oneshot::Sender<(Reply, Option<MemoryCharge>)>,
+        memory: Arc<MemoryAccount>,
+    },
 }
 
 impl ReplyTarget {
-    /// A stream is named by its queue's address, which is unique while it has unanswered requests.
-    pub fn get_client(&self) -> ClientId {
+    /// `sender_client` is the request's own field: at a peer, the connection that it serves.
+    pub fn get_client(&self, sender_client: ClientId) -> ClientId {
         match self {
-            Self::Client { queue, .. } => ClientId(Arc::as_ptr(queue).addr() as u64),
-            Self::Peer { node, .. } => ClientId(node.0.into()),
-            Self::Local(_) => ClientId::default(),
+            Self::Client { queue, .. } => queue.client,
+            Self::Peer { node, .. } => ClientId(u64::from(node.0) << 32 | sender_client.0),
+            Self::Local(_) | Self::Gateway { .. } => ClientId::default(),
         }
     }
 }
@@ -125,6 +139,9 @@ impl Outbox {
                 }
             }
             ReplyTarget::Local(sender) => drop(sender.send(reply)),
+            ReplyTarget::Gateway { sender, memory } => {
+                drop(sender.send(charge_reply(reply, &memory)))
+            }
         }
     }
 
@@ -141,6 +158,15 @@ impl Outbox {
 
     pub fn send_output(&mut self) {
         self.enqueue_output().flush();
+    }
+}
+
+fn charge_reply(reply: Reply, memory: &Arc<MemoryAccount>) -> (Reply, Option<MemoryCharge>) {
+    let Ok(Response::Read(response)) = &reply else { return (reply, None) };
+    let Some(bytes) = measure_response(response) else { return (reply, None) };
+    match memory.check_capacity(bytes) {
+        Ok(()) => (reply, Some(memory.create_charge(bytes))),
+        Err(error) => (Err(error), None),
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Process {
     pub metrics: Arc<Metrics>,
     pub peer_runtime: Handle,
     pub client_runtime: Handle,
+    /// Runs feed polls, `Feed` calls and their connections.
+    pub feed_runtime: Handle,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
@@ -99,9 +101,13 @@ pub fn run_node(
     let ThreadCounts { peer, client } = thread_counts;
     let peer_runtime = create_runtime("peer", peer, 4)?;
     let client_runtime = create_runtime("client", client, (2 * client).max(4))?;
+    let feed_runtime =
+        (role == NodeRole::Store).then(|| create_runtime("feed", client, 4)).transpose()?;
     let result = client_runtime.block_on(async {
         let (signals, binary) = (StopSignals::register()?, std::env::current_exe()?);
-        let (process, peer_listener) = Process::open(options, role, peer_runtime.handle()).await?;
+        let feed_runtime = feed_runtime.as_ref().unwrap_or(&client_runtime).handle();
+        let (process, peer_listener) =
+            Process::open(options, role, peer_runtime.handle(), feed_runtime).await?;
         tokio::spawn(signals.stop_on_signal(process.clone()));
         let serve = async {
             start(&process, peer_listener).await?;
@@ -114,8 +120,10 @@ pub fn run_node(
             result = process.restart_when_retired(&binary) => result,
         }
     });
-    peer_runtime.shutdown_background();
-    client_runtime.shutdown_background();
+    [peer_runtime, client_runtime]
+        .into_iter()
+        .chain(feed_runtime)
+        .for_each(Runtime::shutdown_background);
     result
 }
 
@@ -131,6 +139,7 @@ impl Process {
         options: &NodeOptions,
         role: NodeRole,
         peer_runtime: &Handle,
+        feed_runtime: &Handle,
     ) -> Result<(Arc<Self>, std::net::TcpListener)> {
         let descriptors = DescriptorBudget::from_process_limit();
         descriptors.check_limit()?;
@@ -154,6 +163,7 @@ impl Process {
             metrics: Arc::default(),
             peer_runtime: peer_runtime.clone(),
             client_runtime: Handle::current(),
+            feed_runtime: feed_runtime.clone(),
             data_directory,
             addresses: listeners.addresses,
             credentials: options.credentials.clone(),
@@ -171,7 +181,13 @@ impl Process {
             node: OnceLock::new(),
         });
         process.health.set_service_status("", ServingStatus::NotServing).await;
-        spawn_server(grpc::serve_grpc(TcpListener::from_std(listeners.client)?, process.clone()));
+        let limits = grpc::SharedLimits::new(
+            options.get_client_bytes(),
+            &process.client_runtime,
+            feed_runtime,
+        );
+        let client_listener = TcpListener::from_std(listeners.client)?;
+        spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
         spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));
         Ok((process, listeners.peer))
     }

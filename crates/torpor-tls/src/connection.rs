@@ -2,6 +2,7 @@
 
 use std::error::Error as StdError;
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -134,6 +135,16 @@ impl Connection {
         let Self::Tls(connection) = self else { return Peer::Plaintext };
         let certificate = connection.certificate.as_ref();
         certificate.map_or(Peer::Anonymous, |summary| Peer::Certified(summary.principal.clone()))
+    }
+
+    /// Makes the calling runtime watch the socket, in place of the one that opened it.
+    pub fn register_with_current_runtime(&mut self) -> io::Result<()> {
+        let socket = match self {
+            Self::Plaintext(socket) => socket,
+            Self::Tls(connection) => connection.stream.get_mut().0.get_mut(),
+        };
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     fn get_stream(self: Pin<&mut Self>) -> io::Result<Pin<&mut dyn Stream>> {

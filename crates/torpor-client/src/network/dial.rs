@@ -10,7 +10,7 @@ use tonic::transport::Endpoint;
 use tonic::{Status, Streaming};
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::direct_client::DirectClient;
-use torpor_api::direct::{Envelope, Handshake};
+use torpor_api::direct::{Envelope, FEED_HEADER, Handshake};
 use torpor_tls::{ConnectFailure, Credentials, FailureKind, create_grpc_connector};
 
 use super::clock::Clock;
@@ -23,6 +23,7 @@ pub struct Target {
     /// `host:port`.
     pub address: String,
     pub expected: Handshake,
+    pub is_feed: bool,
     pub credentials: Option<Credentials>,
     /// Learns the cluster's time from the node's replies.
     pub clock: Arc<Clock>,
@@ -86,6 +87,9 @@ pub async fn open_stream(
 
     let mut request = tonic::Request::new(requests);
     target.expected.write(request.metadata_mut());
+    if target.is_feed {
+        request.metadata_mut().insert(FEED_HEADER, 1.into());
+    }
     let mut client = DirectClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let convert_status = |status| target.convert_status(status);
     let response = client.exchange(request).await.map_err(convert_status)?;

@@ -129,8 +129,13 @@ fn parse_endpoints(endpoints: &[String]) -> Result<Vec<&str>, Error> {
 async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discovery, DialError> {
     let expected = Handshake { cluster: config.cluster_id, node: None };
     let credentials = config.credentials.clone();
-    let target =
-        Target { address: address.to_owned(), expected, credentials, clock: Arc::default() };
+    let target = Target {
+        address: address.to_owned(),
+        expected,
+        is_feed: false,
+        credentials,
+        clock: Arc::default(),
+    };
     let (connection, identity) = Connection::open(&target).await?;
     let request = Request::Placement(Box::new(PlacementRequest::GetTopology));
     let reply = match connection.submit(&request, (Instant::now() + ATTEMPT_TIMEOUT).into()) {

@@ -83,13 +83,18 @@ impl DirectNetwork {
         let target = Target {
             address: address.to_owned(),
             expected,
+            is_feed: false,
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),
         };
         Arc::new(NodeLinks {
             advertised_address: node.addresses.client.clone(),
             requests: Link::new(&self.runtime, target.clone(), state),
-            feed_polls: Link::new(&self.runtime, target, LinkState::Disconnected),
+            feed_polls: Link::new(
+                &self.runtime,
+                Target { is_feed: true, ..target },
+                LinkState::Disconnected,
+            ),
         })
     }
 }

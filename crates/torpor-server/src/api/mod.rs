@@ -1,9 +1,11 @@
 //! The public gRPC services, on a router that runs inside the store.
 
 mod admin;
+mod batch;
 mod operations;
 mod streams;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -14,11 +16,13 @@ use torpor_api::named_feed::{parse_request_ts, parse_seek_target};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
+use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 use torpor_routing::{Network, Router};
 
 use self::operations::Operations;
 use crate::access::Caller;
+use crate::grpc::ClientConnection;
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,7 +46,17 @@ impl<N: Network> PublicService<N> {
         let timeout = (header.and_then(parse_grpc_timeout))
             .map_or(DEFAULT_TIMEOUT, |timeout| (timeout - timeout / 10).min(MAX_TIMEOUT));
         let caller = Caller::from_extensions(request.extensions());
-        (Operations { router: self.router.clone(), timeout, caller }, request.into_inner())
+        let client = ClientConnection::from_extensions(request.extensions());
+        let router = self.router.with_client(client.id, None);
+        (Operations { router, timeout, caller, client }, request.into_inner())
+    }
+
+    /// Is [`Self::begin_call`] for a call that holds all the rows that it reads until it responds.
+    fn begin_read<T>(&self, mut request: Request<T>) -> (Operations<N>, T) {
+        let memory = request.extensions_mut().remove::<Arc<MemoryCharge>>();
+        let (mut operations, message) = self.begin_call(request);
+        operations.router = self.router.with_client(operations.client.id, memory);
+        (operations, message)
     }
 }
 
@@ -70,7 +84,7 @@ fn build_response<T>(result: Result<T, Error>) -> GrpcResult<T> {
 #[tonic::async_trait]
 impl<N: Network> Torpor for PublicService<N> {
     async fn get(&self, request: Request<v1::GetRequest>) -> GrpcResult<v1::GetResponse> {
-        let (operations, request) = self.begin_call(request);
+        let (operations, request) = self.begin_read(request);
         build_response(operations.get(request).await)
     }
 
@@ -78,12 +92,14 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::MultiGetRequest>,
     ) -> GrpcResult<v1::MultiGetResponse> {
-        let (operations, request) = self.begin_call(request);
+        let (operations, request) = self.begin_read(request);
+        let permit = request.reserve_for.as_ref().map(|_| operations.client.admit_reservation());
+        let _permit = permit.transpose().map_err(to_status)?;
         build_response(operations.get_many(request).await)
     }
 
     async fn scan(&self, request: Request<v1::ScanRequest>) -> GrpcResult<v1::ScanResponse> {
-        let (operations, request) = self.begin_call(request);
+        let (operations, request) = self.begin_read(request);
         build_response(operations.scan(request).await)
     }
 
@@ -120,7 +136,7 @@ impl<N: Network> Torpor for PublicService<N> {
     ) -> GrpcResult<Self::BatchStream> {
         let (operations, requests) = self.begin_call(request);
         let operations = Operations { timeout: DEFAULT_TIMEOUT, ..operations };
-        Ok(Response::new(streams::serve_batches(operations, requests)))
+        Ok(Response::new(batch::serve_batches(operations, requests)))
     }
 
     type FeedStream = BoxStream<'static, Result<v1::FeedResponse, Status>>;
@@ -166,7 +182,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::AcknowledgeFeedRequest>,
     ) -> GrpcResult<v1::AcknowledgeFeedResponse> {
-        let (Operations { router, timeout, caller }, request) = self.begin_call(request);
+        let (Operations { router, timeout, caller, .. }, request) = self.begin_call(request);
         caller.check_named_feed_consumer(&request.name).map_err(to_status)?;
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
         let result = router.acknowledge_feed(&request.name, &checkpoint, timeout).await;
@@ -206,7 +222,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::GetStatusRequest>,
     ) -> GrpcResult<v1::GetStatusResponse> {
-        let (Operations { router, timeout, caller }, _) = self.begin_call(request);
+        let (Operations { router, timeout, caller, .. }, _) = self.begin_call(request);
         build_response(router.get_overview(timeout).await.map(|mut overview| {
             if let Some(region) = &mut overview.blocking_region {
                 caller.mask_region_range(&mut region.descriptor.range);

@@ -1,5 +1,6 @@
 //! The reads and writes that unary calls and the `Batch` stream share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_api::read::{build_scan_response, parse_scan_request};
@@ -7,18 +8,32 @@ use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
 use torpor_api::write::parse_identity;
+use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::Error;
 use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
+use crate::grpc::ClientConnection;
 
 pub struct Operations<N: Network> {
     pub router: Router<N>,
     pub timeout: Duration,
     pub caller: Caller,
+    pub client: Arc<ClientConnection>,
 }
 
 impl<N: Network> Operations<N> {
+    /// Returns a clone that charges the rows that it reads to `memory`.
+    pub fn with_memory(&self, memory: Arc<MemoryCharge>) -> Self {
+        let router = self.router.with_client(self.client.id, Some(memory));
+        Self {
+            router,
+            timeout: self.timeout,
+            caller: self.caller.clone(),
+            client: self.client.clone(),
+        }
+    }
+
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse, Error> {
         self.caller.check_key(Role::ReadOnly, &request.key)?;
         let options = request.options.unwrap_or_default().into();
@@ -62,7 +77,18 @@ impl<N: Network> Operations<N> {
     pub async fn commit(&self, request: v1::CommitRequest) -> Result<v1::CommitResponse, Error> {
         let request = CommitRequest::try_from(request)?;
         self.caller.check_commit(&request.mutations, &request.conditions, &request.read_set)?;
-        self.router.commit(request, self.timeout).await?.try_into()
+        let (txn, network) = (self.router.prepare_txn(request)?, self.router.get_network());
+        let (cost, mut timeout) = (estimate_coordination_cost(&txn, 0), self.timeout);
+        let mut _permit = None;
+        if cost.is_bulk() {
+            let (window, deadline) = (&self.client.limits.bulk_writes, network.now() + timeout);
+            let permit =
+                Box::pin(window.acquire_permit(network, self.client.id, cost, deadline)).await;
+            let message = "the store has too many large writes in progress; lower the request rate";
+            _permit = Some(permit.ok_or_else(|| Error::Overloaded(message.into()))?);
+            timeout = deadline - network.now();
+        }
+        self.router.commit_txn(&txn, timeout).await?.try_into()
     }
 
     pub async fn get_region(

@@ -3,48 +3,52 @@
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use tonic::{Status, Streaming};
+use futures::{Stream, StreamExt, TryStreamExt};
+use tonic::Status;
 use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::v1;
 use torpor_proto::{Error, KeyRange};
-use torpor_routing::Network;
+use torpor_routing::{Feed, FeedEvent, Network};
 
 use super::operations::Operations;
 use crate::access::Role;
+use crate::clock;
+use crate::grpc::SharedLimits;
 
-const MAX_CONCURRENT_OPERATIONS: usize = 512;
-/// Well below the 4 MiB that gRPC clients accept by default.
-const TARGET_MESSAGE_BYTES: usize = 1 << 20;
+/// Well below the 4 MiB that gRPC clients accept by default. A stream that is not read holds a few.
+const TARGET_MESSAGE_BYTES: usize = 256 << 10;
+/// Feeds with less lag hold the same writes as the store's own buffer of recent ones.
+const MAX_LIVE_LAG_MS: u64 = 1000;
 
-pub fn serve_batches<N: Network>(
-    operations: Operations<N>,
-    requests: Streaming<v1::BatchRequest>,
-) -> BoxStream<'static, Result<v1::BatchResponse, Status>> {
-    let operations = Arc::new(operations);
-    requests
-        .map_ok(|batch| stream::iter(batch.operations).map(Ok::<_, Status>))
-        .try_flatten()
-        .map_ok(move |operation| {
-            let operations = operations.clone();
-            async move { Ok(operations.run_operation(operation).await) }
-        })
-        .try_buffer_unordered(MAX_CONCURRENT_OPERATIONS)
-        .try_ready_chunks(MAX_CONCURRENT_OPERATIONS)
-        .map_err(|error| error.1)
-        .map_ok(|results| stream::iter(split_by_size(results)))
-        .map_ok(|chunks| chunks.map(|results| Ok(v1::BatchResponse { results })))
-        .try_flatten()
-        .boxed()
+/// Feeds that are behind share one memory budget, and take turns so that they delay no live one.
+fn read_feed<N: Network>(
+    feed: Feed<N>,
+    limits: Arc<SharedLimits>,
+) -> impl Stream<Item = Result<Vec<FeedEvent>, Error>> {
+    stream::unfold((feed, limits, None), |(mut feed, limits, mut lag_marker)| async move {
+        let lag_ms = clock::get_cluster_ms().saturating_sub(feed.get_resolved_ts().physical_ms());
+        let mut buffer_bytes = limits.memory.get_limit_bytes();
+        if lag_ms > MAX_LIVE_LAG_MS {
+            lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
+            limits.catch_up_turns.wait_for_turn().await;
+            // The count includes the original, so a single feed gets a quarter.
+            buffer_bytes /= 2 * Arc::strong_count(&limits.lagging_feeds);
+        } else {
+            lag_marker = None;
+        }
+        feed.limit_order_buffer(buffer_bytes);
+        Some((feed.read_events().await, (feed, limits, lag_marker)))
+    })
 }
 
 pub async fn serve_feed<N: Network>(
     operations: Operations<N>,
     request: v1::FeedRequest,
 ) -> Result<BoxStream<'static, Result<v1::FeedResponse, Status>>, Error> {
-    let (Operations { router, timeout, caller }, is_auto_ack) = (operations, request.auto_ack);
+    let (Operations { router, timeout, caller, client }, is_auto_ack) =
+        (operations, request.auto_ack);
     let (options, format) = parse_feed_request(request)?;
     let name = options.named.as_ref().map(|named| named.name.clone());
     match &name {
@@ -58,7 +62,7 @@ pub async fn serve_feed<N: Network>(
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);
     // A consumer needs its session even if the call fails before the first checkpoint.
     let first_events = stream::iter(start.consumer.map(|_| Ok(Vec::new())));
-    let source = stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
+    let source = read_feed(feed, client.limits.clone());
     let later_events = record_delivery(convert_feed(source, start, format)?, recorder)
         .map_err(to_status)
         .map_ok(move |mut events| {
@@ -90,7 +94,7 @@ pub fn serve_delete_prefix<N: Network>(
 }
 
 /// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.
-fn split_by_size<T: prost::Message>(
+pub fn split_by_size<T: prost::Message>(
     items: impl IntoIterator<Item = T>,
 ) -> impl Iterator<Item = Vec<T>> {
     let mut items = items.into_iter().peekable();

@@ -10,7 +10,7 @@ use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
 use torpor_proto::codec::{self, DecodeError};
 
-use super::ReplyQueue;
+use super::{ClientConnection, ReplyQueue};
 use crate::access::Caller;
 use crate::batching::SendIntervals;
 use crate::metrics::Metric;
@@ -47,9 +47,11 @@ impl Direct for DirectService {
         let membership = self.process.get_node()?.membership;
         let headers =
             direct::accept_handshake(request.metadata(), membership.cluster, membership.node)?;
+        let client = ClientConnection::from_extensions(request.extensions());
+        let caller = Caller::from_extensions(request.extensions());
         let stream = ExchangeStream {
             process: self.process.clone(),
-            replies: Arc::new(ReplyQueue::new(Caller::from_extensions(request.extensions()))),
+            replies: Arc::new(ReplyQueue::new(caller, client.id, client.memory.clone())),
             requests: request.into_inner(),
             send_intervals: self.process.get_node()?.transport.send_intervals.clone(),
         };

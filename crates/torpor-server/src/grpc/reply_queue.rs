@@ -1,6 +1,7 @@
 //! The encoded replies that wait for one `Direct` stream.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Context;
 use std::time::Duration;
@@ -8,34 +9,37 @@ use std::time::Duration;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use torpor_api::direct::{self, Coalescer, TARGET_BATCH_BYTES};
-use torpor_proto::Error;
-use torpor_proto::request::{Reply, Response};
+use torpor_flow::{MemoryAccount, MemoryCharge};
+use torpor_proto::request::{ClientId, Reply, Response};
 
 use crate::access::Caller;
 use crate::outbox::append_bounded_reply;
 
-/// With this much unsent, a stream's further read results are discarded.
-const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// A smaller read result takes no more memory than its refusal and the repeated request.
+const MIN_DISCARDED_BYTES: usize = 1 << 10;
+/// Beyond these, a stream's feed frames need memory as read results do.
+const MAX_UNSENT_FRAMES: usize = 4;
 
-#[derive(Default)]
 pub struct ReplyQueue {
     caller: Caller,
+    pub client: ClientId,
+    memory: Arc<MemoryAccount>,
     unsent: Mutex<Unsent>,
     unanswered_count: AtomicUsize,
-    unsent_bytes: AtomicUsize,
     has_urgent_reply: AtomicBool,
     waker: AtomicWaker,
 }
 
 #[derive(Default)]
 struct Unsent {
-    payloads: VecDeque<Vec<u8>>,
+    payloads: VecDeque<(Vec<u8>, MemoryCharge)>,
     coalescer: Coalescer,
 }
 
 impl ReplyQueue {
-    pub fn new(caller: Caller) -> Self {
-        Self { caller, ..Self::default() }
+    pub fn new(caller: Caller, client: ClientId, memory: Arc<MemoryAccount>) -> Self {
+        let (unsent, unanswered_count, has_urgent_reply, waker) = Default::default();
+        Self { caller, client, memory, unsent, unanswered_count, has_urgent_reply, waker }
     }
 
     pub fn get_caller(&self) -> &Caller {
@@ -53,26 +57,24 @@ impl ReplyQueue {
         if payload.len() >= TARGET_BATCH_BYTES {
             self.push_replies(std::mem::take(payload));
         }
-        // These have no effect that the client must learn of, and are the only large replies. A
-        // consumer that misses a feed frame subscribes again.
-        let is_discardable = matches!(
-            reply,
-            Ok(Response::Read(_)
-                | Response::Feed(_)
-                | Response::FeedAfterRecovery { .. }
-                | Response::Placement(_))
-        );
-        let result = if is_discardable
-            && self.unsent_bytes.load(Ordering::Relaxed) >= MAX_UNSENT_BYTES
+        // These have no effect that the client must learn of. A feed has one frame at a time, and it
+        // must arrive whatever other clients hold.
+        let is_discardable = matches!(reply, Ok(Response::Read(_) | Response::Placement(_)));
+        let masked_reply = self.caller.mask_reply(reply);
+        let (reply, start) = (masked_reply.as_ref().unwrap_or(reply), payload.len());
+        let mut result =
+            append_bounded_reply(payload, |payload| direct::append_entry(payload, id, reply));
+        let is_frame = matches!(reply, Ok(Response::Feed(_) | Response::FeedAfterRecovery { .. }));
+        // A consumer that misses a frame subscribes again.
+        if payload.len() - start >= MIN_DISCARDED_BYTES
+            && (is_discardable
+                || is_frame && self.unsent.lock().payloads.len() >= MAX_UNSENT_FRAMES)
         {
-            let message = format!("the stream has more than {MAX_UNSENT_BYTES} unread reply bytes");
-            Err(Error::Overloaded(message))
-        } else {
-            let masked_reply = self.caller.mask_reply(reply);
-            let reply = masked_reply.as_ref().unwrap_or(reply);
-            append_bounded_reply(payload, |payload| direct::append_entry(payload, id, reply))
-        };
+            result =
+                self.memory.check_capacity(payload.len()).inspect_err(|_| payload.truncate(start));
+        }
         if let Err(error) = result {
+            payload.shrink_to(2 * start);
             direct::append_entry(payload, id, &Reply::Err(error));
         }
     }
@@ -83,12 +85,15 @@ impl ReplyQueue {
     }
 
     pub fn push_replies(&self, payload: Vec<u8>) {
-        self.unsent_bytes.fetch_add(payload.len(), Ordering::Relaxed);
+        let bytes = payload.len();
         let mut unsent = self.unsent.lock();
         let Unsent { payloads, coalescer } = &mut *unsent;
         match payloads.back_mut() {
-            Some(last) if last.len() + payload.len() <= TARGET_BATCH_BYTES => last.extend(payload),
-            _ => payloads.push_back(payload),
+            Some((last, charge)) if last.len() + bytes <= TARGET_BATCH_BYTES => {
+                last.extend(payload);
+                charge.add_bytes(bytes);
+            }
+            _ => payloads.push_back((payload, self.memory.create_charge(bytes))),
         }
         let unanswered_count = self.unanswered_count.load(Ordering::Relaxed);
         // No further reply can share the packet, or other transactions wait for this one.
@@ -115,23 +120,30 @@ impl ReplyQueue {
         if payloads.len() <= 1 && coalescer.poll_ready(context, unanswered_count).is_pending() {
             return None;
         }
-        let payload = payloads.pop_front()?;
+        let (payload, _) = payloads.pop_front()?;
         coalescer.record_send();
-        self.unsent_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
         Some(payload)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use torpor_proto::NodeId;
-    use torpor_proto::read::ReadResponse;
+    use torpor_flow::MemoryBudget;
+    use torpor_proto::read::{ReadResponse, Row};
+    use torpor_proto::{Error, NodeId};
 
     use super::*;
 
+    const MAX_UNSENT_BYTES: usize = 64 << 20;
+
+    fn create_queue() -> ReplyQueue {
+        let memory = MemoryBudget::new(2 * MAX_UNSENT_BYTES).open_account();
+        ReplyQueue::new(Caller::default(), ClientId(1), memory)
+    }
+
     #[test]
     fn reply_above_the_message_limit_is_replaced_by_an_error() {
-        let (queue, mut payload) = (ReplyQueue::default(), Vec::new());
+        let (queue, mut payload) = (create_queue(), Vec::new());
         let byte_counts = vec![u64::MAX; torpor_api::MAX_MESSAGE_BYTES / 10];
         queue.encode_reply(&mut payload, 1, &Ok(Response::Done));
         queue.encode_reply(&mut payload, 2, &Ok(Response::HistoryBytes(byte_counts)));
@@ -141,13 +153,15 @@ mod tests {
 
     #[test]
     fn full_queue_discards_read_results_but_keeps_other_replies() {
+        let value = vec![0; MIN_DISCARDED_BYTES].into();
+        let row = Row { key: "key".into(), value, commit_ts: Default::default() };
         let read = Ok(Response::Read(ReadResponse {
-            rows: Default::default(),
+            rows: [row].into_iter().collect(),
             last_covered_key: None,
             read_ts: None,
             store: NodeId(4),
         }));
-        let queue = ReplyQueue::default();
+        let queue = create_queue();
         queue.push_replies(vec![0; MAX_UNSENT_BYTES]);
         let mut payload = Vec::new();
         queue.encode_reply(&mut payload, 1, &read);

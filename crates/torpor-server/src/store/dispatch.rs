@@ -98,7 +98,7 @@ impl StoreCore {
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
         let ReceivedRequest { target, mut request, encoded_bytes } = received;
-        request.set_client(target.get_client());
+        request.set_client(target.get_client(request.get_client()));
         let is_from_client = matches!(target, ReplyTarget::Client { .. });
         let request = match request {
             // The gateway refuses a client's internal operations.
@@ -128,15 +128,19 @@ impl StoreCore {
         };
         let counted_bytes =
             encoded_bytes.clamp(MIN_GATEWAY_REQUEST_BYTES, MAX_GATEWAY_BYTES) as u32;
-        let budget = match request {
-            Request::PollFeed(_) => &self.poll_bytes,
-            _ => &self.request_bytes,
+        let inner_request = match &request {
+            Request::Forward { request, .. } => request,
+            request => request,
+        };
+        let (budget, runtime) = match inner_request {
+            Request::PollFeed(_) => (&self.poll_bytes, &self.store.feed_runtime),
+            _ => (&self.request_bytes, &self.store.client_runtime),
         };
         let Ok(permit) = budget.clone().try_acquire_many_owned(counted_bytes) else {
             return dispatch.refuse_request(target);
         };
         let (gateway, mut outbox) = (self.gateway.clone(), self.store.node.create_outbox());
-        self.store.client_runtime.spawn(async move {
+        runtime.spawn(async move {
             let reply = match is_from_client {
                 true => gateway.handle_client_request(request).await,
                 false => gateway.handle_peer_request(request).await,

@@ -32,13 +32,14 @@ impl StoreHost {
         create_item: impl FnOnce(ReplyTarget) -> WorkerItem,
     ) -> Reply {
         let (sender, receiver) = oneshot::channel();
-        let item = create_item(ReplyTarget::Local(sender));
+        let item =
+            create_item(ReplyTarget::Gateway { sender, memory: self.0.local_reply_memory.clone() });
         let worker = &self.0.workers[worker_index];
         if !self.0.reserve_inbox_space(&mut worker.inbox.get_backlogs(), &item, bytes) {
             return Err(self.0.report_overload());
         }
         worker.submit_items(vec![(item, bytes)]);
-        receiver.await.expect("a worker answers every request")
+        receiver.await.expect("a worker answers every request").0
     }
 }
 

@@ -43,9 +43,11 @@ struct Store {
     checkpointer: Checkpointer,
     /// Runs the gateway, and client reads on its blocking pool.
     client_runtime: Handle,
+    feed_runtime: Handle,
     task_pools: TaskPools,
     /// The memory budget of each worker's inbox, and of the log's.
     queue_bytes: usize,
+    local_reply_memory: Arc<torpor_flow::MemoryAccount>,
     disk_use: Mutex<DiskUse>,
 }
 

@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use tonic::service::Routes;
+use torpor_flow::MemoryBudget;
 use torpor_proto::placement::NodeRole;
 use torpor_rocksdb::RocksEngine;
 use torpor_routing::Gateway;
@@ -101,8 +102,10 @@ async fn start_store(
         control: ControlDriver::new(control, node.create_outbox()),
         checkpointer: Checkpointer::new(options.get_checkpoint_bytes(), workers.len()),
         client_runtime: process.client_runtime.clone(),
+        feed_runtime: process.feed_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
         queue_bytes: options.get_queue_bytes(),
+        local_reply_memory: MemoryBudget::new(options.node.get_client_bytes()).open_account(),
         disk_use: Default::default(),
         node,
     });

@@ -16,7 +16,7 @@ use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::v1::{self, condition, feed_event, mutation, operation, operation_result};
 
-use crate::harness::{REGION_COUNT, TestCluster, limit_time, wait_until};
+use crate::harness::{REGION_COUNT, TEST_TIMEOUT, TestCluster, limit_time, wait_until};
 
 pub async fn open_channel(cluster: &TestCluster, store_index: usize) -> Channel {
     let uri = format!("http://{}", cluster.local.get_endpoints()[store_index]);
@@ -175,6 +175,34 @@ async fn batch_answers_each_operation_and_feed_delivers_the_writes() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn waiting_reservations_leave_streams_for_other_calls_of_their_connection() {
+    let cluster = TestCluster::start().await;
+    let stub = connect_stub(&cluster, 0).await;
+    let time = stub.clone().get_timestamp(v1::GetTimestampRequest {}).await.unwrap().into_inner();
+    // Without a majority, every admitted reservation waits until its deadline.
+    cluster.local.kill_node("store-2").await.unwrap();
+    cluster.local.kill_node("store-3").await.unwrap();
+    let mut calls = tokio::task::JoinSet::from_iter((1..=2000_u128).map(|id| {
+        let (id, mut stub) = (id.to_be_bytes().to_vec().into(), stub.clone());
+        let reserve_for = Some(v1::TxnIdentity { id, first_try_ms: time.time_ms });
+        let mut request = tonic::Request::new(v1::MultiGetRequest {
+            keys: vec!["a1".into()],
+            options: None,
+            reserve_for,
+        });
+        request.set_timeout(TEST_TIMEOUT);
+        async move { stub.multi_get(request).await }
+    }));
+    for _ in 1024..2000 {
+        let result = limit_time(calls.join_next()).await.unwrap().unwrap();
+        assert_error(result, Code::ResourceExhausted, "overloaded");
+    }
+    limit_time(stub.clone().get_timestamp(v1::GetTimestampRequest {})).await.unwrap();
+    while calls.try_join_next().is_some() {}
+    assert!(!calls.is_empty(), "the call was answered only after every reservation had ended");
 }
 
 #[tokio::test]

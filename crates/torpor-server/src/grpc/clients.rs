@@ -1,0 +1,104 @@
+//! What the gRPC connections of a node share, and what the calls of one connection share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
+use torpor_proto::Error;
+use torpor_proto::request::ClientId;
+use torpor_routing::AsyncWindow;
+
+use super::pacing::TurnQueue;
+
+/// The unary calls of one connection that wait for a reservation.
+pub const MAX_RESERVING_CALLS: usize = 1024;
+/// A forwarded write shares its link with replication, whose queue it must not fill.
+const BULK_WRITE_BYTES_PER_THREAD: usize = 12 << 20;
+const MAX_BULK_WRITE_BYTES: usize = 48 << 20;
+
+pub struct SharedLimits {
+    pub memory: Arc<MemoryBudget>,
+    pub call_turns: TurnQueue,
+    pub catch_up_turns: TurnQueue,
+    pub bulk_writes: AsyncWindow,
+    /// Each `Feed` call that is behind holds a clone.
+    pub lagging_feeds: Arc<()>,
+    client_runtime: Handle,
+    feed_runtime: Handle,
+    next_client_id: AtomicU32,
+}
+
+pub struct ClientConnection {
+    pub id: ClientId,
+    pub limits: Arc<SharedLimits>,
+    pub memory: Arc<MemoryAccount>,
+    reserving_calls: Semaphore,
+    /// Each public call holds a clone until its response begins.
+    pub(super) pending_calls: Arc<()>,
+    /// The latest call was a feed, so the connection runs on the feed threads.
+    is_feed: AtomicBool,
+    pub(super) runtime_changed: Notify,
+}
+
+impl SharedLimits {
+    pub fn new(memory_bytes: usize, client_runtime: &Handle, feed_runtime: &Handle) -> Arc<Self> {
+        let thread_count = client_runtime.metrics().num_workers();
+        let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
+        Arc::new(Self {
+            memory: MemoryBudget::new(memory_bytes),
+            call_turns: TurnQueue::new(thread_count),
+            catch_up_turns: TurnQueue::new(thread_count),
+            bulk_writes: AsyncWindow::new(Cost::of_bytes(bulk_bytes), WorkClass::BulkWrite),
+            lagging_feeds: Arc::default(),
+            client_runtime: client_runtime.clone(),
+            feed_runtime: feed_runtime.clone(),
+            next_client_id: AtomicU32::new(1),
+        })
+    }
+
+    pub fn register_connection(self: &Arc<Self>) -> Arc<ClientConnection> {
+        Arc::new(ClientConnection {
+            id: ClientId(self.next_client_id.fetch_add(1, Ordering::Relaxed).into()),
+            limits: self.clone(),
+            memory: self.memory.open_account(),
+            reserving_calls: Semaphore::new(MAX_RESERVING_CALLS),
+            pending_calls: Arc::default(),
+            is_feed: AtomicBool::new(false),
+            runtime_changed: Notify::new(),
+        })
+    }
+}
+
+impl ClientConnection {
+    pub fn from_extensions(extensions: &tonic::Extensions) -> Arc<Self> {
+        extensions.get::<Arc<Self>>().expect("the server adds it to every call").clone()
+    }
+
+    pub fn admit_reservation(&self) -> Result<SemaphorePermit<'_>, Error> {
+        self.reserving_calls.try_acquire().map_err(|_| {
+            Error::Overloaded(format!(
+                "{MAX_RESERVING_CALLS} calls of this connection already wait for a reservation; try \
+                 again later, or open more connections"
+            ))
+        })
+    }
+
+    pub(super) fn count_pending_calls(&self) -> usize {
+        Arc::strong_count(&self.pending_calls) - 1
+    }
+
+    pub(super) fn get_runtime(&self) -> &Handle {
+        match self.is_feed.load(Ordering::Relaxed) {
+            true => &self.limits.feed_runtime,
+            false => &self.limits.client_runtime,
+        }
+    }
+
+    pub(super) fn select_runtime(&self, is_feed: bool) {
+        if self.is_feed.swap(is_feed, Ordering::Relaxed) != is_feed {
+            self.runtime_changed.notify_one();
+        }
+    }
+}
