@@ -148,7 +148,7 @@ async fn run_closed_loops<S: Store<Config = ClientConfig>>(
 ) -> Result<Vec<ContentionResult>> {
     let client = (interface, &S::connect(&cluster.get_client_config(), "zone-a").await?);
     let mut results = Vec::new();
-    for clients in [1, 64, 1000] {
+    for clients in [1, 64, 1000, 2000] {
         let run = run_increments(cluster, client, clients, duration, |it, _| [format_key(0, it)]);
         results.push(ContentionResult::Counter(run.await?));
     }

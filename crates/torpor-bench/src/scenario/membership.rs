@@ -1,4 +1,4 @@
-//! Removes a store or adds stores under load, and measures the data that moves.
+//! Removes, drains or adds stores under load, and measures the data that moves.
 
 use std::time::Instant;
 
@@ -26,15 +26,20 @@ pub struct RemoveResult {
     pub balance: Balance,
 }
 
+fn check_spare_store(plan: &PhasePlan) -> Result<()> {
+    ensure!(
+        plan.shape.store_count > ZONES.len(),
+        "--stores must be at least 4, so that the zone has another store"
+    );
+    Ok(())
+}
+
 /// Kills a store, removes it at once, and waits for the repair.
 pub async fn run_remove(
     plan: &PhasePlan,
     on_progress: ProgressCallback,
 ) -> Result<PhasedReport<RemoveResult>> {
-    ensure!(
-        plan.shape.store_count > ZONES.len(),
-        "--stores must be at least 4, so that the zone has another store"
-    );
+    check_spare_store(plan)?;
     let operation = async |experiment: &mut Experiment<'_>| {
         let Experiment { cluster, session, client, .. } = experiment;
         let store = NodeId(cluster.nodes.get_node(REMOVED_STORE)?.id);
@@ -61,6 +66,36 @@ pub async fn run_remove(
             repair_mb_per_s: repaired_bytes / 1e6 / repair_s,
             balance: Balance::new(&client.list_nodes().await?),
         })
+    };
+    run_phases(plan, on_progress, operation).await
+}
+
+#[derive(Debug, Serialize)]
+pub struct DrainResult {
+    /// From the request until the store has no replica.
+    pub drained_s: f64,
+    /// The snapshot data that the other stores received meanwhile.
+    pub moved_bytes: u64,
+}
+
+/// Moves every replica off a running store.
+pub async fn run_drain(
+    plan: &PhasePlan,
+    on_progress: ProgressCallback,
+) -> Result<PhasedReport<DrainResult>> {
+    check_spare_store(plan)?;
+    let operation = async |experiment: &mut Experiment<'_>| {
+        let Experiment { cluster, session, client, .. } = &*experiment;
+        let store = NodeId(cluster.nodes.get_node(REMOVED_STORE)?.id);
+        let metrics = cluster.scrape_metrics().await;
+        let mut updates = std::pin::pin!(client.follow_change(ClusterChange::Drain(store)));
+        while let Some(progress) = updates.try_next().await? {
+            session.show_stage(&format!("Moving {} replicas", progress.remaining_count));
+        }
+        let drained_s = experiment.get_elapsed().as_secs_f64();
+        let moved_bytes =
+            cluster.scrape_metrics().await.get_increase_since(&metrics, SNAPSHOT_BYTES_METRIC);
+        Ok(DrainResult { drained_s, moved_bytes: moved_bytes as u64 })
     };
     run_phases(plan, on_progress, operation).await
 }

@@ -12,6 +12,7 @@ mod feed_process;
 pub mod grow;
 pub mod idle;
 pub mod membership;
+pub mod overload;
 pub mod overwrite;
 mod phases;
 mod probe;

@@ -36,6 +36,10 @@ pub enum OperationScenario {
     #[command(mut_arg("regions", |arg| arg.default_value("3000")))]
     #[command(mut_arg("stores", |arg| arg.default_value("6")))]
     Remove(PlanArgs),
+    /// Move every replica off a store; report the time, and the data that moved
+    #[command(mut_arg("regions", |arg| arg.default_value("3000")))]
+    #[command(mut_arg("stores", |arg| arg.default_value("6")))]
+    Drain(PlanArgs),
     /// Add stores; report the balance, and the data that moved
     #[command(mut_arg("regions", |arg| arg.default_value("3000")))]
     #[command(mut_arg("stores", |arg| arg.default_value("6")))]
@@ -172,6 +176,7 @@ pub async fn run(scenario: OperationScenario) -> Result<()> {
         }
         OperationScenario::FeedResume(plan) => plan.run_scenario(feed::run_resume).await,
         OperationScenario::Remove(plan) => plan.run_scenario(membership::run_remove).await,
+        OperationScenario::Drain(plan) => plan.run_scenario(membership::run_drain).await,
         OperationScenario::Expand { add, plan } => {
             plan.run_scenario(async |plan, progress| {
                 membership::run_expand(plan, add, progress).await

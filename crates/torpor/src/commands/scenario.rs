@@ -4,12 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use torpor_bench::scenario::ClusterShape;
 use torpor_bench::scenario::bulk::{BulkPlan, run_bulk};
 use torpor_bench::scenario::contention::run_contention;
 use torpor_bench::scenario::corners::run_corners;
 use torpor_bench::scenario::failover::{Fault, FaultPlan, run_failover};
 use torpor_bench::scenario::idle::run_idle;
+use torpor_bench::scenario::overload::{OverloadCase, OverloadPlan, run_overload};
 use torpor_bench::scenario::sweep::run_sweep;
 
 use super::bench::WorkloadArgs;
@@ -32,6 +34,8 @@ pub enum Scenario {
     /// Offer single keys more transactions than they can commit; report rates, fairness and recovery
     #[command(mut_arg("duration", |duration| duration.default_value("5s")))]
     Contention(IdleArgs),
+    /// Overload stores of one core and 1 GB in several ways; report lag, elections, memory and recovery
+    Overload(OverloadArgs),
     #[command(flatten)]
     Operation(Box<OperationScenario>),
     /// Measure the speed and the memory of import, export, backup, restore and delete --prefix
@@ -73,6 +77,22 @@ impl ShapeArgs {
             config_file: self.config,
         })
     }
+}
+
+#[derive(clap::Args)]
+pub struct OverloadArgs {
+    /// The loads to run [default: all]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = PossibleValuesParser::new(OverloadCase::NAMES).try_map(|it| it.parse::<OverloadCase>()))]
+    case: Vec<OverloadCase>,
+    /// How long each load lasts
+    #[arg(long, value_parser = parse_period, default_value = "10s")]
+    duration: Duration,
+    /// Multiplies each load; a small factor shows the capacity
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    scale: f64,
+    #[command(flatten)]
+    shape: ShapeArgs,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -227,6 +247,12 @@ pub async fn run(scenario: Scenario) -> Result<()> {
             let shape = shape.build_shape()?;
             let run_scenario =
                 async |on_progress| run_contention(&shape, duration, on_progress).await;
+            run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
+        }
+        Scenario::Overload(OverloadArgs { case, duration, scale, shape }) => {
+            let (shape, plan) =
+                (shape.build_shape()?, OverloadPlan { cases: case, duration, scale });
+            let run_scenario = async |on_progress| run_overload(&shape, &plan, on_progress).await;
             run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
         }
         Scenario::Idle(args) => {

@@ -133,6 +133,7 @@ async fn operation_scenarios_finish_without_violations() {
     for (line, fields) in [
         ("grow --stores 3 --insert 2MB", &["inserted_bytes", "regions"][..]),
         ("remove --stores 4", &["lost_replicas", "repair_s", "repaired_bytes"]),
+        ("drain --stores 4", &["drained_s", "moved_bytes"]),
         ("expand --stores 3 --add 1", &["moved_bytes", "minimum_bytes"]),
         ("restart --pause 0s", &["transactions"]),
         ("overwrite --duration 2s", &["transactions"]),
