@@ -26,6 +26,7 @@ define_scenario_tests! {
     promises_hold_under_partitions: Partitions,
     promises_hold_under_combined_faults: Mixed,
     promises_hold_while_regions_split_merge_and_move: RegionChanges,
+    promises_hold_under_overload: Overloads,
     removed_store_is_rebuilt_elsewhere: StoreRemoval,
     torn_log_recovers_and_flipped_bit_stops_the_store: DamagedData,
     store_with_an_old_disk_serves_nothing: OldStoreDisk,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use torpor_bench::scenario::overload::OverloadCase;
 use torpor_local::proxy::Link;
 use torpor_local::{Node, Role};
 
@@ -55,6 +56,8 @@ pub enum Fault {
     MakeMistake(Mistake),
     /// Stops the writes, and counts the per-region messages.
     StayIdle,
+    #[strum(to_string = "overload by {0:?}")]
+    Overload(OverloadCase),
 }
 
 impl Testbed {
@@ -78,6 +81,7 @@ impl Testbed {
             Fault::MakeMistake(mistake) => {
                 self.inject_mistake(mistake, [leader, followers[0].clone()]).await
             }
+            Fault::Overload(case) => self.run_overload(case).await,
             Fault::StayIdle => self.check_silence().await,
             _ => {
                 let disruption = self.plan_disruption(fault, leader, followers).await?;

@@ -10,6 +10,7 @@ mod disruption;
 mod fault;
 mod old_disk;
 mod operator_mistakes;
+mod overload;
 mod region_changes;
 mod silence;
 mod testbed;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
+use torpor_bench::scenario::overload::OverloadCase;
 use torpor_local::Role;
 
 use self::bulk::{BULK_HISTORY_FILE, BulkFault, BulkRun};
@@ -70,6 +72,7 @@ pub enum Scenario {
     EmptyPlacementDisk,
     OperatorMistakes,
     Silence,
+    Overloads,
     BulkData,
     Disasters,
 }
@@ -79,6 +82,7 @@ impl Scenario {
     fn get_store_count(self) -> usize {
         match self {
             Self::DamagedData
+            | Self::Overloads
             | Self::OldStoreDisk
             | Self::EmptyStoreDisk
             | Self::OldPlacementDisk
@@ -165,6 +169,15 @@ impl Scenario {
                 (faults.into(), vec![])
             }
             Self::Silence => (vec![], vec![StayIdle]),
+            Self::Overloads => {
+                use OverloadCase::*;
+                (
+                    [GreedyClient, Unary, LargeBurst, ManyKeys, MultiGets].map(Overload).into(),
+                    [Batch, LargeValues, LargeTxns, ScanBurst, QueueHead, SlowFeeds]
+                        .map(Overload)
+                        .into(),
+                )
+            }
             // These inject their own faults.
             Self::BulkData | Self::Disasters => (vec![], vec![]),
         }

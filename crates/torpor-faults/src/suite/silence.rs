@@ -51,7 +51,7 @@ impl Testbed {
     }
 
     /// Returns the sum of each counter over the running stores.
-    async fn sum_counters<const N: usize>(&self, names: [&str; N]) -> Result<[u64; N]> {
+    pub async fn sum_counters<const N: usize>(&self, names: [&str; N]) -> Result<[u64; N]> {
         let mut sums = [0; N];
         for store in self.list_nodes(Role::Store) {
             if self.stopped_nodes.contains(&store.name) {

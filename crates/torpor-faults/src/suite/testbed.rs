@@ -39,6 +39,7 @@ pub struct Testbed {
     pub rng: SmallRng,
     /// The least time that a fault lasts.
     pub fault_duration: Duration,
+    pub has_speed_limits: bool,
     /// The names of the nodes that have been killed, or that are expected to stop by themselves.
     pub stopped_nodes: BTreeSet<String>,
     command_line: CommandLine,
@@ -93,6 +94,7 @@ impl Testbed {
             proxy,
             rng: SmallRng::seed_from_u64(options.seed),
             fault_duration,
+            has_speed_limits: options.form == Form::Long,
             stopped_nodes: BTreeSet::new(),
             _ports: ports,
         })
