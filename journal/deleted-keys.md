@@ -55,3 +55,25 @@ The check of the collection point passes, because the source takes on the follow
 Filtering each chunk by the replica's complete timestamp, as recovery does, was the first idea. It leaves a chunk whose
 task is already queued, and one that covers keys which a split has taken away. So an applied write or change now abandons
 the pull, and that revokes its tasks under a lock. The worker waits for at most one chunk's write, and only in this case.
+
+## An engine copy from before a range deletion
+
+A range is deleted after its checkpoint, so no log record repeats the deletion, and the seals had already advanced. On the
+binary: copy `engine/` in that interval, delete a key elsewhere, move the region back after the retention, and restore the
+copy. The store started, and returned the key.
+
+| Option | Verdict |
+| --- | --- |
+| Log a deletion before each creation | Replay would delete the rows of a newer engine |
+| Hold the range until the next checkpoint | Costs a region that returns a second checkpoint |
+| Advance the seals between the deletion and the end of the hold | Chosen. The store refuses the copy |
+
+## A chunk that is older than the engine's record
+
+A crash between a checkpoint's flush and its truncation replays old chunks. They were filtered by the region's complete
+timestamp, which one old lock holds below every key's history. The filter now exempts only the keys that a lock writes.
+
+A region that had since been merged had no record at all, so its whole chunk was written into the target's range. Finding
+the record by key needs an index of overlapping ranges at every start. Instead, the chunks of a region with a tombstone
+wait in memory until the log shows which came first. Dropping those of an interrupted pull looked safe and is not: the
+next pull would start without a checkpoint, and a second crash would replay both.

@@ -73,3 +73,16 @@ Clusters of 3 and 6 stores ran the benchmark at 1,500 operations a second, with 
 directories were copied 0.3 s apart, in random order. In the eight runs that needed it, `recover --restored --yes` took
 0.8 to 1.3 s, and dropped 15 to 42 replicas. In a ninth, a majority of the copies were within the detection window, and
 the cluster replaced the other nodes by itself.
+
+## Replaced nodes, checked on the binary
+
+Asking every voter for its term passed its simulator test, which ran no recovery, and failed on the binary. Two resumed
+stores that reached nobody refused every get. When they reached the survivor, they learned its raised term, elected a
+leader above it, and then passed the comparison: 55 gets returned the old value 1.7 to 2.0 s after they resumed, as did 50
+of 100 that had waited in their sockets. Comparing epochs in the reply would have fixed only reads, while that leader's
+appends also reach the survivor. So the survivor ignores the replaced replicas, which it recognizes by their IDs.
+
+Two replaced zones stopped 0.1 s after they reached the surviving store. With only the surviving member in reach, they still
+acknowledged writes after 14 s: it has a new ID, so it refused their handshakes without saying why. It now reports the
+removal there. Nodes also dial lost peers without traffic, and pass the removal on. That message carries only the
+generation, since a list of the kept nodes from every node to every other would be cubic.

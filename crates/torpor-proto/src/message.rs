@@ -34,8 +34,14 @@ pub enum NodeMessage {
         id: u64,
         reply: Box<Reply>,
     },
-    /// A recovery of the placement service has removed the receiver.
-    Fenced,
+    /// A recovery of the placement service has removed the receiver. The sender serves in `generation`.
+    Fenced {
+        generation: u32,
+    },
+    /// From a fenced node: `generation` serves, so a receiver that runs in an earlier one is removed too.
+    Superseded {
+        generation: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

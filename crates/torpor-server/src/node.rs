@@ -30,6 +30,9 @@ use crate::shutdown::StopMode;
 use crate::topology::TopologyCache;
 use crate::transport::{Frame, FrameHandler, Transport};
 
+/// The time for which a fenced node keeps its transport running, to dial the nodes that it tells.
+const FENCE_RELAY_DURATION: Duration = Duration::from_millis(500);
+
 pub struct ReceivedRequest {
     pub target: ReplyTarget,
     pub request: Request,
@@ -131,6 +134,8 @@ pub struct Node {
     witness_timer: Timer,
     confirmed: Notify,
     fenced: Notify,
+    /// The generation of the peer that has reported this node's removal.
+    fencing_generation: OnceLock<u32>,
     /// The generation of the placement service, which changes only with a restart.
     generation: u32,
     is_stale: AtomicBool,
@@ -180,6 +185,7 @@ impl Node {
             witness_timer: Timer::new(),
             confirmed: Notify::new(),
             fenced: Notify::new(),
+            fencing_generation: OnceLock::new(),
             generation,
             is_stale: AtomicBool::new(false),
             core: OnceLock::new(),
@@ -202,6 +208,26 @@ impl Node {
         self.fenced.notified().await;
     }
 
+    /// Tells the other replaced nodes, which may reach no survivor and still form majorities.
+    pub async fn relay_fence(&self) {
+        let Some(&generation) = self.fencing_generation.get().filter(|it| **it > self.generation)
+        else {
+            return;
+        };
+        let mut outbox = self.create_outbox();
+        for info in self.topology.get_topology().nodes {
+            if info.id != self.membership.node {
+                outbox.add_message(
+                    info.id,
+                    Lane::Interactive,
+                    &NodeMessage::Superseded { generation },
+                );
+            }
+        }
+        outbox.send_output();
+        tokio::time::sleep(FENCE_RELAY_DURATION).await;
+    }
+
     pub fn set_core(&self, core: Arc<dyn Core>) {
         assert!(self.core.set(core).is_ok(), "the core is started twice");
     }
@@ -209,7 +235,7 @@ impl Node {
     /// Returns `None` unless the node serves.
     pub fn get_core(&self) -> Option<&dyn Core> {
         let core = self.core.get().filter(|_| !self.is_stale.load(Ordering::Acquire))?;
-        Some(&**core)
+        self.fencing_generation.get().is_none().then_some(&**core)
     }
 
     pub fn create_outbox(&self) -> Outbox {
@@ -323,12 +349,25 @@ impl FrameHandler for Node {
         NodeMessage::Witness(self.witness.lock().create_greeting(peer))
     }
 
+    fn find_fencing_generation(&self, peer: NodeId) -> Option<u32> {
+        // Until this node serves, the recovery may still need the peer's state.
+        (self.is_peer_fenced(peer) && self.get_core().is_some()).then_some(self.generation)
+    }
+
+    fn handle_fence(&self, generation: u32) {
+        self.fencing_generation.get_or_init(|| generation);
+        self.fenced.notify_one();
+    }
+
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>) {
+        // Without frames, a fenced node completes no majority while it relays the fence.
+        if self.fencing_generation.get().is_some() {
+            return;
+        }
         if self.is_peer_fenced(from) {
             let mut outbox = self.create_outbox();
-            // Until this node serves, the recovery may still need the peer's state.
-            if self.get_core().is_some() {
-                outbox.add_message(from, Lane::Interactive, &NodeMessage::Fenced);
+            if let Some(generation) = self.find_fencing_generation(from) {
+                outbox.add_message(from, Lane::Interactive, &NodeMessage::Fenced { generation });
             }
             return outbox.send_output();
         }
@@ -338,7 +377,11 @@ impl FrameHandler for Node {
         for (message, encoded_bytes) in admitted_frames.flat_map(|frame| frame.messages) {
             match message {
                 NodeMessage::Witness(_) => {}
-                NodeMessage::Fenced => self.fenced.notify_one(),
+                // Every store that a recovery keeps has restarted before the new generation serves.
+                NodeMessage::Superseded { generation } if generation <= self.generation => {}
+                NodeMessage::Fenced { generation } | NodeMessage::Superseded { generation } => {
+                    return self.handle_fence(generation);
+                }
                 NodeMessage::Reply { id, reply } => self.transport.complete_call(id, *reply),
                 NodeMessage::Request { id, request } => {
                     let target = ReplyTarget::Peer { node: from, lane, id };

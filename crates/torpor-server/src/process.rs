@@ -232,7 +232,9 @@ impl Process {
         tokio::spawn(async move {
             fenced_node.wait_until_fenced().await;
             // No hand-over: meanwhile the node would keep serving with the other replaced nodes.
-            fatal::stop_with_error(process.record_removal(fenced_node.membership))
+            let reason = process.record_removal(fenced_node.membership);
+            fenced_node.relay_fence().await;
+            fatal::stop_with_error(reason)
         });
         self.enter_phase(StartupPhase::AwaitingWitnesses);
         node.wait_for_confirmation().await;

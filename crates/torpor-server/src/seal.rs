@@ -2,8 +2,8 @@
 //!
 //! A checkpoint moves state from the log to the engine, so either one is incomplete beside an older
 //! copy of the other. Witnesses see only the log. The seals form a chain of random IDs, which advances
-//! at each start and twice in each checkpoint. The engine's seal is written first, so after a crash
-//! it can be one step ahead of the log's, and never behind.
+//! at each start, twice in each checkpoint, and after each range deletion. The engine's seal is written
+//! first, so after a crash it can be one step ahead of the log's, and never behind.
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};

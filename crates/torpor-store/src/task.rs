@@ -15,7 +15,7 @@ use crate::admin::{MeasureJob, MeasureResult};
 use crate::engine::Engine;
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
-use crate::lifecycle::{Coverage, Import, ImportResult};
+use crate::lifecycle::{Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
 use crate::txn::Prefetch;
 use crate::worker::AdmittedWork;
@@ -50,11 +50,8 @@ pub(crate) enum Job {
     Import(Import),
     Measure(MeasureJob),
     Prefetch(Prefetch),
-    /// Deletes the ranges durably, and gives up the hold on them.
-    Delete {
-        ranges: Vec<KeyRange>,
-        coverage: Coverage,
-    },
+    /// Deletes the ranges durably. The worker holds them until it gets the result.
+    Delete(Vec<KeyRange>),
 }
 
 /// Reads one chunk of a snapshot.
@@ -75,7 +72,7 @@ pub(crate) enum JobResult {
     Import(ImportResult),
     Measure(MeasureResult),
     Prefetched(Prefetch),
-    Deleted,
+    Deleted(Vec<KeyRange>),
 }
 
 #[derive(Debug)]
@@ -146,11 +143,10 @@ impl Task {
                 prefetch.run(engine);
                 JobResult::Prefetched(prefetch)
             }
-            Job::Delete { ranges, coverage } => {
+            Job::Delete(ranges) => {
                 ranges.iter().for_each(|range| engine.delete_range(range));
                 engine.flush();
-                ranges.iter().for_each(|range| coverage.remove(range));
-                JobResult::Deleted
+                JobResult::Deleted(ranges)
             }
         };
         TaskOutput::ToWorker(TaskResult(result))
@@ -178,6 +174,12 @@ impl Task {
     /// Returns whether the task writes a snapshot's chunk, which can wait for a whole engine flush.
     pub fn is_import(&self) -> bool {
         matches!(self.job, Job::Import(_))
+    }
+
+    /// Returns whether the task deletes ranges. Replaying the log does not repeat that, so the records
+    /// that follow the task's result are invalid for an earlier copy of the engine.
+    pub fn is_range_deletion(&self) -> bool {
+        matches!(self.job, Job::Delete(_))
     }
 }
 

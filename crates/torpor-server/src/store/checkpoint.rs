@@ -7,7 +7,6 @@ use tokio::sync::watch;
 use torpor_store::WorkerInput;
 
 use super::Store;
-use crate::data_directory::DataDirectory;
 use crate::fatal;
 use crate::log_writer::AppendPosition;
 
@@ -118,13 +117,15 @@ impl Store {
         }
     }
 
+    pub fn advance_seals(&self) {
+        let _seal_guard = self.seal_lock.lock();
+        let result = self.process.data_directory.advance_seals(self.node.membership);
+        result.unwrap_or_else(|error| fatal::stop_with_error(error));
+    }
+
     /// The body of the checkpoint thread, which exists because an engine flush blocks.
-    pub fn run_checkpoints(&self, data_directory: &DataDirectory) {
+    pub fn run_checkpoints(&self) {
         torpor_rocksdb::lower_thread_priority();
-        let advance_seals = || {
-            let result = data_directory.advance_seals(self.node.membership);
-            result.unwrap_or_else(|error| fatal::stop_with_error(error));
-        };
         let Checkpointer { state, changed, finished_count, .. } = &self.checkpointer;
         loop {
             let mut guard = state.lock();
@@ -139,9 +140,9 @@ impl Store {
             let worker_count = self.workers.len();
             changed.wait_while(&mut state.lock(), |state| state.ready_worker_count < worker_count);
             // Two steps, so that the engine refuses a log from before the flush, and the reverse.
-            advance_seals();
+            self.advance_seals();
             self.engine.flush();
-            advance_seals();
+            self.advance_seals();
             self.node.delete_old_log_segments();
             changed.wait_while(&mut state.lock(), |state| !state.are_segments_deleted);
             for worker in &self.workers {

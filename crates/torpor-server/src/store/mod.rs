@@ -28,6 +28,7 @@ use self::tasks::TaskPools;
 use self::worker::WorkerHandle;
 use crate::metrics::Sample;
 use crate::node::Node;
+use crate::process::Process;
 use crate::shutdown::{StopMode, wait_for_hand_over};
 
 /// The checkpoint before a stop only shortens the next start.
@@ -35,12 +36,15 @@ const STOP_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state that a store's threads share.
 struct Store {
+    process: Arc<Process>,
     node: Arc<Node>,
     config: StoreConfig,
     engine: Arc<dyn Engine>,
     workers: Vec<WorkerHandle>,
     control: ControlDriver,
     checkpointer: Checkpointer,
+    /// Checkpoints and range deletions advance the seals from different threads.
+    seal_lock: Mutex<()>,
     /// Runs the gateway, and client reads on its blocking pool.
     client_runtime: Handle,
     feed_runtime: Handle,

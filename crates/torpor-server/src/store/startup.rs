@@ -96,11 +96,13 @@ async fn start_store(
     };
     let (control, workers) = recovery.finish(config.clone(), clock::get_time(), is_first_start)?;
     let store = Arc::new(Store {
+        process: process.clone(),
         config,
         engine,
         workers: workers.iter().map(|_| WorkerHandle::new()).collect(),
         control: ControlDriver::new(control, node.create_outbox()),
         checkpointer: Checkpointer::new(options.get_checkpoint_bytes(), workers.len()),
+        seal_lock: Default::default(),
         client_runtime: process.client_runtime.clone(),
         feed_runtime: process.feed_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
@@ -126,13 +128,11 @@ fn start_threads(
     process.peer_runtime.spawn(store.clone().run_control_timer());
     process.client_runtime.spawn(store.clone().log_state_changes());
     let (disk_limit, memory_bytes) = (options.disk_limit, options.node.memory_bytes as u64);
-    let (disk_store, disk_process, process) = (store.clone(), process.clone(), process.clone());
+    let (disk_store, disk_process) = (store.clone(), process.clone());
     thread::Builder::new().name("disk".into()).spawn(move || {
         disk_store.watch_disk(&disk_process.data_directory, disk_limit, memory_bytes)
     })?;
-    thread::Builder::new()
-        .name("checkpoint".into())
-        .spawn(move || store.run_checkpoints(&process.data_directory))?;
+    thread::Builder::new().name("checkpoint".into()).spawn(move || store.run_checkpoints())?;
     Ok(())
 }
 

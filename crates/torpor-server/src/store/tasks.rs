@@ -82,7 +82,12 @@ impl Store {
     fn run_tasks(&self, worker_index: usize, tasks: impl IntoIterator<Item = Task>) {
         let (worker, mut outbox) = (&self.workers[worker_index], self.node.create_outbox());
         for task in tasks {
-            match task.run(&*self.engine, clock::get_time()) {
+            let is_range_deletion = task.is_range_deletion();
+            let output = task.run(&*self.engine, clock::get_time());
+            if is_range_deletion {
+                self.advance_seals();
+            }
+            match output {
                 TaskOutput::Reply { token, reply } => {
                     outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
                 }

@@ -59,6 +59,9 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
         match timeout(HANDSHAKE_TIMEOUT, dial).await {
             Ok(Ok(accepted_dial)) => return Some(accepted_dial),
             Ok(Err(HandshakeError::Refused(reason))) => transport.report_refusal(&address, &reason),
+            Ok(Err(HandshakeError::Fenced(generation))) => {
+                transport.get_handler().handle_fence(generation)
+            }
             Ok(Err(HandshakeError::Frame(FrameError::Io(error)))) if is_tls_error(&error) => {
                 transport.report_refusal(&address, &format!("TLS: {error}"));
             }

@@ -25,6 +25,8 @@ const MAX_PROTOCOL_VERSION: u32 = 3;
 pub enum HandshakeError {
     #[error("refused: {0}")]
     Refused(String),
+    #[error("the acceptor serves in generation {0}, from which the dialer has been removed")]
+    Fenced(u32),
     #[error(transparent)]
     Frame(#[from] FrameError),
 }
@@ -46,6 +48,7 @@ pub struct Hello {
 enum Answer {
     Accepted { version: u32, generation: u64 },
     Refused { reason: String },
+    Fenced { placement_generation: u32 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -108,15 +111,22 @@ pub async fn dial(
             Ok(AcceptedDial { stream, version, generation })
         }
         Answer::Refused { reason } => Err(HandshakeError::Refused(reason)),
+        Answer::Fenced { placement_generation } => {
+            Err(HandshakeError::Fenced(placement_generation))
+        }
     }
 }
 
 /// Runs the acceptor's side. Returns the hello, and the generation from `allocate_generation`.
+///
+/// A recovery gives a surviving member a new ID, so a removed node that dials it is refused. The
+/// answer then carries the result of `find_fencing_generation` for the dialer.
 pub async fn accept(
     stream: &mut ByteStream,
     cluster: ClusterId,
     node: NodeId,
     allocate_generation: impl FnOnce(&Hello) -> u64,
+    find_fencing_generation: impl FnOnce(NodeId) -> Option<u32>,
 ) -> Result<(Hello, u64), HandshakeError> {
     let hello: Hello = read_message(stream).await?;
     match hello.negotiate_version(cluster, node) {
@@ -127,7 +137,12 @@ pub async fn accept(
             Ok((hello, generation))
         }
         Err(reason) => {
-            write_message(stream, &Answer::Refused { reason: reason.clone() }).await?;
+            let answer =
+                match find_fencing_generation(hello.from).filter(|_| hello.cluster == cluster) {
+                    Some(placement_generation) => Answer::Fenced { placement_generation },
+                    None => Answer::Refused { reason: reason.clone() },
+                };
+            write_message(stream, &answer).await?;
             Err(HandshakeError::Refused(reason))
         }
     }

@@ -26,6 +26,7 @@ use crate::metrics::Metric;
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 /// The most writes that one caller of [`Link::flush`] makes before it leaves the rest to a task.
 const MAX_DIRECT_WRITES: usize = 2;
+const SWEEPS_PER_PROBE: u32 = 4 * super::SWEEPS_PER_SILENCE_TIMEOUT;
 /// The time for which a replaced connection still delivers the frames that are in flight.
 const REPLACED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -78,6 +79,8 @@ struct LinkState {
     unanswered_sweeps: Option<u32>,
     /// The sweeps since a message was first received with nothing queued afterwards.
     unacknowledged_sweeps: Option<u32>,
+    /// The sweeps that found no connection, since the last probe.
+    disconnected_sweeps: u32,
 }
 
 pub struct Link {
@@ -277,10 +280,22 @@ impl Link {
             self.start_dialing(&mut state);
         }
         let needs_acknowledgement = state.unacknowledged_sweeps.take_if(|count| *count > 1);
+        state.disconnected_sweeps += u32::from(state.connection.is_none());
+        let is_probe_due = state.disconnected_sweeps == SWEEPS_PER_PROBE;
+        state.disconnected_sweeps %= SWEEPS_PER_PROBE;
         drop(state);
-        if needs_acknowledgement.is_some() && self.enqueue(&[]) {
+        if (needs_acknowledgement.is_some() || (is_probe_due && self.should_probe()))
+            && self.enqueue(&[])
+        {
             self.flush();
         }
+    }
+
+    /// The survivors of a recovery never dial a node that it has replaced. So a node dials the peers
+    /// that it has lost even if it has nothing to send, and any of them can report its removal.
+    fn should_probe(&self) -> bool {
+        self.lane == Lane::Interactive
+            && self.transport.topology.find_peer_address(self.peer).is_some()
     }
 
     fn is_silent(&self, state: &LinkState) -> bool {

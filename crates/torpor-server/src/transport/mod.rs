@@ -54,6 +54,14 @@ pub trait FrameHandler: Send + Sync {
 
     /// Runs on a thread that reads other connections too, so it must not block.
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>);
+
+    /// Returns the generation of the placement service, if `peer` must be told that it was removed.
+    fn find_fencing_generation(&self, _peer: NodeId) -> Option<u32> {
+        None
+    }
+
+    /// A peer that serves in `generation` has reported the removal of this node.
+    fn handle_fence(&self, _generation: u32) {}
 }
 
 pub struct Transport {
@@ -198,9 +206,13 @@ impl Transport {
         let handshake = async {
             let stream = ByteStream::accept(socket, self.credentials.as_ref()).await;
             let mut stream = stream.map_err(FrameError::Io)?;
-            let accepted = handshake::accept(&mut stream, self.cluster, self.node, |hello| {
-                self.get_link(hello.from, hello.lane).allocate_generation(hello.generation)
-            });
+            let accepted = handshake::accept(
+                &mut stream,
+                self.cluster,
+                self.node,
+                |hello| self.get_link(hello.from, hello.lane).allocate_generation(hello.generation),
+                |peer| self.get_handler().find_fencing_generation(peer),
+            );
             accepted.await.map(|accepted| (stream, accepted))
         };
         match timeout(HANDSHAKE_TIMEOUT, handshake).await {
@@ -215,7 +227,8 @@ impl Transport {
                 self.metrics.add(Metric::TlsRefusals, 1);
                 self.report_refusal(&address, &format!("TLS: {error}"));
             }
-            Err(_) | Ok(Err(HandshakeError::Frame(FrameError::Io(_)))) => {}
+            Err(_)
+            | Ok(Err(HandshakeError::Frame(FrameError::Io(_)) | HandshakeError::Fenced(_))) => {}
             Ok(Err(HandshakeError::Refused(reason))) => self.report_refusal(&address, &reason),
             Ok(Err(HandshakeError::Frame(error))) => {
                 self.metrics.add(Metric::PeerMalformedFrames, 1);

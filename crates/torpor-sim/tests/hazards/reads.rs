@@ -1,5 +1,8 @@
 //! Reads that could be stale, or wait without bound.
 
+use torpor_proto::ReplicaId;
+use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
+use torpor_proto::region::{Peer, RegionAction, RegionCommand};
 use torpor_routing::Freshness::{At, Fresh};
 use torpor_routing::ReadOptions;
 use torpor_sim::{ClusterConfig, Fault, Links, filters};
@@ -236,6 +239,40 @@ fn majority_that_was_paused_for_long_needs_the_placement_service_or_every_voter(
         script.advance(5 * SECOND);
         assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
     });
+}
+
+#[test]
+fn replaced_majority_that_reaches_the_survivor_confirms_no_read() {
+    // The final checks are omitted, since they do not model a recovery.
+    let mut script = Script::new(create_config(6, 3));
+    let (leader, [follower, survivor]) = script.get_roles();
+    let (majority, members) = ([leader, follower], script.get_members());
+    assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
+    script.cut_links(majority, members);
+    let pauses = majority.map(|store| script.inject(Fault::PauseProcess(store)));
+    script.advance(15 * SECOND);
+
+    let previous = script.inspect_replica(REGION, survivor).unwrap().0;
+    let mut descriptor = Box::new(previous.clone());
+    descriptor.epoch.0 += RECOVERY_EPOCH_STEP;
+    descriptor.voters.retain(|voter| voter.store == survivor);
+    let stores = script.get_stores();
+    let successors = stores.iter().filter(|store| previous.find_peer(*store).is_none());
+    for (offset, store) in (1..=2).zip(successors) {
+        let replica = ReplicaId(descriptor.epoch.0 + offset);
+        descriptor.voters.push(Peer { replica, store });
+    }
+    let action = RegionAction::Recover { descriptor, gap_ts: script.fetch_timestamp() };
+    script.send_command(survivor, RegionCommand { region: REGION, epoch: previous.epoch, action });
+    script.advance(3 * SECOND);
+    let recovered_term = script.get_status(REGION, survivor).term;
+
+    pauses.into_iter().for_each(|pause| script.repair(pause));
+    for store in majority.repeat(5) {
+        script.advance(SECOND);
+        assert_eq!(script.read_value(store, Fresh), None);
+        assert!(script.get_status(REGION, store).term < recovered_term);
+    }
 }
 
 #[test]

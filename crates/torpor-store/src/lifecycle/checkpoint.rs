@@ -121,7 +121,7 @@ impl Worker {
         self.context.checkpoints.phase = Phase::Idle;
         let ranges = mem::take(&mut self.context.checkpoints.deletable);
         if !ranges.is_empty() {
-            self.context.run_task(Job::Delete { ranges, coverage: self.context.coverage.clone() });
+            self.context.run_task(Job::Delete(ranges));
         }
     }
 }

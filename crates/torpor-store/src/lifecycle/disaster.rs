@@ -1,9 +1,9 @@
 //! The only surviving replica of a region replaces the voters that an operator has declared lost.
 
-use torpor_proto::disaster::Survivor;
+use torpor_proto::disaster::{RECOVERY_EPOCH_STEP, Survivor};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{Epoch, Term, Timestamp};
+use torpor_proto::{Epoch, ReplicaId, Term, Timestamp};
 use torpor_raft::HardState;
 
 use crate::region::RegionRecord;
@@ -19,6 +19,17 @@ impl Replica {
         let complete_ts = self.get_resolved_ts(&context.sessions).max(self.state.get_complete_ts());
         let descriptor = self.state.descriptor.clone();
         Survivor { descriptor, complete_ts, is_merging: self.state.merge.is_some() }
+    }
+
+    /// Returns whether `replica` is older than the region's last recovery, and is no member now. An ID
+    /// is at least the epoch that added it, so this never holds for a member that is not yet known here.
+    ///
+    /// Such a replica must get no answer. Two of them that learned the new term would elect a leader
+    /// above it, which could confirm reads and replace this replica's log.
+    pub(crate) fn is_replaced_by_recovery(&self, replica: ReplicaId) -> bool {
+        let descriptor = &self.state.descriptor;
+        replica.0 / RECOVERY_EPOCH_STEP < descriptor.epoch.0 / RECOVERY_EPOCH_STEP
+            && descriptor.find_store(replica).is_none()
     }
 
     /// Treats the whole log as committed, since this replica and a lost one may have acknowledged

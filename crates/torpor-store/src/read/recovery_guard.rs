@@ -5,8 +5,8 @@
 //! needs none. Such a read therefore requires one of two proofs that no recovery has happened:
 //!
 //! - The store has had a timestamp within [`PLACEMENT_CONTACT_TIMEOUT`]. A recovery waits for longer.
-//! - Every voter answers, after the read began, with no higher term. A recovery keeps one voter, and
-//!   raises its term.
+//! - Every voter answers, after the read began, with no higher term. A recovery keeps one voter, which
+//!   no longer answers the others.
 
 use std::time::Duration;
 

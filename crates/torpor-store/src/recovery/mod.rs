@@ -1,5 +1,6 @@
 //! Builds a store from its engine and its log.
 
+mod import;
 mod rollback;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +12,6 @@ use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::inventory::Inventory;
 use torpor_proto::message::DataChunk;
-use torpor_proto::placement::CollectionPoint;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_raft::{DurableState, LogAppend, LogGap};
@@ -89,6 +89,8 @@ pub struct Recovery {
     gaps: BTreeMap<RegionId, LogGap>,
     released_ranges: Vec<KeyRange>,
     import_bounds: BTreeMap<RegionId, Timestamp>,
+    /// The chunks of regions with a tombstone, until the log shows whether they precede it.
+    deferred_chunks: BTreeMap<RegionId, Vec<DataChunk>>,
 }
 
 impl Recovery {
@@ -111,6 +113,7 @@ impl Recovery {
             gaps: BTreeMap::new(),
             released_ranges: Vec::new(),
             import_bounds: BTreeMap::new(),
+            deferred_chunks: BTreeMap::new(),
         })
     }
 
@@ -220,17 +223,6 @@ impl Recovery {
         Ok(())
     }
 
-    /// Skips the versions that the engine's record already covers. One of them may have been deleted
-    /// and collected since, by an entry that is not applied again.
-    fn replay_import(&self, region: RegionId, mut chunk: DataChunk, point: CollectionPoint) {
-        if let Some(record) = self.records.get(&region) {
-            let complete_ts = record.state.get_complete_ts();
-            chunk.writes.retain(|write| write.commit_ts > complete_ts);
-        }
-        self.engine.raise_collection_point(point);
-        self.engine.write(WriteBatch::from_chunk(chunk));
-    }
-
     fn replay_snapshot(&mut self, snapshot: Box<RegionRecord>) {
         let region = snapshot.state.descriptor.id;
         if self
@@ -240,6 +232,7 @@ impl Recovery {
         {
             return;
         }
+        self.write_deferred_chunks(region);
         self.gaps.remove(&region);
         let mut hard_state = snapshot.hard_state;
         if let Ok(Some((record, log))) = self.find_replica(region) {
@@ -256,6 +249,7 @@ impl Recovery {
     }
 
     fn replay_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
+        self.deferred_chunks.remove(&region);
         let is_newer =
             |record: &RegionRecord| tombstone.admits(record.replica, record.applied, &record.state);
         if self.records.get(&region).is_some_and(|record| is_newer(record)) {
@@ -282,6 +276,11 @@ impl Recovery {
     ) -> Result<(Control, Vec<Worker>), RecoveryError> {
         if let Some((region, gap)) = self.gaps.pop_first() {
             return Err(RecoveryError::Gap { region, gap });
+        }
+        // The next pull must find an interrupted pull's data. It then waits for a checkpoint, which
+        // removes these chunks from the log.
+        while let Some((&region, _)) = self.deferred_chunks.first_key_value() {
+            self.write_deferred_chunks(region);
         }
         let neighbors = self.get_stores().into_iter().filter(|store| *store != config.store);
         let grace_count = if is_first_start { self.records.len() as u32 } else { 0 };

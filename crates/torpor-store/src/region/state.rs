@@ -13,6 +13,7 @@ use torpor_proto::message::DataSummary;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, ContentHash, Outcome, RecordedOutcome, RetryKey, RetryRecord,
+    find_mutation,
 };
 use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
@@ -123,6 +124,14 @@ impl RegionState {
     /// Returns a timestamp such that no later entry writes anything at or below it.
     pub fn get_complete_ts(&self) -> Timestamp {
         self.clamp_below_locks(self.summary.newest_commit_ts)
+    }
+
+    /// Returns whether no later entry can write `key` at `commit_ts`.
+    pub fn covers_version(&self, key: &[u8], commit_ts: Timestamp) -> bool {
+        let can_write = |lock: &Lock| {
+            lock.min_commit_ts <= commit_ts && find_mutation(&lock.content.mutations, key).is_some()
+        };
+        commit_ts <= self.summary.newest_commit_ts && !self.locks.iter().any(can_write)
     }
 
     /// Applies the data of a log entry. A new leader's entry is empty, and has no effect.

@@ -64,6 +64,7 @@ impl Worker {
         let context = &mut self.context;
         match self.replicas.get_mut(&region) {
             Some(replica) if replica.id > message.to => return,
+            Some(replica) if replica.is_replaced_by_recovery(from.replica) => return,
             // A store gets a new replica of a region only after its old one has been removed.
             Some(replica) if replica.id < message.to => self.remove_replica(region),
             Some(replica) if !message.body.is_snapshot_data() => {
@@ -136,7 +137,9 @@ impl Worker {
                     None => self.context.reply(submission.token, Err(Error::StaleRoute(region))),
                 }
             }
-            JobResult::Deleted => {}
+            JobResult::Deleted(ranges) => {
+                ranges.iter().for_each(|range| self.context.coverage.remove(range));
+            }
         }
     }
 

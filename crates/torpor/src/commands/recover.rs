@@ -10,7 +10,12 @@ use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, describe_range, describe_timestamp};
 use crate::output::{print_json, print_line};
 
+pub(super) const PRECONDITION: &str = "The lost nodes must never run again: power them off or delete their data first. Two zones that \
+     are only paused or disconnected can still serve as the old cluster until they reach a surviving \
+     node, and the writes that they acknowledge are lost.";
+
 #[derive(clap::Args)]
+#[command(after_help = PRECONDITION)]
 pub struct Args {
     /// The IDs of the stores whose data is lost
     #[arg(long, value_delimiter = ',', value_name = "ID")]
@@ -54,6 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     regions.into_iter().try_for_each(|region| print_region(region, is_json))?;
     if !args.yes {
+        print_text(PRECONDITION)?;
         return print_text("Nothing has changed. Pass --yes to remove the stores and recover.");
     }
     let report = client.recover_regions(&lost).await?;

@@ -37,6 +37,7 @@ pub async fn run(
     }
     if !is_confirmed {
         printer.print_report(&plan, &lost_stores)?;
+        printer.print_text(super::recover::PRECONDITION)?;
         return printer
             .print_text("Nothing has changed. Pass --yes to restart the stores and recover.");
     }

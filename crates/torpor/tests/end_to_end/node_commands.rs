@@ -109,3 +109,22 @@ async fn store_is_rebuilt_after_the_down_timeout() {
     .await;
     assert_store_has_rows(&cluster, new).await;
 }
+
+/// A snapshot that is replayed over the range's former rows would bring back their deleted keys.
+#[tokio::test]
+async fn seal_excludes_an_engine_from_before_a_range_deletion() {
+    let cluster = TestCluster::start().await;
+    cluster.run("settings --balancing off").await.assert_success();
+    cluster.put("a", "moved").await;
+    for store in [cluster.add_store("zone-a").await, cluster.get_node_id("store-1")] {
+        cluster.run(&format!("move a --to {store}")).await.assert_success();
+    }
+    cluster.local.kill_node("store-1").await.unwrap();
+
+    // The deletion that preceded the second move was the engine's last flush.
+    let data_directory = &cluster.local.get_node("store-1").unwrap().data_dir;
+    let flush_number = torpor_rocksdb::read_flush_number(&data_directory.join("engine")).unwrap();
+    let seal = std::fs::read_to_string(data_directory.join("log/SEAL")).unwrap();
+    let seal: serde_json::Value = serde_json::from_str(seal.split_once('\n').unwrap().1).unwrap();
+    assert_eq!(seal["flush_number"], flush_number.unwrap());
+}

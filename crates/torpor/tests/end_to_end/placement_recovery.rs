@@ -205,3 +205,27 @@ async fn regions_that_lose_their_majority_are_reported_first_and_a_repetition_is
     })
     .await;
 }
+
+#[tokio::test]
+async fn replaced_zones_that_reach_only_the_surviving_member_exit() {
+    let cluster = TestCluster::start().await;
+    let replaced_nodes = [&MEMBERS[..2], &STORES[..2]].concat();
+    replaced_nodes.iter().for_each(|name| cluster.local.pause_node(name).unwrap());
+    let ports = PortReservation::new(ZONES.len() * PORTS_PER_NODE).unwrap();
+    let (_members, mut addresses) = spawn_members(&cluster, &ports);
+    addresses[2].clone_from(&cluster.local.get_node(MEMBERS[2]).unwrap().address);
+    let [first_id, second_id] = [0, 1].map(|index| cluster.get_node_id(STORES[index]));
+    let line = format!("recover --placement {} --lost {first_id},{second_id}", addresses.join(","));
+    wait_until("the plan states its precondition", async || {
+        cluster.run(&line).await.stdout.contains("must never run again")
+    })
+    .await;
+    cluster.run(&format!("{line} --yes")).await.assert_success();
+
+    cluster.local.kill_node(STORES[2]).await.unwrap();
+    replaced_nodes.iter().for_each(|name| cluster.local.resume_node(name).unwrap());
+    for name in replaced_nodes {
+        let is_removed = async || cluster.local.get_node(name).unwrap().is_removed();
+        wait_until("the replaced node has recorded its removal", is_removed).await;
+    }
+}
