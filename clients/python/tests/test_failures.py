@@ -71,6 +71,9 @@ def test_transactions_scans_and_feeds_outlast_each_store(cluster, client, prefix
     client.drop_feed(feed_name)
 
 
+CONTENDED_TRAILERS = [("torpor-error-code", "overloaded"), ("torpor-contended", "true")]
+
+
 class LossyProxy(torpor_pb2_grpc.TorporServicer):
     """Forwards calls to a store. Each item of `commit_faults` replaces one commit's response."""
 
@@ -79,11 +82,18 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
         self.commit_faults = []
         self.txn_ids = []
         self.reserved_ids = []
+        self.reserved_first_try_ms = []
+        self.reservation_refusal_count = 0
         self.feed_call_count = 0
 
     def MultiGet(self, request, context):
         if request.HasField("reserve_for"):
             self.reserved_ids.append(request.reserve_for.id)
+            self.reserved_first_try_ms.append(request.reserve_for.first_try_ms)
+            if self.reservation_refusal_count:
+                self.reservation_refusal_count -= 1
+                context.set_trailing_metadata(CONTENDED_TRAILERS)
+                context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "contended")
         return self.stub.MultiGet(request, timeout=TIMEOUT_S)
 
     def GetTimestamp(self, request, context):
@@ -97,7 +107,7 @@ class LossyProxy(torpor_pb2_grpc.TorporServicer):
         elif fault not in (None, "lost"):
             trailers = [("torpor-error-code", fault)]
             if fault == "contended":
-                trailers = [("torpor-error-code", "overloaded"), ("torpor-contended", "true")]
+                trailers = CONTENDED_TRAILERS
             context.set_trailing_metadata(trailers)
             context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, fault)
         try:
@@ -182,6 +192,24 @@ def test_key_is_reserved_from_a_conflict_until_it_is_only_read(client, proxy, pr
     # The rerun, the next transaction and the first reader reserve, and a commit ends each of those.
     reserved_ids = list(dict.fromkeys(proxy.reserved_ids))
     assert len(reserved_ids) == 3 and list(dict.fromkeys(proxy.txn_ids))[1:] == reserved_ids
+    assert client.get(prefix) == b"12"
+
+
+def test_refused_reservation_keeps_its_age_until_one_is_granted(client, proxy, prefix):
+    def increment_after_other_write(txn):
+        increment_counter(txn, prefix)
+        if not proxy.txn_ids:
+            client.put(prefix, "10")
+        time.sleep(0.01)
+
+    proxy.reservation_refusal_count = 2
+    for _ in range(2):
+        with pytest.raises(torpor.ContendedError):
+            proxy.client.run_transaction(increment_after_other_write)
+    for _ in range(2):
+        proxy.client.run_transaction(increment_after_other_write)
+    first_try_ms = proxy.reserved_first_try_ms
+    assert first_try_ms[0] == first_try_ms[1] == first_try_ms[2] < first_try_ms[-1]
     assert client.get(prefix) == b"12"
 
 

@@ -15,6 +15,7 @@ use torpor_routing::{FeedEvent, FeedOptions, FeedStart, Freshness, ReadOptions};
 
 use crate::store::{Cluster, FeedItem, Locality, Modify, ReadResult, Scan, Store};
 
+#[derive(Clone)]
 pub struct TorporStore {
     client: Client,
     timeout: Duration,

@@ -1,6 +1,7 @@
 //! Drives Torpor as a program with generated stubs alone would: unary gRPC calls to one store of its
 //! zone, which forwards them. The feed and the checks' timestamps go through the Rust client.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -20,9 +21,12 @@ use torpor_tls::{Credentials, create_grpc_connector};
 use crate::TorporStore;
 use crate::store::{FeedItem, Locality, Modify, ReadResult, Scan, Store};
 
+#[derive(Clone)]
 pub struct UnaryStore {
     stub: TorporClient<Channel>,
     direct: TorporStore,
+    /// Of a refused reservation. The next update reserves with it.
+    refused_first_try_ms: Cell<Option<u64>>,
 }
 
 /// Connects to the next of `addresses`, so that a process's clients are spread over them.
@@ -52,6 +56,10 @@ pub(crate) fn convert_status(status: Status) -> Error {
 
 fn convert_row(row: v1::Row) -> Option<Row> {
     Some(Row { key: row.key, value: row.value?, commit_ts: Timestamp(row.commit_ts) })
+}
+
+fn create_identity(first_try_ms: u64) -> v1::TxnIdentity {
+    v1::TxnIdentity { id: rand::random::<[u8; 16]>().to_vec().into(), first_try_ms }
 }
 
 fn convert_mutation(mutation: Mutation) -> v1::Mutation {
@@ -87,7 +95,7 @@ impl Store for UnaryStore {
             connect_channel(&addresses, config.timeout, config.credentials.clone()).await?,
         )
         .max_decoding_message_size(torpor_api::MAX_MESSAGE_BYTES);
-        Ok(Self { stub, direct })
+        Ok(Self { stub, direct, refused_first_try_ms: Cell::new(None) })
     }
 
     async fn get(&self, key: Key) -> Result<ReadResult<Option<Row>>, Error> {
@@ -101,17 +109,21 @@ impl Store for UnaryStore {
         self.send_commit(mutations, v1::CommitRequest::default()).await
     }
 
-    /// Follows `docs/api.md`: after a conflict, the read reserves its keys.
+    /// Follows `docs/api.md`: after a conflict the read reserves its keys, and after a refusal it
+    /// keeps its `first_try_ms`.
     async fn update(&self, keys: &[Key], mut modify: impl Modify) -> Result<Timestamp, Error> {
-        let mut identity = None;
+        let mut identity = self.refused_first_try_ms.take().map(create_identity);
         loop {
             let request = v1::MultiGetRequest {
                 keys: keys.to_vec(),
                 options: None,
                 reserve_for: identity.clone(),
             };
-            let v1::MultiGetResponse { rows, read_ts } =
-                self.stub.clone().multi_get(request).await.map_err(convert_status)?.into_inner();
+            let response = self.stub.clone().multi_get(request).await.map_err(convert_status);
+            if let (Err(Error::Overloaded(_)), Some(identity)) = (&response, &identity) {
+                self.refused_first_try_ms.set(Some(identity.first_try_ms));
+            }
+            let v1::MultiGetResponse { rows, read_ts } = response?.into_inner();
             let mutations = modify(rows.into_iter().map(convert_row).collect())?;
             let read_set = Some(v1::ReadSet { read_ts, keys: keys.to_vec(), ranges: Vec::new() });
             match self
@@ -124,8 +136,7 @@ impl Store for UnaryStore {
                 Err(Error::Conflict) => {}
                 result => return result,
             }
-            let id = rand::random::<[u8; 16]>().to_vec().into();
-            identity = Some(v1::TxnIdentity { id, first_try_ms: Timestamp(read_ts).physical_ms() });
+            identity = Some(create_identity(Timestamp(read_ts).physical_ms()));
         }
     }
 

@@ -7,6 +7,7 @@ from typing import TypeVar
 from torpor._connection import Backoff, Connection
 from torpor._errors import ConflictError
 from torpor._messages import Data
+from torpor._reserver import Reserver
 from torpor._transaction import MAX_RESERVED_KEYS, Transaction
 
 Result = TypeVar("Result")
@@ -18,6 +19,7 @@ MAX_CONTENDED_KEY_COUNT = 1024
 class Runner:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
+        self._reserver = Reserver(connection)
         # Each with its expiry. A race of two threads costs one conflict or one reservation.
         self._contended_keys: dict[bytes, float] = {}
 
@@ -27,7 +29,9 @@ class Runner:
         backoff = Backoff(self._connection.timeout)
         keys_to_reserve: list[bytes] = []
         while True:
-            transaction = Transaction(self._connection, keys_to_reserve, self._contended_keys)
+            transaction = Transaction(
+                self._connection, self._reserver, keys_to_reserve, self._contended_keys
+            )
             try:
                 result = body(transaction)
                 try:

@@ -1,7 +1,6 @@
 """A transaction's snapshot, read set and buffered writes. The store validates them at commit."""
 
 import contextlib
-import os
 import time
 from collections.abc import Iterable
 
@@ -16,6 +15,7 @@ from torpor._messages import (
     encode_data,
     encode_keys,
 )
+from torpor._reserver import Reserver
 from torpor.v1 import torpor_pb2
 
 SCAN_PAGE_SIZE = 10_000
@@ -30,10 +30,12 @@ class Transaction:
     def __init__(
         self,
         connection: Connection,
+        reserver: Reserver,
         keys_to_reserve: list[bytes],
         contended_keys: dict[bytes, float],
     ) -> None:
         self._connection = connection
+        self._reserver = reserver
         self._keys_to_reserve = keys_to_reserve
         self._contended_keys = contended_keys
         # Set while the keys are reserved.
@@ -57,7 +59,8 @@ class Transaction:
         new_keys = [key for key in keys if key not in self._writes and key not in self._read_values]
         if new_keys:
             options = build_read_options(self._read_ts, None)
-            self._fetch_rows(torpor_pb2.MultiGetRequest(keys=new_keys, options=options))
+            request = torpor_pb2.MultiGetRequest(keys=new_keys, options=options)
+            self._record_rows(self._connection.fetch_rows(request))
         return [self._writes.get(key, self._read_values.get(key)) for key in keys]
 
     def scan(
@@ -112,17 +115,15 @@ class Transaction:
         if not keys:
             return
         self._keys_to_reserve = keys
-        first_try_ms = self._connection.fetch_cluster_time_ms()
-        owner = torpor_pb2.TxnIdentity(id=os.urandom(16), first_try_ms=first_try_ms)
         try:
-            self._fetch_rows(torpor_pb2.MultiGetRequest(keys=keys, reserve_for=owner))
-            self._owner, self._grant_time = owner, time.monotonic()
+            self._owner, response = self._reserver.reserve_keys(keys)
+            self._grant_time = time.monotonic()
+            self._record_rows(response)
         except ContendedError as error:
             # It fails the transaction only if that writes one of the keys.
             self._refusal = error
 
-    def _fetch_rows(self, request: torpor_pb2.MultiGetRequest) -> None:
-        response = self._connection.fetch_rows(request)
+    def _record_rows(self, response: torpor_pb2.MultiGetResponse) -> None:
         self._read_ts = response.read_ts
         self._read_values.update((row.key, decode_value(row)) for row in response.rows)
 

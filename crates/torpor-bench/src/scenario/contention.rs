@@ -82,7 +82,7 @@ fn decode_count(row: Option<Row>) -> u64 {
 
 /// Each client increments the keys that `choose_keys` gives for a name and a transaction's number.
 /// Fails unless the counters add up to the acknowledged increments.
-async fn run_increments<S: Store, const KEY_COUNT: usize>(
+async fn run_increments<S: Store + Clone, const KEY_COUNT: usize>(
     cluster: &TemporaryCluster,
     (interface, store): (&'static str, &S),
     clients: usize,
@@ -94,7 +94,8 @@ async fn run_increments<S: Store, const KEY_COUNT: usize>(
     let (metrics_before, latencies) = (cluster.scrape_metrics().await, RefCell::new(Vec::new()));
     let start_time = Instant::now();
     let run_client = async |_| {
-        let mut commit_count = 0;
+        // Each clone keeps the age of its own refused reservation.
+        let (store, mut commit_count) = (store.clone(), 0);
         while start_time.elapsed() < duration {
             let keys = choose_keys(&name, txn_count.replace(txn_count.get() + 1));
             let increment = |rows: Vec<Option<Row>>| {
@@ -141,7 +142,7 @@ async fn run_increments<S: Store, const KEY_COUNT: usize>(
     })
 }
 
-async fn run_closed_loops<S: Store<Config = ClientConfig>>(
+async fn run_closed_loops<S: Store<Config = ClientConfig> + Clone>(
     cluster: &TemporaryCluster,
     interface: &'static str,
     duration: Duration,

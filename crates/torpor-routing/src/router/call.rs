@@ -103,9 +103,12 @@ impl<N: Network> Router<N> {
                 TryResult::Refused(Error::StaleRoute(_)) => {
                     return self.invalidate_route(key, route, retry).await;
                 }
-                TryResult::Refused(error @ (Error::Overloaded(_) | Error::Busy(_)))
-                    if retry.holds_keys =>
+                TryResult::Refused(error @ Error::Busy(_))
+                    if retry.holds_keys || retry.is_reservation =>
                 {
+                    return Err(error);
+                }
+                TryResult::Refused(error @ Error::Overloaded(_)) if retry.holds_keys => {
                     return Err(error);
                 }
                 TryResult::Refused(error @ Error::Overloaded(_)) => {

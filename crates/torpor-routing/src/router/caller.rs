@@ -31,10 +31,7 @@ impl<N: Network> Router<N> {
     /// Returns a clone whose requests count as those of `client`. The rows that it reads are added to
     /// `memory`, and a read gives `Overloaded` if they do not fit.
     pub fn with_client(&self, client: ClientId, memory: Option<Arc<MemoryCharge>>) -> Self {
-        Self {
-            shared: self.shared.clone(),
-            caller: CallerSettings { client, memory, ..self.caller },
-        }
+        Self::from_parts(self.shared.clone(), CallerSettings { client, memory, ..self.caller })
     }
 
     /// Returns the deadline of a call that a store has just answered.

@@ -60,6 +60,8 @@ const MAX_ROUTE_LOADS: usize = 16;
 pub struct Router<N> {
     shared: Arc<Shared<N>>,
     caller: CallerSettings,
+    /// Of the oldest reservation that was refused to this clone's runner, or `u64::MAX`.
+    refused_first_try_ms: AtomicU64,
 }
 
 struct Shared<N> {
@@ -75,9 +77,15 @@ struct Shared<N> {
     retry_budget: RetryBudget,
 }
 
+impl<N> Router<N> {
+    fn from_parts(shared: Arc<Shared<N>>, caller: CallerSettings) -> Self {
+        Self { shared, caller, refused_first_try_ms: AtomicU64::new(u64::MAX) }
+    }
+}
+
 impl<N> Clone for Router<N> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), caller: self.caller.clone() }
+        Self::from_parts(self.shared.clone(), self.caller.clone())
     }
 }
 
@@ -100,7 +108,7 @@ impl<N: Network> Router<N> {
             retry_budget: RetryBudget::default(),
             network,
         };
-        Self { shared: Arc::new(shared), caller: CallerSettings::default() }
+        Self::from_parts(Arc::new(shared), CallerSettings::default())
     }
 
     pub fn get_network(&self) -> &N {

@@ -1,10 +1,11 @@
 //! Reads that first reserve keys, so that a read-modify-write takes its turn instead of conflicting.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
+use torpor_proto::limits::{MAX_LOCK_WAIT, MAX_READ_KEYS, check_key, check_limit};
 use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::TxnIdentity;
@@ -38,6 +39,7 @@ impl<N: Network> Router<N> {
         check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
         keys.iter().chain(reserved_keys).try_for_each(|key| check_key(key))?;
         let deadline = self.compute_deadline(timeout);
+        let resend_deadline = self.compute_deadline(MAX_LOCK_WAIT);
         let mut held_keys = BTreeSet::new();
         let (last_part, response) = loop {
             let request = ReserveRequest {
@@ -54,6 +56,9 @@ impl<N: Network> Router<N> {
                     self.release_keys(owner.id, held_keys.iter()).await;
                     match error {
                         Error::Busy(_) | Error::Overloaded(_) if !held_keys.is_empty() => {}
+                        // Another reservation of this connection has expired.
+                        Error::Busy(_) if self.get_network().now() < resend_deadline => {}
+                        Error::Busy(_) => return Err(Error::Contended(key)),
                         _ => return Err(error),
                     }
                     // Without any reservation, the transaction may wait for this key.
@@ -87,7 +92,7 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<(Vec<Key>, Option<ReadResponse>), Error> {
         let mut retry = Retry::new_refusable(deadline);
-        retry.holds_keys = request.holds_other_keys;
+        (retry.is_reservation, retry.holds_keys) = (true, request.holds_other_keys);
         loop {
             let (route, range) = self.locate_region(Position::At(key), deadline).await?;
             let mut part = request.clone();
@@ -108,6 +113,15 @@ impl<N: Network> Router<N> {
                 }
             }
         }
+    }
+
+    /// A full queue admits the oldest reservations, so this clone's next one inherits `first_try_ms`.
+    pub(crate) fn record_refused_reservation(&self, first_try_ms: u64) {
+        self.refused_first_try_ms.fetch_min(first_try_ms, Relaxed);
+    }
+
+    pub(crate) fn take_refused_first_try_ms(&self) -> Option<u64> {
+        Some(self.refused_first_try_ms.swap(u64::MAX, Relaxed)).filter(|it| *it != u64::MAX)
     }
 
     /// Makes one try to end the reservations of `owner` in the regions of `keys`. They expire anyway.

@@ -25,6 +25,8 @@ pub(crate) struct Retry {
     pub may_have_effect: bool,
     /// Returns `Overloaded` and `Busy` to the caller, which releases its keys before it waits.
     pub holds_keys: bool,
+    /// Returns `Busy` to the caller, which resends the reservation without a backoff.
+    pub is_reservation: bool,
     /// The caller can take an `Overloaded` error before its deadline.
     pub is_refusable: bool,
     /// A read at a chosen store has looked its route up a second time.
@@ -47,6 +49,7 @@ impl Retry {
             deadline,
             may_have_effect: false,
             holds_keys: false,
+            is_reservation: false,
             is_refusable: false,
             is_route_reloaded: false,
             has_met_stale_route: false,

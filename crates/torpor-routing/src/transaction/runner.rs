@@ -22,6 +22,9 @@ pub(super) struct Reservation {
     owner: Option<(TxnIdentity, MonotonicTime)>,
     /// The key that had too many waiters. That fails the transaction only if it writes the key.
     refused_key: Option<Key>,
+    /// Of a refused reservation, until one is granted. The commit's identity does not use it, so its
+    /// retry window stays whole.
+    refused_first_try_ms: Option<u64>,
 }
 
 impl<N: Network> Router<N> {
@@ -36,11 +39,19 @@ impl<N: Network> Router<N> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
         let (mut keys, mut is_rerun) = (BTreeSet::new(), false);
         loop {
-            let reservation = Some(Reservation { keys, ..Reservation::default() });
+            let refused_first_try_ms = self.take_refused_first_try_ms();
+            let reservation =
+                Some(Reservation { keys, refused_first_try_ms, ..Reservation::default() });
             let (deadline, origin) = (retry.deadline, origin.clone());
             let mut transaction =
                 Transaction { deadline, origin, reservation, ..self.begin(timeout) };
-            let output = match body(&mut transaction).await {
+            let result = body(&mut transaction).await;
+            if let Some(Reservation { refused_first_try_ms: Some(first_try_ms), .. }) =
+                transaction.reservation
+            {
+                self.record_refused_reservation(first_try_ms);
+            }
+            let output = match result {
                 Ok(output) => output,
                 Err(error) => {
                     transaction.release_keys(|_| true).await;
@@ -80,8 +91,11 @@ impl<N: Network> Transaction<N> {
             return Ok(None);
         }
         let owner = router.create_identity();
-        match Box::pin(router.reserve_and_get(owner, &reservation.keys, keys, timeout)).await {
+        let first_try_ms = reservation.refused_first_try_ms.take().unwrap_or(owner.first_try_ms);
+        let aged_owner = TxnIdentity { first_try_ms, ..owner };
+        match Box::pin(router.reserve_and_get(aged_owner, &reservation.keys, keys, timeout)).await {
             Err(Error::Contended(key)) => {
+                reservation.refused_first_try_ms = Some(first_try_ms);
                 reservation.refused_key = Some(key);
                 Ok(None)
             }

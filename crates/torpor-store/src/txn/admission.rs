@@ -73,6 +73,7 @@ impl Proposer<'_> {
             footprint: proposal.get_footprint(),
             hold,
             holds_other_keys: proposal.holds_other_keys(),
+            reserving_client: matches!(proposal, Proposal::Reserve(_)).then_some(submission.client),
             deadline: submission.deadline.min(now + MAX_LOCK_WAIT),
             payload: (submission, hold),
         };

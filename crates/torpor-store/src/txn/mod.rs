@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use torpor_proto::check::Health;
 use torpor_proto::read::{ReadTarget, ReserveRequest};
-use torpor_proto::request::Response;
+use torpor_proto::request::{ClientId, Response};
 use torpor_proto::txn::{AttemptId, LockRequest, OutcomeRequest, Txn, TxnIdentity};
 use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
@@ -43,6 +43,7 @@ pub(crate) enum Proposal {
 
 pub(crate) struct Submission {
     pub token: Token,
+    pub client: ClientId,
     /// The caller has left by then.
     pub deadline: MonotonicTime,
     pub proposal: Proposal,

@@ -27,7 +27,8 @@ impl Worker {
         let Some(replica) = self.replicas.get_mut(&request.region) else {
             return context.reply(token, Err(Error::StaleRoute(request.region)));
         };
-        let create_submission = |proposal| Submission { token, deadline, proposal };
+        let create_submission =
+            |proposal| Submission { token, client: request.client, deadline, proposal };
         match request.operation {
             RegionOperation::Read(read) => replica.start_read(token, read, context),
             RegionOperation::Checksum(request) => replica.start_checksum(token, *request, context),

@@ -4,7 +4,8 @@
 //! are indexed, and a key has few that write it. Any other request is parked in one key's queue or
 //! behind one entry, where it blocks nothing and costs nothing. It is examined at most three times.
 //!
-//! - A request that holds no key, in any region, waits in the order of arrival.
+//! - A request that holds no key, in any region, waits in the order of arrival. A full queue refuses
+//!   its youngest reservation, so a client that keeps its age across refusals gets a turn.
 //! - A request that holds keys waits only for younger transactions, and is otherwise refused
 //!   (wait-die). So no wait forms a cycle, and a hot key's queue holds up no other key.
 //! - A request that will hold nothing, such as a one-region commit, runs at the next release.
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use torpor_proto::request::ClientId;
 use torpor_proto::txn::{AttemptId, TxnIdentity};
 use torpor_proto::{Key, MonotonicTime, TxnId};
 
@@ -34,6 +36,7 @@ struct Entry<T> {
     owner: TxnIdentity,
     footprint: Footprint,
     hold: Hold,
+    reserving_client: Option<ClientId>,
     state: State<T>,
     /// The entries that wait for this one.
     successors: SmallVec<[TxnId; 1]>,
@@ -147,9 +150,9 @@ impl<T> LockTable<T> {
         self.index.insert(owner.id, &footprint);
         let (hold, state, (successors, parked)) =
             (Hold::Lock(attempt), State::Logged, Default::default());
-        let previous = self
-            .entries
-            .insert(owner.id, Entry { owner, footprint, hold, state, successors, parked });
+        let entry =
+            Entry { owner, footprint, hold, reserving_client: None, state, successors, parked };
+        let previous = self.entries.insert(owner.id, entry);
         assert!(previous.is_none(), "transaction {} has two locks in one region", owner.id);
     }
 
@@ -182,10 +185,10 @@ impl<T> LockTable<T> {
     /// Ends the reservations and the waits whose time has passed. Of a queue it examines the head.
     pub fn expire(&mut self, now: MonotonicTime) {
         self.queues.retain(|key, queue| {
-            while let Some(request) = queue.requests.pop_front_if(|head| head.deadline <= now) {
+            while let Some(request) = queue.pop_expired_head(now) {
                 self.answers.push_back((request.payload, Err(Refusal::Contended(key.clone()))));
             }
-            !queue.requests.is_empty()
+            queue.count_requests() > 0
         });
         let is_expired = |entry: &Entry<T>| match &entry.state {
             State::Waiting(wait) => wait.deadline <= now,
@@ -196,7 +199,23 @@ impl<T> LockTable<T> {
         for id in Vec::from_iter(expired.map(|entry| entry.owner.id)) {
             // An earlier removal may have granted it.
             if self.entries.get(&id).is_some_and(is_expired) {
+                self.restart_reservations_of_client(id);
                 self.remove_entry(id, now);
+            }
+        }
+    }
+
+    /// The client of an expired reservation may have died, and each of its queued reservations would
+    /// then hold the keys for `RESERVATION_TIMEOUT`. A live client sends them again.
+    fn restart_reservations_of_client(&mut self, expired_id: TxnId) {
+        let entry = &self.entries[&expired_id];
+        let (State::Reserved { .. }, Some(client)) = (&entry.state, entry.reserving_client) else {
+            return;
+        };
+        for (key, _) in &entry.footprint.keys {
+            if let Some(queue) = self.queues.get_mut(key) {
+                let requests = queue.take_reservations(client).into_iter();
+                self.answers.extend(requests.map(|it| (it.payload, Err(Refusal::Busy))));
             }
         }
     }
@@ -204,7 +223,7 @@ impl<T> LockTable<T> {
     /// Returns every unanswered request, and keeps only the logged locks.
     pub fn take_unlogged(&mut self) -> Vec<T> {
         let queued =
-            std::mem::take(&mut self.queues).into_values().flat_map(|queue| queue.requests);
+            std::mem::take(&mut self.queues).into_values().flat_map(KeyQueue::into_requests);
         let mut payloads = Vec::from_iter(queued.map(|request| request.payload));
         for (id, mut entry) in std::mem::take(&mut self.entries) {
             payloads.extend(entry.parked.drain(..).map(|request| request.payload));
@@ -242,7 +261,7 @@ impl<T> LockTable<T> {
     /// The head of a key's queue counts too, or requests that hold keys could pass it for good.
     fn has_older_conflict(&self, owner: TxnIdentity, conflicts: &Conflicts) -> bool {
         conflicts.iter().any(|(id, key)| {
-            let head = self.queues.get(key).and_then(|queue| queue.requests.front());
+            let head = self.queues.get(key).and_then(KeyQueue::get_head);
             self.entries[id].get_oldest_owner() <= owner
                 || head.is_some_and(|head| head.owner < owner)
         })
@@ -257,16 +276,13 @@ impl<T> LockTable<T> {
 
     /// Adds a request that holds no key to the longest queue among its `conflicts`, if it has any.
     fn enqueue(&mut self, request: Request<T>, conflicts: Conflicts, now: MonotonicTime) {
-        let count_waiters = |key: &&Key| self.queues.get(*key).map_or(0, |it| it.requests.len());
+        let count_waiters = |key: &&Key| self.queues.get(*key).map_or(0, KeyQueue::count_requests);
         let Some(key) = conflicts.iter().map(|(_, key)| key).max_by_key(count_waiters) else {
             return self.insert_entry(request, conflicts, now);
         };
         let queue = self.queues.entry(key.clone()).or_insert_with(|| KeyQueue::new(now));
-        match queue.can_serve(request.deadline, now) {
-            true => queue.requests.push_back(request),
-            false => {
-                self.answers.push_back((request.payload, Err(Refusal::Contended(key.clone()))))
-            }
+        if let Some(refused) = queue.admit_request(request, now) {
+            self.answers.push_back((refused.payload, Err(Refusal::Contended(key.clone()))));
         }
         self.advance_queue(key, now);
     }
@@ -294,8 +310,15 @@ impl<T> LockTable<T> {
 
     /// Makes `request` next for its keys after `predecessors`. It takes over its owner's reservation.
     fn insert_entry(&mut self, request: Request<T>, predecessors: Conflicts, now: MonotonicTime) {
-        let Request { owner, mut footprint, hold, holds_other_keys, mut deadline, payload } =
-            request;
+        let Request {
+            owner,
+            mut footprint,
+            hold,
+            holds_other_keys,
+            reserving_client,
+            mut deadline,
+            payload,
+        } = request;
         let reservation = self.entries.remove(&owner.id);
         let was_reserved = reservation.is_some();
         if hold == Hold::Nothing && predecessors.is_empty() && !was_reserved {
@@ -320,7 +343,8 @@ impl<T> LockTable<T> {
         let wait = Wait { predecessors, oldest_owner, was_reserved, holds_keys, deadline, payload };
         self.index.insert(owner.id, &footprint);
         let state = State::Waiting(Box::new(wait));
-        self.entries.insert(owner.id, Entry { owner, footprint, hold, state, successors, parked });
+        let entry = Entry { owner, footprint, hold, reserving_client, state, successors, parked };
+        self.entries.insert(owner.id, entry);
         if is_free && self.grant_entry(owner.id, now) == Hold::Nothing {
             self.remove_entry(owner.id, now);
         }

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use torpor_proto::keys::merge_ranges;
+use torpor_proto::request::ClientId;
 use torpor_proto::txn::{AttemptId, Mutation, Txn, TxnIdentity};
 use torpor_proto::{Key, KeyRange, MonotonicTime};
 
@@ -89,6 +90,9 @@ pub(crate) struct Request<T> {
     pub hold: Hold,
     /// The owner may hold keys in other regions, which its wait here would block too.
     pub holds_other_keys: bool,
+    /// Set for the reservation of a read. Its client resends it after `Busy`, and keeps its age after
+    /// `Contended`. Other requests do not keep their age, so none may replace them in a full queue.
+    pub reserving_client: Option<ClientId>,
     /// The caller has left by then.
     pub deadline: MonotonicTime,
     pub payload: T,
@@ -96,7 +100,7 @@ pub(crate) struct Request<T> {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
-    /// The owner must release its other keys before it may wait.
+    /// The owner must release its other keys, if it has any, and send the request again.
     Busy,
     /// The key has more requests than it can serve in time.
     Contended(Key),

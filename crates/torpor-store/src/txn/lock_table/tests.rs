@@ -32,6 +32,10 @@ fn parse_footprint(text: &str) -> Footprint {
 struct Fixture {
     table: LockTable<u32>,
     now: MonotonicTime,
+    /// The sender of the next reservations.
+    client: ClientId,
+    /// Of the next requests. The default is `MAX_LOCK_WAIT`.
+    timeout: Option<Duration>,
     refusals: Vec<(u32, Refusal)>,
 }
 
@@ -45,9 +49,17 @@ impl Fixture {
         holds_other_keys: bool,
     ) -> Vec<u32> {
         let (owner, footprint) = (get_owner(number), parse_footprint(footprint));
-        let deadline = self.now + MAX_LOCK_WAIT;
-        let request =
-            Request { owner, footprint, hold, holds_other_keys, deadline, payload: number };
+        let deadline = self.now + self.timeout.unwrap_or(MAX_LOCK_WAIT);
+        let reserving_client = (hold == Hold::Reservation).then_some(self.client);
+        let request = Request {
+            owner,
+            footprint,
+            hold,
+            holds_other_keys,
+            reserving_client,
+            deadline,
+            payload: number,
+        };
         self.table.submit(request, self.now);
         self.take_grants()
     }
@@ -222,9 +234,71 @@ fn admitted_request_has_time_left_after_its_expected_wait() {
         fixture.release(holder, LOCK);
     }
     // The remaining 100 requests take 1 s.
-    let (queue, now) = (&fixture.table.queues[&Key::from("A")], fixture.now);
-    assert!(!queue.can_serve(now + Duration::from_millis(1100), now));
-    assert!(queue.can_serve(now + Duration::from_millis(1600), now));
+    for (number, timeout_ms) in [(201, 1100), (202, 1600)] {
+        fixture.timeout = Some(Duration::from_millis(timeout_ms));
+        fixture.request(number, "A", LOCK);
+    }
+    assert_eq!(fixture.refusals, [(201, Refusal::Contended("A".into()))]);
+}
+
+#[test]
+fn full_queue_refuses_its_youngest_reservation_for_an_older_request() {
+    // With this timeout, a new queue admits three requests.
+    let mut fixture = Fixture { timeout: Some(Duration::from_millis(1)), ..Fixture::default() };
+    for (number, hold) in [(10, LOCK), (40, Hold::Reservation), (90, LOCK)] {
+        fixture.request(number, "A", hold);
+    }
+    for number in [30, 50, 20, 35] {
+        fixture.request(number, "A", Hold::Reservation);
+    }
+    fixture.timeout = Some(Duration::from_micros(100));
+    fixture.request(1, "A", Hold::Reservation);
+    assert_eq!(fixture.refusals, [50, 40, 35, 1].map(|it| (it, Refusal::Contended("A".into()))));
+    assert_eq!(fixture.release(10, LOCK), [20]);
+    assert_eq!(fixture.release(20, Hold::Reservation), [90]);
+    assert_eq!(fixture.release(90, LOCK), [30]);
+}
+
+/// The queue admits a fifth of the clients. Each reserves again directly after its commit, which is
+/// when the queue has room, or 1 s after a refusal.
+#[test]
+fn clients_that_keep_their_age_across_refusals_commit_equally_often() {
+    const CLIENT_COUNT: u32 = 1000;
+    const STEP_COUNT: u32 = 10 * CLIENT_COUNT;
+    let (mut fixture, mut holder) = (Fixture::default(), 0);
+    let (mut retries, mut commit_counts) = (VecDeque::new(), [0; CLIENT_COUNT as usize]);
+    (0..CLIENT_COUNT).for_each(|number| _ = fixture.request(number, "A", Hold::Reservation));
+    for step in 1..=STEP_COUNT {
+        fixture.advance(Duration::from_millis(10));
+        let client = holder % CLIENT_COUNT;
+        commit_counts[client as usize] += 1;
+        [holder] = fixture.release(holder, Hold::Reservation).try_into().expect("one is granted");
+        fixture.request(step * CLIENT_COUNT + client, "A", Hold::Reservation);
+        while let Some((_, number)) = retries.pop_front_if(|(due_step, _)| *due_step == step) {
+            fixture.request(number, "A", Hold::Reservation);
+        }
+        retries.extend(fixture.refusals.drain(..).map(|(number, _)| (step + 100, number)));
+    }
+    let counts = BTreeSet::from(commit_counts);
+    assert!(counts.iter().all(|count| (9..=13).contains(count)), "commit counts are {counts:?}");
+}
+
+#[test]
+fn expired_reservation_restarts_the_queued_reservations_of_its_client() {
+    let mut fixture = Fixture::default();
+    for (number, client, hold) in [
+        (1, 7, Hold::Reservation),
+        (2, 7, Hold::Reservation),
+        (3, 8, Hold::Reservation),
+        (4, 7, Hold::Reservation),
+        (5, 7, LOCK),
+    ] {
+        fixture.client = ClientId(client);
+        fixture.request(number, "A", hold);
+    }
+    assert_eq!(fixture.advance(RESERVATION_TIMEOUT), [3]);
+    assert_eq!(fixture.refusals, [2, 4].map(|number| (number, Refusal::Busy)));
+    assert_eq!(fixture.release(3, Hold::Reservation), [5]);
 }
 
 /// Transactions lock two regions as a coordinator does, with their steps in random order. No time
