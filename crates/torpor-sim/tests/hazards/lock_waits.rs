@@ -96,6 +96,46 @@ fn read_modify_write_commits_at_its_second_try_behind_blind_writes() {
 }
 
 #[test]
+fn reservations_of_an_unreachable_client_stall_their_key_for_one_timeout() {
+    run_script(|script| {
+        let clients = script.get_clients();
+        let start_update = |script: &mut Script, client| {
+            script.spawn(client, async move |session| {
+                let keys = [get_key(REGION, 5)];
+                let mutations = create_draft(&keys, "updated").mutations;
+                session.run_until_commit(&keys, 50 * MILLISECOND, mutations).await
+            })
+        };
+        let _stalled_updates = [(); 12].map(|()| start_update(script, clients[0]));
+        script.wait_until(SECOND, |script| script.get_count("reservations") >= 2);
+        let update = start_update(script, clients[1]);
+        script.wait_until(SECOND, |script| script.get_count("reservations") >= 5);
+        let (leader, [first_follower, second_follower]) = script.get_roles();
+        let cut = script.cut_links(clients[0], [leader, first_follower, second_follower]);
+        script.wait_until(SECOND, |_| update.has_ended());
+        script.wait_for_commit(update);
+        script.repair(cut);
+    });
+}
+
+#[test]
+fn uncontended_resolves_share_the_messages_of_later_locks() {
+    const TXN_COUNT: usize = 100;
+    run_script(|script| {
+        let earlier_message_count = script.get_count("region_messages");
+        for index in 1..=TXN_COUNT {
+            let keys = [get_key(REGION, index), get_key(NEXT_REGION, index)];
+            let commit = script.start_commit(&keys, "both");
+            script.wait_for_commit(commit);
+        }
+        let message_count = script.get_count("region_messages") - earlier_message_count;
+        // Each of the two regions needs 4 for a lock, and 4 for a resolve that travels alone.
+        assert!(message_count <= 12 * TXN_COUNT as u64, "{message_count} messages");
+        assert_eq!(script.get_count("lock_pushes"), 0);
+    });
+}
+
+#[test]
 fn old_locks_cost_their_region_at_most_one_entry_per_round() {
     const LOCK_COUNT: usize = 50;
     run_script(|script| {

@@ -13,7 +13,7 @@ use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
 use crate::lifecycle::Offer;
 use crate::replica::Replica;
 use crate::task::JobResult;
-use crate::txn::{Prefetch, Proposal, Submission};
+use crate::txn::{Prefetch, Proposal, Resolve, Submission};
 
 impl Worker {
     pub(super) fn start_request(
@@ -53,8 +53,9 @@ impl Worker {
                 replica.submit(create_submission(Proposal::Reserve(request)), context)
             }
             RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
-            RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
-                replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
+            RegionOperation::Resolve { txn, attempt, epoch, commit_ts, can_defer } => {
+                let resolve = Resolve { token, owner: txn, attempt, commit_ts, can_defer };
+                replica.resolve_lock(resolve, epoch, context);
             }
             RegionOperation::MeasureHistory(_) => unreachable!("it needs no replica"),
         }
