@@ -132,14 +132,7 @@ pub enum RegionOperation {
     /// From a coordinator to the leader: turns the attempt's lock into versions at `commit_ts`, or
     /// removes it. Gives `Response::Done` once that is in the log, also if there is no such lock.
     /// Gives `StaleRoute` if the range has changed since `epoch`: a split divides the lock.
-    /// With `can_defer`, the leader may wait for half a round to replicate it with another entry.
-    Resolve {
-        txn: TxnId,
-        attempt: AttemptId,
-        epoch: Epoch,
-        commit_ts: Option<Timestamp>,
-        can_defer: bool,
-    },
+    Resolve { txn: TxnId, attempt: AttemptId, epoch: Epoch, commit_ts: Option<Timestamp> },
     /// From a coordinator to the leader of the anchor key: makes a failed outcome final, unless
     /// another attempt has recorded one. It waits while another attempt holds the anchor key. Gives
     /// `Response::Outcome` with the final outcome.

@@ -75,8 +75,6 @@ pub enum Counter {
     ContentionRefusals,
     /// Reservations of keys granted.
     Reservations,
-    /// Resolves that were allowed to wait for another entry of their region.
-    DeferredResolves,
     /// Abort decisions requested for an abandoned lock.
     LockTimeouts,
     /// Locks whose minimum commit timestamp was raised.

@@ -374,12 +374,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
         timeout: Duration,
     ) -> bool {
         let deadline = self.gateway.get_host().now() + timeout;
-        // A bulk transaction would hold its large share of the window for that much longer.
-        let can_defer = commit_ts.is_some()
-            && self.contended_region.is_none()
-            && !estimate_coordination_cost(&self.txn, parts.len()).is_bulk();
         stream::iter(0..parts.len())
-            .map(|index| self.resolve_part(attempt, commit_ts, can_defer, &parts[index], deadline))
+            .map(|index| self.resolve_part(attempt, commit_ts, &parts[index], deadline))
             .buffer_unordered(MAX_PARALLEL_PARTS)
             .fold(true, |is_resolved, result| std::future::ready(is_resolved && result.is_ok()))
             .await
@@ -390,7 +386,6 @@ impl<'a, H: Host> Coordinator<'a, H> {
         &self,
         attempt: AttemptId,
         commit_ts: Option<Timestamp>,
-        can_defer: bool,
         part: &Part,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
@@ -406,7 +401,6 @@ impl<'a, H: Host> Coordinator<'a, H> {
                             attempt,
                             epoch: route.epoch,
                             commit_ts,
-                            can_defer,
                         };
                         self.call_leader(key, route, &mut retry, build_operation).await?;
                         resolved_routes.insert((route.region, route.epoch));

@@ -146,7 +146,6 @@ fn client_cannot_send_an_internal_operation_or_a_nested_forward() {
             attempt,
             epoch: torpor_proto::Epoch(1),
             commit_ts: None,
-            can_defer: false,
         };
         let resolve = Request::Region(RegionRequest::new(RegionId(1), operation));
         let forward =

@@ -119,23 +119,6 @@ fn reservations_of_an_unreachable_client_stall_their_key_for_one_timeout() {
 }
 
 #[test]
-fn uncontended_resolves_share_the_messages_of_later_locks() {
-    const TXN_COUNT: usize = 100;
-    run_script(|script| {
-        let earlier_message_count = script.get_count("region_messages");
-        for index in 1..=TXN_COUNT {
-            let keys = [get_key(REGION, index), get_key(NEXT_REGION, index)];
-            let commit = script.start_commit(&keys, "both");
-            script.wait_for_commit(commit);
-        }
-        let message_count = script.get_count("region_messages") - earlier_message_count;
-        // Each of the two regions needs 4 for a lock, and 4 for a resolve that travels alone.
-        assert!(message_count <= 12 * TXN_COUNT as u64, "{message_count} messages");
-        assert_eq!(script.get_count("lock_pushes"), 0);
-    });
-}
-
-#[test]
 fn old_locks_cost_their_region_at_most_one_entry_per_round() {
     const LOCK_COUNT: usize = 50;
     run_script(|script| {

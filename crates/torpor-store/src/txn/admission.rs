@@ -38,12 +38,6 @@ impl Proposal {
 
 impl Proposer<'_> {
     pub fn submit(&mut self, submission: Submission) {
-        // By wait-die, a lock that only awaits its resolve could refuse the proposal.
-        if !self.pipeline.deferred_resolves.is_empty()
-            && self.has_logged_conflict(&submission.proposal)
-        {
-            self.append_deferred_resolves();
-        }
         let hold = match &submission.proposal {
             Proposal::Lock(request) if self.pipeline.locks.contains_key(&request.attempt) => {
                 return self.confirm_lock(submission.token);

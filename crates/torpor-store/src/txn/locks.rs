@@ -11,7 +11,6 @@ use torpor_proto::request::Response;
 use torpor_proto::txn::{AttemptId, LockRequest, LockResponse, Outcome, RetryKey, TxnIdentity};
 use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp, TxnId};
 
-use super::Resolve;
 use super::lock_table::{Footprint, Hold, LockTable};
 use super::pipeline::{Pipeline, Waiter};
 use super::proposer::Proposer;
@@ -25,7 +24,7 @@ use crate::worker::Context;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct LeaderLock {
-    pub lock: Lock,
+    lock: Lock,
     first_seen_at: MonotonicTime,
     is_abandoned: bool,
 }
@@ -39,7 +38,7 @@ impl LeaderLock {
 impl Pipeline {
     /// Replaces the locks. Each keeps its age, so that a change of the region does not delay its query.
     pub(super) fn set_locks(&mut self, locks: &[Lock], now: MonotonicTime) {
-        let unanswered_count = self.table.take_unlogged().len() + self.deferred_resolves.len();
+        let unanswered_count = self.table.take_unlogged().len();
         assert_eq!(unanswered_count, 0, "requests wait for locks that are being replaced");
         let previous_locks = mem::take(&mut self.locks);
         self.table = LockTable::default();
@@ -152,7 +151,13 @@ impl Proposer<'_> {
     }
 
     /// Serves a coordinator's request to end its attempt.
-    pub fn handle_resolve(&mut self, Resolve { token, owner, attempt, commit_ts, .. }: Resolve) {
+    pub fn handle_resolve(
+        &mut self,
+        token: Token,
+        owner: TxnId,
+        attempt: AttemptId,
+        commit_ts: Option<Timestamp>,
+    ) {
         // Only the answer to a commit is relied on, so only that needs the leader's term confirmed.
         if commit_ts.is_none() && !self.pipeline.locks.contains_key(&attempt) {
             self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.now);

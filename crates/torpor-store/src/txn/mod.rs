@@ -7,7 +7,6 @@
 
 mod admission;
 mod contention;
-mod deferred_resolves;
 mod lock_table;
 mod locks;
 mod pipeline;
@@ -20,11 +19,10 @@ use std::time::Duration;
 use torpor_proto::check::Health;
 use torpor_proto::read::{ReadTarget, ReserveRequest};
 use torpor_proto::request::{ClientId, Response};
-use torpor_proto::txn::{LockRequest, OutcomeRequest, Txn, TxnIdentity};
+use torpor_proto::txn::{AttemptId, LockRequest, OutcomeRequest, Txn, TxnIdentity};
 use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
 pub(crate) use self::contention::ContentionCounts;
-pub(crate) use self::deferred_resolves::{Resolve, ResolveDeferrals};
 pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
@@ -111,10 +109,6 @@ impl Replica {
             };
             action(&mut proposer);
             proposer.handle_table_answers();
-            if !proposer.pipeline.deferred_resolves.is_empty() {
-                proposer.check_deferred_resolves();
-                proposer.handle_table_answers();
-            }
             let reads = proposer.reserved_reads;
             awake.touch(self.state.descriptor.id, context);
             reads.into_iter().for_each(|(token, read)| self.start_read(token, read, context));
@@ -192,8 +186,15 @@ impl Replica {
         context.reply(token, Ok(Response::Done));
     }
 
-    pub(crate) fn resolve_lock(&mut self, resolve: Resolve, epoch: Epoch, context: &mut Context) {
-        let token = resolve.token;
+    pub(crate) fn resolve_lock(
+        &mut self,
+        token: Token,
+        owner: TxnId,
+        attempt: AttemptId,
+        epoch: Epoch,
+        commit_ts: Option<Timestamp>,
+        context: &mut Context,
+    ) {
         if !self.state.has_range_of(epoch) {
             return context.reply(token, Err(Error::StaleRoute(self.get_region_id())));
         }
@@ -207,7 +208,8 @@ impl Replica {
             return context.reply(token, Err(error));
         }
         match self.check_leadership(context) {
-            Ok(()) => self.with_proposer(context, |it| it.submit_resolve(resolve)),
+            Ok(()) => self
+                .with_proposer(context, |it| it.handle_resolve(token, owner, attempt, commit_ts)),
             Err(error) => context.reply(token, Err(error)),
         }
     }
@@ -273,11 +275,7 @@ impl Replica {
         } else if context.liveness.health == Health::NoTimestamps {
             (pipeline.take_unappended_waiters(), "gets no timestamps")
         } else {
-            return self.with_proposer(context, |proposer| {
-                // An extra round precedes their deadline.
-                proposer.append_deferred_resolves();
-                proposer.pipeline.table.expire(proposer.context.now);
-            });
+            return self.with_proposer(context, |it| it.pipeline.table.expire(it.context.now));
         };
         self.fail_waiters(waiters, cause, context);
     }

@@ -12,7 +12,7 @@ use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, cpu_cache};
 
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
-use super::{Proposal, Resolve, Submission};
+use super::{Proposal, Submission};
 use crate::admin::Administration;
 use crate::io::Token;
 use crate::read::{IndexRequester, hash_key};
@@ -110,8 +110,6 @@ pub(crate) struct Pipeline {
     /// A timestamp requested in this term and epoch has arrived. It is above everything that earlier
     /// leaders confirmed, so the worker's newest timestamp is a safe floor for locks.
     pub(super) has_term_timestamp: bool,
-    /// They fail when their epoch ends, since a split divides their locks.
-    pub(super) deferred_resolves: Vec<Resolve>,
     pub administration: Administration,
 }
 
@@ -128,7 +126,6 @@ impl Pipeline {
             unanswered_query_count: 0,
             newest_commit_ts: state.summary.newest_commit_ts,
             has_term_timestamp: false,
-            deferred_resolves: Vec::new(),
             administration: Administration::new(state, applied_index, now),
         };
         pipeline.set_locks(&state.locks, now);
@@ -208,7 +205,6 @@ impl Pipeline {
     pub(super) fn take_unappended_waiters(&mut self) -> Vec<Waiter> {
         let submissions = self.table.take_unlogged().into_iter();
         let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
-        waiters.extend(self.deferred_resolves.drain(..).map(|it| Waiter::for_failure(it.token)));
         for queued in self.queue.drain(..) {
             self.keys.remove(queued.list_keys());
             waiters.push(match queued {

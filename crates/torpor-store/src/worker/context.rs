@@ -25,7 +25,7 @@ use crate::leader_check::SessionViews;
 use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls, VacancyRequest};
 use crate::read::{PendingReads, PlacementContact, ReadId};
 use crate::task::{Job, Task};
-use crate::txn::{ContentionCounts, ResolveDeferrals};
+use crate::txn::ContentionCounts;
 use crate::{Counters, StoreConfig};
 
 /// Numbers a worker's timestamp requests. They are answered in order.
@@ -94,7 +94,6 @@ pub(crate) struct Context {
     pub awake_regions: BTreeSet<RegionId>,
     /// The awake replicas whose Raft group may have output.
     pub touched_regions: Vec<RegionId>,
-    pub deferrals: ResolveDeferrals,
     /// The replicas that have been awake since the latest checkpoint.
     pub dirty_regions: BTreeSet<RegionId>,
     /// The replicas that have applied their own removal.
@@ -156,7 +155,6 @@ impl Context {
             region_reports: Vec::new(),
             awake_regions: BTreeSet::new(),
             touched_regions: Vec::new(),
-            deferrals: ResolveDeferrals::default(),
             dirty_regions: BTreeSet::new(),
             leader_count: 0,
 

@@ -13,7 +13,7 @@ use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
 use crate::lifecycle::Offer;
 use crate::replica::Replica;
 use crate::task::JobResult;
-use crate::txn::{Prefetch, Proposal, Resolve, Submission};
+use crate::txn::{Prefetch, Proposal, Submission};
 
 impl Worker {
     pub(super) fn start_request(
@@ -53,9 +53,8 @@ impl Worker {
                 replica.submit(create_submission(Proposal::Reserve(request)), context)
             }
             RegionOperation::Release(owner) => replica.release_reservation(token, owner, context),
-            RegionOperation::Resolve { txn, attempt, epoch, commit_ts, can_defer } => {
-                let resolve = Resolve { token, owner: txn, attempt, commit_ts, can_defer };
-                replica.resolve_lock(resolve, epoch, context);
+            RegionOperation::Resolve { txn, attempt, epoch, commit_ts } => {
+                replica.resolve_lock(token, txn, attempt, epoch, commit_ts, context);
             }
             RegionOperation::MeasureHistory(_) => unreachable!("it needs no replica"),
         }

@@ -111,7 +111,6 @@ impl Worker {
         while let Some(region) = self.context.campaigns.take_due(now, max_campaigns) {
             self.with_replica(region, Replica::handle_campaign_timeout);
         }
-        self.append_due_resolves();
         self.advance_replicas();
         self.run_indexed_reads();
         self.end_leader_waits();
@@ -137,7 +136,6 @@ impl Worker {
         campaign_time
             .into_iter()
             .chain(context.admission.poll_timeout(context.now))
-            .chain(context.poll_resolve_timeout())
             .chain(self.leader_waits.poll_timeout())
             .min()
     }

@@ -54,7 +54,6 @@ impl Worker {
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();
         let counts = self.visit_awake_replicas();
-        self.context.deferrals.finish_round();
         self.announce_unsent_claims();
         self.check_pending_reads();
         self.refuse_expired_requests();

@@ -57,7 +57,6 @@ async fn stream_answers_pings_refuses_internal_operations_and_ends_at_a_malforme
             attempt,
             epoch: torpor_proto::Epoch(1),
             commit_ts: None,
-            can_defer: false,
         },
         1,
     );

@@ -163,14 +163,6 @@ impl<T> LockTable<T> {
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
     }
 
-    pub fn has_waiters(&self, owner: TxnId) -> bool {
-        self.entries.get(&owner).is_some_and(|entry| {
-            !entry.parked.is_empty()
-                || !entry.successors.is_empty()
-                || entry.footprint.keys.iter().any(|(key, _)| self.queues.contains_key(key))
-        })
-    }
-
     pub fn mark_logged(&mut self, owner: TxnId) {
         self.get_entry(owner).state = State::Logged;
     }

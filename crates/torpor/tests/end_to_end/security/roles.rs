@@ -74,7 +74,6 @@ fn list_forbidden_requests(region: RegionId, allowed_txn: &Txn) -> Vec<Request> 
             attempt,
             epoch: Epoch(1),
             commit_ts: None,
-            can_defer: false,
         },
     ];
     let placement_requests = [
