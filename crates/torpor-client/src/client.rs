@@ -192,6 +192,9 @@ impl Client {
     /// # Ok(())
     /// # }
     /// ```
+    ///
+    /// After [`Error::Contended`], the next transaction of the same clone has priority over newer ones.
+    /// Give each task its own clone, so that none starves.
     pub async fn transact<T, E: From<Error>>(
         &self,
         body: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
