@@ -64,7 +64,7 @@ scenario contention --regions 1000 --duration 2s`. Six clusters ran at once, eac
   removes `TORPOR_` variables from its nodes' environment. With the variable renamed, three alternating runs on four busy
   cores gave 9.8 to 12.6 Raft messages for one client's transfer instead of 16.2, and 16.8 to 17.6 instead of 17.0 to 17.9
   under contention. The worst lag rose from 0.23 to 0.33 s, and the rates were within the noise. A read of such a key also
-  has to ask for the decision. It does nothing for a hot row and was removed, but it could help where packets are the limit.
+  has to ask for the decision. It does nothing for a hot row and was removed. A full version is measured below.
 - **Never waiting while a key is held**, for a transaction's first one or two restarts, ran only in the simulator. At
   3,000 transfers a second the hottest row fell from 113 to 98 and 78.
 
@@ -74,16 +74,76 @@ memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32
 
 ## Results
 
-`docs/performance.md` has the figures. Three goals are missed.
+`docs/performance.md` has the figures. Two goals are missed.
 
 - Contended transfers reach 465 a second, not 1,200.
 - At 3 and 10 times its capacity the hottest row keeps 63 to 80% and 39 to 54% of its rate, not 80%. The simulator, in which
   work takes no CPU time, gives 122 a second at 900 transfers and 113 at 3,000. So the queueing itself loses little. The
   workload's other rows commit five times as much at the highest load, which doubles the p99 of other keys, and probably
   lengthens each step of the hold as well.
-- One key's queue admits 2 s of work, which is about 1,000 increments. So 1,000 clients meet refusals, and a refused client
-  keeps no priority. Through gRPC without remembered keys, and from 1,000 Python threads, some clients committed nothing in
-  3 to 4 s. One Python run fell to 17 a second, for a reason that was not found.
+
+### On a busy machine
+
+Three later runs had ten cores of a machine with a load average of 15 to 22 and a shared disk, and lasted 5, 3 and 3 s.
+
+| Case | Result | Bottleneck |
+| --- | --- | --- |
+| Transfers, 32 Rust clients | 168, 402, 355 a second; one client: 83, 172, 140 | The hold time: see the floor above |
+| Hottest row, closed loop | 51, 77, 49 a second | |
+| At 1 time that | 51, 76, 47; other keys' p99 24, 16, 49 ms | |
+| At 3 times | 51, 55, 60; 23, 19, 18 ms | |
+| At 10 times | 34, 32, 36; 32, 26, 53 ms | Probably each step's latency under the other rows' load |
+| The burst | Not measurable: p99 was 0.6 to 0.9 s before it, also with the older binary | 200 writes a second were at the key's capacity |
+
+At 10 times, the cores were 61% busy. `perf` puts half of that in the kernel, and 25% in `_raw_spin_unlock_irqrestore` and
+`finish_task_switch`, which are wake-ups. No function of Torpor has over 1%. Transfers over uniform rows, without
+contention, slow down too: from a median of 5 to 6 ms at 100 a second to 19 to 25 ms at 1,500 on five cores, and from 11 ms
+to 16 ms at 2,000 on ten.
+
+## Starvation
+
+One key's queue admits 2 s of work, at most about 1,000 increments. A refused client kept no priority, so some of 1,000
+committed nothing.
+
+**A full queue now admits by age.** An older request takes the index of the youngest reservation, which is refused. The age
+is `reserve_for.first_try_ms`, which the runners keep across refusals. In the table's test the queue holds a fifth of 1,000
+clients, and each gets 9 to 13 of 10,000 turns. In 12 s on five busy cores, with about three turns for each of 1,000
+clients, the least was 1 by Rust and by gRPC. With 2,000 it was 0 and 1, at little more than one turn each. There is no such
+run of the old code. Three options were rejected on paper:
+
+- A queue *sorted* by age. A gRPC caller whose clock is ahead would starve behind any queue, also one that is not full.
+- Replacing blind writes too. Their callers keep no age, so they would always lose.
+- Resending a refusal inside the runner. The excess would be refused after 10 s, and not early.
+
+**Python's collapse** to 17 a second was in the client. A trace of 1,000 threads showed the time from a grant to its commit's
+answer rising from 0.03 to 1.15 s, with the process at over one core. The holder competes for the interpreter lock with the
+other threads, so reservations expired, the queue admitted fewer, and more refused threads ran. Now at most 32 threads call for
+the same keys, and the others sleep in order. The old client fell from 235 a second with one thread to 122 and 61 with
+1,000, half of which committed nothing. The new one rose in all four runs, from 93-137 to 113-273, and every thread committed.
+
+**A dead client's reservations** were granted in turn, and each expired after 0.5 s. A leader is not told of a closed
+connection. So at an expiry it answers `Busy` to that connection's queued reservations, and live callers resend them. After
+`kill -9` of a gRPC client with 30 waiters, the next caller commits after 0.52 to 0.60 s. Before, it was refused after 3.1 s.
+A paused gRPC client keeps its connection, so its store resends for it, and other callers wait 0.5 s for each turn.
+
+## Deferred resolves, built in full
+
+In commit 305191f a resolve waits for its region's next entry, or until the middle of the round. Bulk transactions and
+busy keys do not wait. 6e1519a removes it. These are three simultaneous pairs of runs on five busy cores each, with
+three-region transfers over uniform rows. The counts are for one transfer, and the segments include background traffic.
+
+| Transfers/s | Resolve | Raft messages | TCP segments | Median lag, ms |
+| --- | --- | --- | --- | --- |
+| 100 | **At once** | 23.7-23.8 | 69-70 | 155-160 |
+| 100 | Deferred | 20.2-20.6 | 64-65 | 170-193 |
+| 1,500 | **At once** | 14.3-15.9 | 22.0-23.5 | 162-215 |
+| 1,500 | Deferred | 13.0-13.5 | 22.9-23.1 | 163-186 |
+
+So the 47 messages became about 44. Under load, entries already share appends and messages share packets, and no packet was
+saved. The guess that it helps where packets are the limit was wrong for three stores; many stores were not measured.
+
+A first version waited for three quarters of the round, and for busy keys too. It reached 18.5 Raft messages. But one client's
+transfers among eight accounts fell by 14 to 32%, probably because each read met a lock and asked for its decision.
 
 ## Faults that review and simulation found
 
@@ -93,6 +153,4 @@ memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32
   later refusal as an unknown outcome. The simulator's burst without faults found it.
 - A reservation's age counted from its request. After long waits the commit took a new identity, and queued behind its own
   reservation.
-- Not fixed: the queued reservations of a client that has died are granted in turn, and each expires after 0.5 s. Their
-  deadlines end that stall within 3.5 s.
 - The error of a 4 KiB binary key was larger than gRPC clients allow trailers to be.

@@ -10,8 +10,8 @@ from torpor._connection import Connection
 from torpor._errors import ContendedError
 from torpor.v1 import torpor_pb2
 
-# A thread in a gRPC call takes the interpreter lock five times a second. Hundreds of them delay the
-# thread that holds the keys until its reservation expires.
+# Threads in gRPC calls compete for the interpreter lock. Hundreds of them delay the thread that
+# holds the keys until its reservation expires.
 MAX_CALLS_PER_KEY_SET = 32
 
 
