@@ -151,6 +151,12 @@ impl RegionOperation {
     pub fn is_internal(&self) -> bool {
         matches!(self, Self::Lock(_) | Self::Resolve { .. } | Self::RecordOutcome { .. })
     }
+
+    /// Such an operation must not overtake the timestamps that wait for its worker. Its own is newer, so
+    /// the region's other writes would have to request theirs again, possibly without end.
+    pub fn has_commit_ts(&self) -> bool {
+        matches!(self, Self::Resolve { commit_ts: Some(_), .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

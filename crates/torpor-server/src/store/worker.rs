@@ -51,6 +51,7 @@ impl InboxItem for WorkerItem {
     fn get_queue_index(&self) -> usize {
         match self {
             Self::Request { request, .. } if !request.operation.is_internal() => REQUEST_QUEUE,
+            Self::Request { request, .. } if request.operation.has_commit_ts() => CONTROL_QUEUE,
             Self::Query(_) => REQUEST_QUEUE,
             Self::Request { .. } | Self::Input(WorkerInput::Message { .. }) => MESSAGE_QUEUE,
             _ => CONTROL_QUEUE,

@@ -44,6 +44,9 @@ impl WorkerInbox {
     pub fn push_input(&mut self, context: &mut Context<'_>, input: WorkerInput) {
         let (queue_index, bytes) = match &input {
             WorkerInput::Message { message, .. } => (MESSAGE_QUEUE, codec::encode(message).len()),
+            WorkerInput::Request { request, .. } if request.operation.has_commit_ts() => {
+                (CONTROL_QUEUE, 0)
+            }
             WorkerInput::Request { request, .. } if request.operation.is_internal() => {
                 (MESSAGE_QUEUE, 0)
             }
