@@ -10,7 +10,10 @@ use crate::region_changes::CHILD;
 /// could then tell that `CHILD` has no leader, and it has no replica of `CHILD`.
 fn restart_leader_behind_cut(script: &mut Script, missing: NodeId, other: NodeId) {
     script.cut_links(script.leader, other);
+    // Otherwise `other` finds the leader down during the restart, and creates the replica by a campaign.
+    let cut = script.cut_links(missing, other);
     script.restart_node(script.leader);
+    script.repair(cut);
     assert!(script.inspect_replica(CHILD, missing).is_none());
     assert_eq!(script.find_leader(CHILD), None);
 }
