@@ -1,5 +1,7 @@
 //! The batched leader check: one message per neighbor and round.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, Timestamp};
@@ -11,6 +13,7 @@ pub struct SessionNonce {
     pub reset_count: u64,
 }
 
+/// While a round is late, a *heartbeat* repeats the previous round without changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckMessage {
     pub sender_nonce: SessionNonce,
@@ -28,9 +31,6 @@ pub struct CheckMessage {
     pub is_synchronized: bool,
     /// The newest round of the receiver that every worker of the sender has examined.
     pub acknowledged: Option<RoundAcknowledgement>,
-    /// The receiver's newest round that has arrived, examined or not. It serves only liveness, so
-    /// that busy workers do not look like a failed store.
-    pub received_round: Option<u64>,
     /// The receiver's claims whose acceptance changed, up to and including that examination.
     pub verdicts: Vec<Verdict>,
     pub replica_queries: Vec<ReplicaQuery>,
@@ -39,17 +39,45 @@ pub struct CheckMessage {
     /// The sender has a replica of a region that names the receiver. A session ends when neither
     /// end needs it.
     pub is_needed: bool,
-    pub health: Health,
+    pub status: StoreStatus,
+    pub probe: Probe,
     pub is_disk_full: bool,
     /// The sender receives data faster than it can store it, so its leaders hold back bulk writes.
     pub is_congested: bool,
-    /// A leader on the sender has just stepped down because it could not commit, although a follower
-    /// answered. The checks do not show such a fault, so the sender should not lead for a while.
-    pub has_stalled_leader: bool,
-    /// The neighbors that the sender suspects, in ascending order.
-    pub suspects: Vec<NodeId>,
-    /// The receiver's suspects that are not neighbors of the sender, in ascending order.
-    pub unknown_suspects: Vec<NodeId>,
+}
+
+/// What a store says about itself and its neighbors. Elections follow from these statements alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub health: Health,
+    /// The store has recently started, been isolated or unhealthy, or had a leader that could not commit.
+    pub is_on_probation: bool,
+    /// The neighbors that answer and can store entries, in ascending order.
+    pub links: Vec<(NodeId, LinkState)>,
+}
+
+impl StoreStatus {
+    pub fn find_link(&self, neighbor: NodeId) -> Option<LinkState> {
+        let index = self.links.binary_search_by_key(&neighbor, |(id, _)| *id).ok()?;
+        Some(self.links[index].1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkState {
+    Good,
+    /// Every recent round trip was long.
+    Slow,
+    /// The neighbor can follow, but says that it should not lead.
+    Unhealthy,
+}
+
+/// Measures the round trip between two stores. Each time is the running time of the store that took it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub sent_at: Duration,
+    /// The receiver's newest `sent_at` in this session, and how long ago it arrived.
+    pub echo: Option<(Duration, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,4 +139,12 @@ pub enum Health {
     DiskStalled,
     /// The store is about to stop, and wants its followers to take over.
     Stopping,
+    WorkerStalled,
+}
+
+impl Health {
+    /// Returns whether the store can be expected to acknowledge entries and votes.
+    pub fn can_follow(self) -> bool {
+        !matches!(self, Self::DiskStalled | Self::WorkerStalled)
+    }
 }

@@ -104,6 +104,10 @@ impl RaftGroup {
         self.raft.state == StateRole::Leader
     }
 
+    pub fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
     pub fn is_pre_candidate(&self) -> bool {
         self.raft.state == StateRole::PreCandidate
     }

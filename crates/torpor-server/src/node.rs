@@ -58,6 +58,8 @@ pub trait Core: Send + Sync {
 
     fn handle_segments_deleted(&self) {}
 
+    fn handle_refused_connection(&self, _peer: NodeId) {}
+
     /// Hands over leadership. The future ends within a few seconds, also if that is impossible.
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()>;
 
@@ -352,6 +354,12 @@ impl FrameHandler for Node {
     fn find_fencing_generation(&self, peer: NodeId) -> Option<u32> {
         // Until this node serves, the recovery may still need the peer's state.
         (self.is_peer_fenced(peer) && self.get_core().is_some()).then_some(self.generation)
+    }
+
+    fn handle_refused_connection(&self, peer: NodeId) {
+        if let Some(core) = self.get_core() {
+            core.handle_refused_connection(peer);
+        }
     }
 
     fn handle_fence(&self, generation: u32) {

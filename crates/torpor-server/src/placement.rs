@@ -91,7 +91,7 @@ async fn start_node(
     let is_successor = !MEMBER_IDS.contains(&membership.node);
     let stores = topology.list_nodes(NodeRole::Store).filter(|_| is_successor);
     let neighbors = stores.map(|info| info.id).collect();
-    let leader_timeout = torpor_store::Tuning::default().leader_timeout;
+    let leader_timeout = torpor_store::Tuning::default().get_response_timeout();
     let send_interval = Duration::ZERO;
     let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
     let replayed_member = &process.recovery_state.replayed_member;

@@ -22,8 +22,8 @@ pub(crate) struct Packet {
 pub(crate) enum Payload {
     /// Messages from or to a client have no stamp. Only those to a client carry the cluster's time.
     Message { stamp: Option<Stamp>, message: NodeMessage, cluster_ms: Option<u64> },
-    /// No process listened, so the call with this ID had no effect.
-    Refused { call_id: u64 },
+    /// No process listened, so the call with this ID, or else a check, had no effect.
+    Refused { call_id: Option<u64> },
     /// The connection is gone, with every call that began before this packet was sent.
     Reset,
 }

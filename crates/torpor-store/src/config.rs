@@ -31,7 +31,7 @@ impl StoreConfig {
 #[derive(Clone, Debug)]
 pub struct Tuning {
     pub round_interval: Duration,
-    /// A neighbor that has acknowledged no round sent within this time is suspected.
+    /// A neighbor that has been silent for this long is suspected.
     pub leader_timeout: Duration,
     /// The time that a voter allows each better-ranked voter to win an election.
     pub election_duration: Duration,
@@ -66,11 +66,28 @@ pub struct Tuning {
     pub leader_returns_per_second: u32,
 }
 
+impl Tuning {
+    /// The time that another node has for an answer that needs no disk.
+    pub fn get_response_timeout(&self) -> Duration {
+        self.leader_timeout + self.round_interval * 7 / 2
+    }
+
+    /// The time that a round or a log sync may take. A store that is only busy stays below it.
+    pub fn get_stall_timeout(&self) -> Duration {
+        self.get_response_timeout() + self.round_interval * 4
+    }
+
+    /// The longest time between two check messages of a store that runs.
+    pub fn get_heartbeat_interval(&self) -> Duration {
+        self.round_interval * 2
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
             round_interval: Duration::from_millis(100),
-            leader_timeout: Duration::from_millis(750),
+            leader_timeout: Duration::from_millis(400),
             election_duration: Duration::from_millis(250),
             hibernation_delay: Duration::from_secs(1),
             max_campaigns: 2048,

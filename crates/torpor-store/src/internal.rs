@@ -15,8 +15,8 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::MergeQuery;
-use crate::election::Liveness;
 use crate::lifecycle::{Handoff, VacancyRequest};
+use crate::liveness::Liveness;
 use crate::read::{PlacementContact, ReadId};
 
 #[derive(Debug)]
@@ -30,7 +30,8 @@ pub struct ToControl {
 
 #[derive(Debug)]
 pub(crate) enum WorkerEvent {
-    Round(RoundInput),
+    Round(RoundInput, Arc<Liveness>),
+    Liveness(Arc<Liveness>),
     /// Answers the worker's oldest `count` timestamp requests with consecutive timestamps.
     Timestamps {
         first: Timestamp,
@@ -98,9 +99,8 @@ pub(crate) struct DecisionAnswer {
 pub(crate) struct RoundInput {
     /// The newest timestamp that the store has received. It repeats while none arrives.
     pub round_ts: Timestamp,
-    /// The time that the store has run, without its pauses.
+    /// The time that the store has run, without its pauses and without most of a late round.
     pub running_time: Duration,
-    pub liveness: Arc<Liveness>,
     pub placement_contact: PlacementContact,
     /// For one worker to pass to the engine.
     pub collection_point: Option<CollectionPoint>,
@@ -140,8 +140,8 @@ pub(crate) struct Deltas {
 }
 
 impl Deltas {
-    pub fn is_empty(&self) -> bool {
-        self.claims.is_empty() && self.verdicts.is_empty() && self.replica_queries.is_empty()
+    pub fn len(&self) -> usize {
+        self.claims.len() + self.verdicts.len() + self.replica_queries.len()
     }
 
     pub fn append(&mut self, mut later: Self) {

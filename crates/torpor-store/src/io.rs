@@ -94,6 +94,8 @@ pub enum ControlInput {
         message: FromPlacement,
     },
     FromWorker(ToControl),
+    /// No process listens at this node's address, so it is suspected without a timeout.
+    ConnectionRefused(NodeId),
     /// Gives [`ControlAction::Timestamp`], issued after this input.
     GetTimestamp {
         token: Token,

@@ -17,6 +17,7 @@ mod inventory;
 pub mod io;
 mod leader_check;
 mod lifecycle;
+mod liveness;
 mod read;
 mod recovery;
 mod region;

@@ -8,7 +8,7 @@ use torpor_proto::check::Health;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::request::{Request, Response};
-use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::Gateway;
 use torpor_store::{ControlInput, WorkerInput};
 
@@ -197,6 +197,10 @@ impl Core for StoreCore {
             self.store.workers[writer_index].push_input(WorkerInput::LogSynced { sequence });
         }
         self.store.checkpointer.report_log_synced(positions, segment_bytes);
+    }
+
+    fn handle_refused_connection(&self, peer: NodeId) {
+        self.store.run_control([ControlInput::ConnectionRefused(peer)]);
     }
 
     fn handle_segment_started(&self) {

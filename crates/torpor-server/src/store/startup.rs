@@ -75,7 +75,8 @@ async fn start_store(
     // Durable before the store sends anything, so that only one process has `is_first_start`.
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let placement_members = list_nearest_members(&topology, &options.node.zone);
-    let (neighbors, leader_timeout) = (recovery.get_stores(), options.tuning.leader_timeout);
+    let (neighbors, leader_timeout) =
+        (recovery.get_stores(), options.tuning.get_response_timeout());
     let send_interval = options.peer_send_interval;
     let config = NodeConfig { membership, topology, neighbors, leader_timeout, send_interval };
     // A recovery of the placement service reads the replicas while the store waits for a member.

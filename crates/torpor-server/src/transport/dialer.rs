@@ -3,6 +3,7 @@
 //! TCP's retransmission backoff outlasts a partition, for a connection attempt too. So attempts
 //! overlap: one starts every [`DIAL_INTERVAL`], and the first that is answered wins.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,6 +65,11 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
             }
             Ok(Err(HandshakeError::Frame(FrameError::Io(error)))) if is_tls_error(&error) => {
                 transport.report_refusal(&address, &format!("TLS: {error}"));
+            }
+            Ok(Err(HandshakeError::Frame(FrameError::Io(error))))
+                if error.kind() == ErrorKind::ConnectionRefused =>
+            {
+                transport.get_handler().handle_refused_connection(peer);
             }
             Ok(Err(error)) => tracing::debug!(%peer, address, %error, "dial failed"),
             Err(_) => tracing::debug!(%peer, address, "dial timed out"),

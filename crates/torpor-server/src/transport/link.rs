@@ -244,10 +244,16 @@ impl Link {
         self.flush();
     }
 
-    pub fn remove_connection(&self, rank: ConnectionRank) {
+    pub fn remove_connection(self: &Arc<Self>, rank: ConnectionRank) {
         let mut state = self.state.lock();
-        if state.connection.take_if(|connection| connection.rank == rank).is_some() {
-            self.drop_queue(&mut state);
+        if state.connection.take_if(|connection| connection.rank == rank).is_none() {
+            return;
+        }
+        self.drop_queue(&mut state);
+        drop(state);
+        // The dial shows at once whether the peer's process has ended.
+        if self.lane == Lane::Control {
+            self.enqueue(&[]);
         }
     }
 

@@ -55,6 +55,9 @@ pub trait FrameHandler: Send + Sync {
     /// Runs on a thread that reads other connections too, so it must not block.
     fn handle_frames(&self, from: NodeId, lane: Lane, frames: Vec<Frame>);
 
+    /// No process listens at the address of `peer`.
+    fn handle_refused_connection(&self, _peer: NodeId) {}
+
     /// Returns the generation of the placement service, if `peer` must be told that it was removed.
     fn find_fencing_generation(&self, _peer: NodeId) -> Option<u32> {
         None

@@ -237,13 +237,12 @@ impl Node {
             (Event::Local { event, .. }, Some(process)) => process.handle_event(environment, event),
             (Event::Arrival(packet), Some(process)) => process.handle_packet(environment, packet),
             (Event::Arrival(packet), None) if !self.conditions.is_powered_off => {
-                if let Some(&NodeMessage::Request { id, .. }) = packet.get_message() {
-                    environment.send_payload(
-                        self.id,
-                        packet.from,
-                        Payload::Refused { call_id: id },
-                    );
-                }
+                let call_id = match packet.get_message() {
+                    Some(&NodeMessage::Request { id, .. }) => Some(id),
+                    Some(NodeMessage::Check(_)) => None,
+                    _ => return,
+                };
+                environment.send_payload(self.id, packet.from, Payload::Refused { call_id });
             }
             (_, None) => {}
         }

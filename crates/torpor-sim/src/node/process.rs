@@ -207,7 +207,13 @@ impl Process {
                     self.handle_message(environment, packet.from, message);
                 }
             }
-            (Payload::Refused { call_id }, Some(driver)) => {
+            (Payload::Refused { call_id: None }, _) => {
+                if let Role::Store(driver) = &mut self.role {
+                    let context = &mut Context { environment, machine: &mut self.machine };
+                    driver.handle_refused_connection(context, packet.from);
+                }
+            }
+            (Payload::Refused { call_id: Some(call_id) }, Some(driver)) => {
                 driver.wake_waiter(call_id, Err(CallError::NotSent));
             }
             (Payload::Reset, Some(driver)) => driver.fail_calls(packet.from, packet.sent_at),
@@ -367,7 +373,7 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
             }
         },
         random_id: environment.random.draw_u64(),
-        leader_timeout: environment.config.store_tuning.leader_timeout,
+        leader_timeout: environment.config.store_tuning.get_response_timeout(),
     };
     let (mut witness, record) =
         witness_recovery.finish(config, log.get_synced_position(), MonotonicTime(0));

@@ -178,6 +178,10 @@ impl StoreDriver {
         }
     }
 
+    pub fn handle_refused_connection(&mut self, context: &mut Context<'_>, peer: NodeId) {
+        self.control_thread.push_input(context, ControlInput::ConnectionRefused(peer));
+    }
+
     fn serve_request(&mut self, from: NodeId, id: u64, mut request: Request) {
         request.set_client(ClientId(from.0.into()));
         let gateway = self.gateway.clone();

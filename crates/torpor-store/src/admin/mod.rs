@@ -71,7 +71,7 @@ impl Replica {
     /// A change blocks the log, and with it the resolution of locks. So a region whose resolved
     /// timestamp is late begins none, or a sequence of changes could stall it for any time.
     fn can_begin_change(&mut self, context: &Context) -> bool {
-        let min_ts = context.round_ts.saturating_sub(context.config.tuning.leader_timeout);
+        let min_ts = context.round_ts.saturating_sub(context.config.tuning.get_response_timeout());
         self.can_append() && self.get_resolved_ts(&context.sessions) >= min_ts
     }
 

@@ -27,9 +27,7 @@ impl Replica {
         let is_current = self.get_awake().is_some_and(|awake| {
             awake.group.get_matched_index(peer.replica) >= awake.previous_round_applied_index
         });
-        is_current
-            && self.is_caught_up(peer, context)
-            && !context.liveness.is_unfit_to_lead(peer.store)
+        is_current && self.is_caught_up(peer, context)
     }
 
     pub(super) fn choose_successor(&mut self, context: &Context) -> Option<Peer> {
@@ -37,7 +35,9 @@ impl Replica {
         let candidates = self.state.descriptor.voters.iter().copied();
         candidates
             .filter(|voter| voter.replica != self.id && self.can_succeed(*voter, context))
-            .min_by_key(|voter| Some(*voter) == failed_successor)
+            .min_by_key(|voter| {
+                (Some(*voter) == failed_successor, context.liveness.is_on_probation(voter.store))
+            })
     }
 
     /// The leader stops appending, so that the successor's log can equal its own.
@@ -76,8 +76,8 @@ impl Replica {
             && let Some(transfer) = administration.transfer.take_if(|it| context.now >= it.deadline)
         {
             administration.failed_successor = Some(transfer.successor);
-            let probation = context.config.tuning.leader_return_delay;
-            context.sessions.restart_probation(transfer.successor.store, probation);
+            let delay = context.config.tuning.leader_return_delay;
+            context.sessions.delay_returns(transfer.successor.store, delay);
             return;
         }
         let preferred = self.state.descriptor.voters[0];

@@ -1,61 +1,72 @@
 //! Decides which neighbors answer, and whether this store is healthy.
 //!
-//! It measures *running time*, which advances only from round to round and by a bounded step. So a
-//! store that was paused, or whose worker was stuck, does not blame its neighbors.
+//! It waits for no worker and no disk, so a busy store is not taken for a dead one. It measures *running
+//! time*, which advances by bounded steps, so a store that was paused does not blame its neighbors.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::mem;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_proto::check::{CheckMessage, Health};
+use torpor_proto::check::{CheckMessage, Health, LinkState, Probe, StoreStatus};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
-use crate::election::{Liveness, NeighborLiveness};
+use crate::liveness::{Liveness, NeighborLiveness};
 use crate::{StoreConfig, Tuning};
 
 /// A neighbor whose sessions keep ending before they are established does not answer.
 const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
 /// A session is established when it has carried all of the neighbor's claims, and the neighbor has
-/// acknowledged a round that was sent this many intervals after the session began.
+/// answered a message that was sent this many intervals after the session began.
 const ESTABLISHMENT_ROUNDS: u32 = 2;
-/// How long a store ranks last in elections, and is handed no leadership, after a stalled leader.
-const STALL_PENALTY: Duration = Duration::from_secs(5);
+/// A link is slow if no round trip was shorter for `SLOW_LINK_DURATION`. Queues drain more often.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(90);
+const SLOW_LINK_DURATION: Duration = Duration::from_secs(2);
 
+/// All times are running times.
+#[derive(Default)]
 struct Neighbor {
-    /// It answers until this running time, unless it acknowledges a later round.
-    answers_until: Duration,
-    health: Health,
-    is_disk_full: bool,
-    is_congested: bool,
-    suspects: Vec<NodeId>,
-    unknown_suspects: Vec<NodeId>,
+    /// When its latest message arrived. `None` after a refused connection.
+    heard_at: Option<Duration>,
+    /// The `sent_at` of that message, on the neighbor's clock.
+    probe_sent_at: Option<Duration>,
+    /// When the newest message that it has answered was sent.
+    answered_at: Duration,
+    fast_round_trip_at: Duration,
+    liveness: NeighborLiveness,
     /// The sessions that began since the last established one.
     unestablished_session_count: u32,
     session_started_at: Duration,
     round_ts: Timestamp,
     /// When this store first received a timestamp while the neighbor said that it had none.
-    overtaken_at: Option<Duration>,
+    starved_since: Option<Duration>,
+}
+
+impl Neighbor {
+    /// Silence shows a crash or a pause. Unanswered messages show a partition in one direction.
+    fn get_deadline(&self, tuning: &Tuning) -> Duration {
+        let silence_deadline = self.heard_at.map(|time| time + tuning.leader_timeout);
+        silence_deadline.unwrap_or_default().min(self.answered_at + tuning.get_response_timeout())
+    }
+
+    fn get_health(&self) -> Health {
+        self.liveness.status.as_ref().map(|status| status.health).unwrap_or_default()
+    }
 }
 
 pub(super) struct FailureDetector {
     store: NodeId,
     tuning: Tuning,
     running_time: Duration,
-    last_round_at: MonotonicTime,
-    /// The rounds sent within `leader_timeout`, with their running times.
-    sent_rounds: VecDeque<(u64, Duration)>,
+    now: MonotonicTime,
     neighbors: BTreeMap<NodeId, Neighbor>,
-    /// The stores that have had a stalled leader, each with the running time until which it counts.
-    /// The neighbors remember it too, so that it outlasts a restart.
-    stalled_stores: BTreeMap<NodeId, Duration>,
     last_timestamp_at: Duration,
-    /// Since the previous round.
-    has_new_timestamp: bool,
+    /// `None` between rounds.
+    round_started_at: Option<Duration>,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
-    pub decision_wait: Duration,
+    decision_wait: Duration,
     sync_wait: Duration,
     /// Since when neither timestamps nor log syncs have been late.
     stable_since: Duration,
+    probation_end: Duration,
     pub is_disk_full: bool,
     pub holding_feed: Option<Box<str>>,
     pub is_stopping: bool,
@@ -67,35 +78,37 @@ impl FailureDetector {
             store: config.store,
             tuning: config.tuning.clone(),
             running_time: Duration::ZERO,
-            last_round_at: now,
-            sent_rounds: VecDeque::new(),
+            now,
             neighbors: BTreeMap::new(),
-            stalled_stores: BTreeMap::new(),
             last_timestamp_at: Duration::ZERO,
-            has_new_timestamp: false,
+            round_started_at: None,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
             stable_since: Duration::ZERO,
+            probation_end: Duration::ZERO,
             is_disk_full: false,
             holding_feed: None,
             is_stopping: false,
         }
     }
 
-    /// A new neighbor counts as answering for `leader_timeout` plus `grace`.
+    /// The caller's timer fires in every heartbeat interval, so any further time was a pause.
+    pub fn advance_time(&mut self, now: MonotonicTime) {
+        let elapsed = now - std::mem::replace(&mut self.now, now);
+        self.running_time += elapsed.min(self.tuning.get_heartbeat_interval());
+        if elapsed > self.tuning.leader_timeout {
+            self.stable_since = self.running_time;
+        }
+    }
+
+    /// A new neighbor counts as having answered `grace` from now.
     pub fn add_neighbor(&mut self, id: NodeId, grace: Duration) {
-        let answers_until = self.running_time + self.tuning.leader_timeout + grace;
+        let time = self.running_time + grace;
         let neighbor = Neighbor {
-            answers_until,
-            health: Health::Healthy,
-            is_disk_full: false,
-            is_congested: false,
-            suspects: Vec::new(),
-            unknown_suspects: Vec::new(),
-            unestablished_session_count: 0,
-            session_started_at: self.running_time,
-            round_ts: Timestamp::ZERO,
-            overtaken_at: None,
+            heard_at: Some(time + self.tuning.get_response_timeout()),
+            answered_at: time,
+            fast_round_trip_at: time,
+            ..Neighbor::default()
         };
         self.neighbors.insert(id, neighbor);
     }
@@ -104,94 +117,109 @@ impl FailureDetector {
         self.neighbors.remove(&id);
     }
 
-    /// Returns whether the neighbor's health or suspects changed.
-    pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
-        if message.has_stalled_leader {
-            self.handle_stalled_leader(from);
+    /// Returns whether `id` is a neighbor that has not already refused a connection.
+    pub fn handle_refusal(&mut self, id: NodeId) -> bool {
+        self.neighbors.get_mut(&id).and_then(|neighbor| neighbor.heard_at.take()).is_some()
+    }
+
+    /// The neighbor's clock may have restarted.
+    pub fn handle_session_reset(&mut self, id: NodeId) {
+        if let Some(neighbor) = self.neighbors.get_mut(&id) {
+            neighbor.probe_sent_at = None;
         }
+    }
+
+    /// Returns whether the neighbor's status changed, or it answers again.
+    pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
+        let (now, tuning) = (self.running_time, &self.tuning);
         let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
+        let was_answering = now < neighbor.get_deadline(tuning);
+        if !was_answering {
+            neighbor.fast_round_trip_at = now;
+        }
+        (neighbor.heard_at, neighbor.probe_sent_at) = (Some(now), Some(message.probe.sent_at));
         if message.sequence == 0 {
             neighbor.unestablished_session_count += 1;
-            neighbor.session_started_at = self.running_time;
+            neighbor.session_started_at = now;
         }
-        if let Some(received_round) = message.received_round
-            && let Ok(index) =
-                self.sent_rounds.binary_search_by_key(&received_round, |(round, _)| *round)
-        {
-            let sent_at = self.sent_rounds[index].1;
-            let min_duration = ESTABLISHMENT_ROUNDS * self.tuning.round_interval;
+        if let Some((sent_at, echo_delay)) = message.probe.echo {
+            let min_duration = ESTABLISHMENT_ROUNDS * tuning.round_interval;
             if message.is_synchronized && sent_at >= neighbor.session_started_at + min_duration {
                 neighbor.unestablished_session_count = 0;
             }
             if neighbor.unestablished_session_count <= MAX_UNESTABLISHED_SESSIONS {
-                neighbor.answers_until = sent_at + self.tuning.leader_timeout;
+                neighbor.answered_at = sent_at.min(now);
+            }
+            if now.saturating_sub(sent_at).saturating_sub(echo_delay) < SLOW_ROUND_TRIP {
+                neighbor.fast_round_trip_at = now;
             }
         }
         if message.round_ts > neighbor.round_ts {
-            (neighbor.round_ts, neighbor.overtaken_at) = (message.round_ts, None);
+            (neighbor.round_ts, neighbor.starved_since) = (message.round_ts, None);
         }
-        let is_changed = neighbor.health != message.health || neighbor.suspects != message.suspects;
-        (neighbor.health, neighbor.suspects) = (message.health, message.suspects);
-        (neighbor.is_disk_full, neighbor.is_congested) =
-            (message.is_disk_full, message.is_congested);
-        neighbor.unknown_suspects = message.unknown_suspects;
+        let is_changed = neighbor.liveness.status.as_ref() != Some(&message.status)
+            || was_answering != (now < neighbor.get_deadline(tuning));
+        neighbor.liveness.status = Some(message.status);
+        neighbor.liveness.is_disk_full = message.is_disk_full;
+        neighbor.liveness.is_congested = message.is_congested;
         is_changed
     }
 
-    pub fn handle_stalled_leader(&mut self, store: NodeId) {
-        self.stalled_stores.insert(store, self.running_time + STALL_PENALTY);
-    }
-
-    /// Lists the stores that `accuser` suspects and with which this store has no session.
-    pub fn list_unknown_suspects(&self, accuser: NodeId) -> Vec<NodeId> {
-        let suspects = self.neighbors.get(&accuser).into_iter().flat_map(|it| &it.suspects);
-        suspects
-            .copied()
-            .filter(|id| *id != self.store && !self.neighbors.contains_key(id))
-            .collect()
+    pub fn create_probe(&self, id: NodeId) -> Probe {
+        let (sent_at, neighbor) = (self.running_time, &self.neighbors[&id]);
+        let echo_delay = neighbor.heard_at.map(|heard_at| sent_at.saturating_sub(heard_at));
+        Probe { sent_at, echo: neighbor.probe_sent_at.zip(echo_delay) }
     }
 
     /// A timestamp is only as fresh as its request, which took `latency`.
     pub fn handle_timestamp(&mut self, latency: Duration) {
-        self.has_new_timestamp = true;
         self.last_timestamp_at =
             self.last_timestamp_at.max(self.running_time.saturating_sub(latency));
     }
 
-    pub fn set_sync_wait(&mut self, sync_wait: Duration) {
-        self.sync_wait = sync_wait;
-    }
-
-    /// Advances the running time to the start of `round`, and returns it.
-    pub fn start_round(&mut self, round: u64, now: MonotonicTime) -> Duration {
-        let elapsed = now - self.last_round_at;
-        self.running_time += elapsed.min(2 * self.tuning.round_interval);
-        self.last_round_at = now;
-        self.update_neighbors(elapsed);
-        let oldest_time = self.running_time.saturating_sub(self.tuning.leader_timeout);
-        while self.sent_rounds.pop_front_if(|(_, sent_at)| *sent_at < oldest_time).is_some() {}
-        self.sent_rounds.push_back((round, self.running_time));
-        self.stalled_stores.retain(|_, until| *until > self.running_time);
+    pub fn start_round(&mut self, has_new_timestamp: bool, decision_wait: Duration) {
+        (self.round_started_at, self.decision_wait) = (Some(self.running_time), decision_wait);
+        for neighbor in self.neighbors.values_mut() {
+            if has_new_timestamp && neighbor.get_health() == Health::NoTimestamps {
+                neighbor.starved_since.get_or_insert(self.running_time);
+            }
+        }
         // Half the timeout, so that an outage that makes any neighbor suspect itself counts here too.
-        let longest_wait = self.sync_wait.max(self.get_placement_wait()).max(elapsed);
-        if longest_wait > self.tuning.leader_timeout / 2 {
+        if self.sync_wait.max(self.get_placement_wait()) > self.tuning.get_response_timeout() / 2 {
             self.stable_since = self.running_time;
         }
-        self.running_time
+        if self.get_health() != Health::Healthy || self.is_isolated() {
+            self.start_probation();
+        }
     }
 
-    /// Once a round, which began `elapsed` after the previous one.
-    fn update_neighbors(&mut self, elapsed: Duration) {
-        let has_new_timestamp = mem::take(&mut self.has_new_timestamp);
-        for neighbor in self.neighbors.values_mut() {
-            if has_new_timestamp && neighbor.health == Health::NoTimestamps {
-                neighbor.overtaken_at.get_or_insert(self.running_time);
-            }
-            // An opinion from before this store's pause must not start an election.
-            if elapsed > self.tuning.leader_timeout {
-                (neighbor.suspects, neighbor.unknown_suspects) = Default::default();
-            }
-        }
+    pub fn finish_round(&mut self, sync_wait: Duration) {
+        (self.round_started_at, self.sync_wait) = (None, sync_wait);
+    }
+
+    pub fn start_probation(&mut self) {
+        self.probation_end = self.running_time + self.tuning.leader_return_delay;
+    }
+
+    /// After a pause, the neighbors' messages show it.
+    fn is_isolated(&self) -> bool {
+        let is_unlinked = |neighbor: &Neighbor| {
+            let status = neighbor.liveness.status.as_ref();
+            !self.is_answering(neighbor)
+                || status.is_some_and(|status| status.find_link(self.store).is_none())
+        };
+        !self.neighbors.is_empty() && self.neighbors.values().all(is_unlinked)
+    }
+
+    fn is_answering(&self, neighbor: &Neighbor) -> bool {
+        self.running_time < neighbor.get_deadline(&self.tuning)
+    }
+
+    /// Returns the time until the next heartbeat, or until a neighbor would be suspected.
+    pub fn get_heartbeat_delay(&self) -> Duration {
+        let neighbors = self.neighbors.values().filter(|neighbor| self.is_answering(neighbor));
+        let delays = neighbors.map(|it| it.get_deadline(&self.tuning) - self.running_time);
+        delays.fold(self.tuning.get_heartbeat_interval(), Duration::min)
     }
 
     fn get_placement_wait(&self) -> Duration {
@@ -199,9 +227,12 @@ impl FailureDetector {
     }
 
     pub fn get_health(&self) -> Health {
-        if self.sync_wait > self.tuning.leader_timeout {
+        let round_duration = self.round_started_at.map(|time| self.running_time - time);
+        if round_duration > Some(self.tuning.get_stall_timeout()) {
+            Health::WorkerStalled
+        } else if self.sync_wait > self.tuning.get_stall_timeout() {
             Health::DiskStalled
-        } else if self.get_placement_wait() > self.tuning.leader_timeout {
+        } else if self.get_placement_wait() > self.tuning.get_response_timeout() {
             Health::NoTimestamps
         } else if self.is_stopping {
             Health::Stopping
@@ -210,29 +241,41 @@ impl FailureDetector {
         }
     }
 
+    pub fn get_status(&self) -> StoreStatus {
+        let get_link = |(&id, neighbor): (&NodeId, &Neighbor)| {
+            let is_slow = self.running_time > neighbor.fast_round_trip_at + SLOW_LINK_DURATION;
+            match neighbor.get_health() {
+                health if !self.is_answering(neighbor) || !health.can_follow() => None,
+                Health::Healthy if is_slow => Some((id, LinkState::Slow)),
+                Health::Healthy => Some((id, LinkState::Good)),
+                _ => Some((id, LinkState::Unhealthy)),
+            }
+        };
+        StoreStatus {
+            health: self.get_health(),
+            is_on_probation: self.running_time < self.probation_end,
+            links: self.neighbors.iter().filter_map(get_link).collect(),
+        }
+    }
+
     pub fn get_liveness(&self, is_synchronized: impl Fn(NodeId) -> bool) -> Liveness {
+        let timeout = self.tuning.get_response_timeout();
         let neighbors = self.neighbors.iter().map(|(&id, neighbor)| {
-            let is_answering = self.running_time <= neighbor.answers_until;
-            let liveness = is_answering.then(|| NeighborLiveness {
-                health: neighbor.health,
-                is_disk_full: neighbor.is_disk_full,
-                is_congested: neighbor.is_congested,
+            let liveness = self.is_answering(neighbor).then(|| NeighborLiveness {
                 is_synchronized: is_synchronized(id),
-                is_starved: (neighbor.overtaken_at).is_some_and(|time| {
-                    self.last_timestamp_at >= time + self.tuning.leader_timeout
-                }),
-                suspects: [&neighbor.suspects[..], &neighbor.unknown_suspects].concat(),
+                is_starved: (neighbor.starved_since)
+                    .is_some_and(|time| self.last_timestamp_at >= time + timeout),
+                ..neighbor.liveness.clone()
             });
             (id, liveness)
         });
         Liveness {
             store: self.store,
-            health: self.get_health(),
+            status: self.get_status(),
             is_disk_full: self.is_disk_full,
             holding_feed: self.holding_feed.clone(),
-            is_stable: self.running_time - self.stable_since >= self.tuning.leader_timeout,
+            is_stable: self.running_time - self.stable_since >= timeout && !self.is_stopping,
             neighbors: neighbors.collect(),
-            stalled_stores: self.stalled_stores.keys().copied().collect(),
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A round takes a timestamp and passes it to every worker, together with all that the neighbors
 //! have sent since the previous round. When every worker has reported, it sends one message to each
-//! neighbor. So an idle worker runs once per round, whatever the number of neighbors.
+//! neighbor. So an idle worker runs once per round, whatever the number of neighbors. If a round is late,
+//! heartbeats show the neighbors that the store still runs.
 
 mod failure_detector;
 mod latest_report;
@@ -29,10 +30,10 @@ use self::latest_report::LatestReport;
 use self::placement_client::{DecisionWaiter, PlacementClient, TimestampWaiter};
 use self::reporter::Reporter;
 use self::session::{RoundSummary, Session};
-use crate::election::Liveness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport, ToControl, ToWorker, WorkerEvent};
 use crate::io::{ControlAction, ControlInput};
 use crate::lifecycle::VacancyRequest;
+use crate::liveness::Liveness;
 use crate::read::PlacementContact;
 use crate::{Counter, Counters, StoreConfig};
 
@@ -66,7 +67,6 @@ struct RunningRound {
     is_urgent: bool,
     remaining_report_count: usize,
     sync_wait: Duration,
-    has_stalled_leader: bool,
     is_congested: bool,
     counts: StoreReport,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
@@ -88,6 +88,11 @@ pub struct Control {
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
     round: u64,
+    /// When the latest round started, and the workers' running time then.
+    round_time: (MonotonicTime, Duration),
+    /// Of the latest finished round.
+    summary: RoundSummary,
+    next_heartbeat_at: MonotonicTime,
     phase: Phase,
     next_round_at: MonotonicTime,
     /// The earliest time for an extra round.
@@ -105,18 +110,21 @@ pub struct Control {
 }
 
 impl Control {
-    /// The `neighbors` are not suspected until `leader_timeout` plus `grace` has passed.
+    /// The `neighbors` of a new store have `creation_grace` more time for their first answer.
     pub(crate) fn new(
         config: StoreConfig,
         neighbors: impl IntoIterator<Item = NodeId>,
-        grace: Duration,
+        creation_grace: Option<Duration>,
         now: MonotonicTime,
     ) -> Self {
         let mut detector = FailureDetector::new(&config, now);
+        if creation_grace.is_none() {
+            detector.start_probation();
+        }
         let mut sessions = BTreeMap::new();
         let first_nonce = SessionNonce { incarnation: config.incarnation, reset_count: 0 };
         for neighbor in neighbors {
-            detector.add_neighbor(neighbor, grace);
+            detector.add_neighbor(neighbor, creation_grace.unwrap_or_default());
             sessions.insert(neighbor, Session::new(first_nonce));
         }
         Self {
@@ -132,6 +140,9 @@ impl Control {
             placement: PlacementClient::new(&config),
             placement_contact: PlacementContact::default(),
             round: 0,
+            round_time: (now, Duration::ZERO),
+            summary: RoundSummary::default(),
+            next_heartbeat_at: now + config.tuning.get_heartbeat_interval(),
             phase: Phase::Idle,
             next_round_at: now,
             next_extra_round_at: now,
@@ -158,7 +169,7 @@ impl Control {
 
     /// Returns the report of the latest round, with the resolved lag as of `now`.
     pub fn get_report(&self, now: MonotonicTime) -> StoreReport {
-        self.latest_report.get_report(now)
+        StoreReport { health: self.summary.status.health, ..self.latest_report.get_report(now) }
     }
 
     pub fn get_slowest_replica(&self) -> Option<&(SlowestReplica, RegionDescriptor)> {
@@ -174,14 +185,20 @@ impl Control {
     }
 
     pub fn handle_input(&mut self, now: MonotonicTime, input: ControlInput) {
+        self.detector.advance_time(now);
         match input {
+            ControlInput::ConnectionRefused(peer) => {
+                if self.detector.handle_refusal(peer) {
+                    self.next_heartbeat_at = now;
+                }
+            }
             ControlInput::Check { from, message } => self.handle_check(from, *message),
             ControlInput::FromPlacement { from, message } => {
                 self.handle_placement_message(now, from, message);
             }
             ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
             ControlInput::GetTimestamp { token } => {
-                if self.liveness.health == Health::NoTimestamps {
+                if self.liveness.status.health == Health::NoTimestamps {
                     self.output.actions.push(ControlAction::Timestamp { token, timestamp: None });
                 } else {
                     self.placement.request_timestamp(TimestampWaiter::Driver(Some(token)));
@@ -203,6 +220,10 @@ impl Control {
     }
 
     pub fn flush(&mut self, now: MonotonicTime) {
+        self.detector.advance_time(now);
+        if now >= self.next_heartbeat_at {
+            self.send_checks(now);
+        }
         if self.get_round_deadline().is_some_and(|deadline| now >= deadline) {
             match self.phase {
                 Phase::Idle => self.request_round_timestamp(now),
@@ -218,7 +239,12 @@ impl Control {
     }
 
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.get_round_deadline().into_iter().chain(self.placement.poll_timeout()).min()
+        let deadlines = [
+            self.get_round_deadline(),
+            self.placement.poll_timeout(),
+            Some(self.next_heartbeat_at),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     fn get_round_deadline(&self) -> Option<MonotonicTime> {
@@ -241,12 +267,15 @@ impl Control {
         let receipt = session.handle_message(&mut message);
         if receipt.is_reset {
             self.output.counters.increment(Counter::SessionResets);
+            self.detector.handle_session_reset(from);
             self.request_urgent_round();
         }
         if receipt.is_accepted {
             self.needs_extra_round |=
                 message.is_urgent || (has_verdicts && self.round <= self.last_urgent_round + 2);
-            self.needs_extra_round |= self.detector.handle_message(from, message);
+            if self.detector.handle_message(from, message) {
+                self.send_liveness();
+            }
         }
     }
 
@@ -364,18 +393,19 @@ impl Control {
         }
         self.needs_extra_round = false;
         self.output.counters.increment(Counter::CheckRounds);
-        self.detector.decision_wait = self.placement.get_decision_wait(now);
-        let running_time = self.detector.start_round(self.round, now);
-        self.update_liveness();
         // Every timestamp up to this one is already on its way to its worker, ahead of this round.
         let round_ts = self.placement.newest_ts;
+        self.detector
+            .start_round(round_ts > self.summary.round_ts, self.placement.get_decision_wait(now));
+        let elapsed = (now - self.round_time.0).min(2 * self.config.tuning.round_interval);
+        let running_time = self.round_time.1 + elapsed;
+        self.round_time = (now, running_time);
         let closed_sessions = mem::take(&mut self.closed_sessions);
         let vacancy_request = mem::take(&mut self.vacancy_request);
         let mut inputs: Vec<_> = (0..self.config.worker_count)
             .map(|_| RoundInput {
                 round_ts,
                 running_time,
-                liveness: Arc::clone(&self.liveness),
                 placement_contact: self.placement_contact,
                 collection_point: self.new_collection_point.take(),
                 span_points: self.new_span_points.take(),
@@ -390,8 +420,12 @@ impl Control {
                 input.sessions.push(session_input);
             }
         }
+        self.update_liveness();
         for (worker_index, input) in inputs.into_iter().enumerate() {
-            self.output.send_to_worker(worker_index, WorkerEvent::Round(input));
+            self.output.send_to_worker(
+                worker_index,
+                WorkerEvent::Round(input, Arc::clone(&self.liveness)),
+            );
         }
         self.phase = Phase::Running(RunningRound {
             round_ts,
@@ -399,10 +433,8 @@ impl Control {
             is_urgent: mem::take(&mut self.is_next_round_urgent),
             remaining_report_count: self.config.worker_count,
             sync_wait: Duration::ZERO,
-            has_stalled_leader: false,
             is_congested: false,
             counts: StoreReport {
-                health: self.liveness.health,
                 is_disk_full: self.liveness.is_disk_full,
                 ..StoreReport::default()
             },
@@ -411,9 +443,18 @@ impl Control {
         });
     }
 
+    /// An election needs no round, and so no timestamp.
+    fn send_liveness(&mut self) {
+        self.update_liveness();
+        for worker_index in 0..self.config.worker_count {
+            self.output
+                .send_to_worker(worker_index, WorkerEvent::Liveness(Arc::clone(&self.liveness)));
+        }
+    }
+
     fn update_liveness(&mut self) {
         let liveness = self.detector.get_liveness(|id| self.sessions[&id].is_remote_synchronized());
-        if liveness.health == Health::NoTimestamps {
+        if liveness.status.health == Health::NoTimestamps {
             self.placement.fail_driver_timestamps(&mut self.output);
         }
         if liveness != *self.liveness {
@@ -436,7 +477,9 @@ impl Control {
             }
         }
         self.vacancy_request.merge(report.vacancy_request);
-        running.has_stalled_leader |= report.has_stalled_leader;
+        if report.has_stalled_leader {
+            self.detector.start_probation();
+        }
         running.is_congested |= report.is_congested;
         running.neighbors.extend(report.neighbors);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
@@ -456,41 +499,43 @@ impl Control {
         }
     }
 
-    fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
-        self.detector.set_sync_wait(running.sync_wait);
-        if running.has_stalled_leader {
-            self.detector.handle_stalled_leader(self.config.store);
+    fn send_checks(&mut self, now: MonotonicTime) {
+        self.summary.status = self.detector.get_status();
+        self.summary.is_disk_full = self.detector.is_disk_full;
+        // The workers learn first, or they could refuse a candidate that acts on this status.
+        if self.summary.status != self.liveness.status {
+            self.send_liveness();
         }
-        let summary = RoundSummary {
-            round: self.round,
-            round_ts: running.round_ts,
-            is_urgent: running.is_urgent,
-            health: self.liveness.health,
-            is_disk_full: self.liveness.is_disk_full,
-            has_stalled_leader: running.has_stalled_leader,
-            is_congested: running.is_congested,
-            suspects: self.liveness.list_suspects().collect(),
-        };
         for (&neighbor, session) in &mut self.sessions {
             self.output.counters.increment(Counter::CheckMessages);
-            let message =
-                session.take_message(&summary, self.detector.list_unknown_suspects(neighbor));
+            let message = session.take_message(&self.summary, self.detector.create_probe(neighbor));
             self.output.send(neighbor, NodeMessage::Check(Box::new(message)));
         }
+        self.summary.is_urgent = false;
+        self.next_heartbeat_at = now + self.detector.get_heartbeat_delay();
+        if now >= self.next_report_at {
+            self.next_report_at = now + REPORT_INTERVAL;
+            self.placement.send_report(self.get_report(now), &mut self.output);
+        }
+    }
+
+    fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
+        self.detector.finish_round(running.sync_wait);
+        self.slowest = running.slowest;
+        let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);
+        let report = StoreReport { slowest_replica, ..running.counts };
+        self.latest_report.record_round(running.started_at, running.round_ts, report);
+        self.sessions.values_mut().for_each(Session::finish_round);
+        (self.summary.round, self.summary.round_ts) = (self.round, running.round_ts);
+        (self.summary.is_urgent, self.summary.is_congested) =
+            (running.is_urgent, running.is_congested);
+        self.send_checks(now);
         self.update_sessions(&running.neighbors);
-        if summary.health == Health::Stopping && running.counts.leader_count == 0 {
+        if self.liveness.status.health == Health::Stopping && running.counts.leader_count == 0 {
             self.output.actions.push(ControlAction::HandedOver);
         }
         // Extra rounds take at most a quarter of the workers' time.
         let pause = (3 * (now - running.started_at)).max(self.config.tuning.round_interval / 10);
         self.next_extra_round_at = now + pause;
-        self.slowest = running.slowest;
-        let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);
-        let report = StoreReport { slowest_replica, ..running.counts };
-        self.latest_report.record_round(running.started_at, running.round_ts, report);
-        if now >= self.next_report_at {
-            self.next_report_at = now + REPORT_INTERVAL;
-            self.placement.send_report(self.get_report(now), &mut self.output);
-        }
     }
 }

@@ -6,22 +6,24 @@
 
 use std::mem;
 
-use torpor_proto::check::{CheckMessage, Health, RoundAcknowledgement, SessionNonce};
+use torpor_proto::check::{CheckMessage, Probe, RoundAcknowledgement, SessionNonce, StoreStatus};
 use torpor_proto::{NodeId, Timestamp};
 
 use crate::StoreConfig;
 use crate::internal::{Deltas, SessionInput, SessionReport, Watermarks};
 
-/// The part of a round's message that is the same for every neighbor.
+/// While a worker is stuck, no round takes the received changes. Above this many, the session is reset.
+const MAX_RECEIVED_DELTAS: usize = 1 << 22;
+
+/// The part of a message that is the same for every neighbor.
+#[derive(Default)]
 pub(super) struct RoundSummary {
     pub round: u64,
     pub round_ts: Timestamp,
     pub is_urgent: bool,
-    pub health: Health,
+    pub status: StoreStatus,
     pub is_disk_full: bool,
     pub is_congested: bool,
-    pub has_stalled_leader: bool,
-    pub suspects: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -48,20 +50,26 @@ struct Stream {
     /// The workers have not been told of this session, so their reports belong to the previous one.
     is_new: bool,
     watermarks: Watermarks,
+    has_received_all_claims: bool,
+    /// The workers have been given all of the neighbor's claims.
     is_remote_synchronized: bool,
     /// Received, and not yet passed to the workers.
     received_deltas: Deltas,
     received_round: Option<RoundAcknowledgement>,
     /// The newest round passed to the workers. It is acknowledged when they have all reported.
     examined_round: Option<RoundAcknowledgement>,
-    outgoing_deltas: Deltas,
+    /// From the workers that have reported the running round.
+    reported_deltas: Deltas,
     has_unsent_claims: bool,
+    finished: FinishedRound,
 }
 
-impl Stream {
-    fn get_newest_round(&self) -> Option<u64> {
-        self.received_round.or(self.examined_round).map(|it| it.round)
-    }
+/// What the latest finished round says. A heartbeat repeats it, so it reveals nothing of the running one.
+#[derive(Default)]
+struct FinishedRound {
+    deltas: Deltas,
+    acknowledged: Option<RoundAcknowledgement>,
+    is_synchronized: bool,
 }
 
 impl Session {
@@ -98,7 +106,9 @@ impl Session {
         if message.receiver_nonce != self.local_nonce {
             return receipt;
         }
-        if message.sequence != self.stream.next_received_sequence {
+        if message.sequence != self.stream.next_received_sequence
+            || self.stream.received_deltas.len() > MAX_RECEIVED_DELTAS
+        {
             self.local_nonce.reset_count += 1;
             self.reset(&mut receipt);
             return receipt;
@@ -116,7 +126,7 @@ impl Session {
         if let Some(acknowledged) = message.acknowledged {
             stream.watermarks.acknowledged = acknowledged.round_ts;
         }
-        stream.is_remote_synchronized = message.is_synchronized;
+        stream.has_received_all_claims = message.is_synchronized;
         receipt.is_accepted = true;
         receipt
     }
@@ -135,6 +145,7 @@ impl Session {
             None if is_reset => {}
             None => return Vec::new(),
         }
+        stream.is_remote_synchronized = stream.has_received_all_claims;
         let watermarks = stream.watermarks;
         let mut inputs: Vec<_> = (0..config.worker_count)
             .map(|_| SessionInput { neighbor, is_reset, deltas: Deltas::default(), watermarks })
@@ -156,18 +167,23 @@ impl Session {
         if self.stream.is_new {
             return;
         }
-        self.stream.outgoing_deltas.append(report.deltas);
+        self.stream.reported_deltas.append(report.deltas);
         self.stream.has_unsent_claims |= report.has_unsent_claims;
     }
 
-    /// Builds the round's message. Every worker must have reported.
-    pub fn take_message(
-        &mut self,
-        summary: &RoundSummary,
-        unknown_suspects: Vec<NodeId>,
-    ) -> CheckMessage {
+    /// Every worker must have reported.
+    pub fn finish_round(&mut self) {
         let stream = &mut self.stream;
-        let deltas = mem::take(&mut stream.outgoing_deltas);
+        stream.finished = FinishedRound {
+            deltas: mem::take(&mut stream.reported_deltas),
+            acknowledged: stream.examined_round,
+            is_synchronized: !mem::take(&mut stream.has_unsent_claims) && !stream.is_new,
+        };
+    }
+
+    pub fn take_message(&mut self, summary: &RoundSummary, probe: Probe) -> CheckMessage {
+        let stream = &mut self.stream;
+        let deltas = mem::take(&mut stream.finished.deltas);
         let sequence = stream.next_sent_sequence;
         stream.next_sent_sequence += 1;
         CheckMessage {
@@ -177,19 +193,16 @@ impl Session {
             round: summary.round,
             round_ts: summary.round_ts,
             claims: deltas.claims,
-            is_synchronized: !mem::take(&mut stream.has_unsent_claims) && !stream.is_new,
-            acknowledged: stream.examined_round,
-            received_round: stream.get_newest_round(),
+            is_synchronized: stream.finished.is_synchronized,
+            acknowledged: stream.finished.acknowledged,
             verdicts: deltas.verdicts,
             replica_queries: deltas.replica_queries,
             is_urgent: summary.is_urgent,
             is_needed: self.is_needed_locally,
-            health: summary.health,
+            status: summary.status.clone(),
+            probe,
             is_disk_full: summary.is_disk_full,
             is_congested: summary.is_congested,
-            has_stalled_leader: summary.has_stalled_leader,
-            suspects: summary.suspects.clone(),
-            unknown_suspects,
         }
     }
 }

@@ -4,51 +4,28 @@
 //! missed the split or the move that made it a voter, nobody would campaign. So a replica without a
 //! claim asks it, through the check session, and campaigns if it lacks a current replica.
 
-use std::mem;
-
 use torpor_proto::NodeId;
 use torpor_proto::check::ReplicaQuery;
 use torpor_proto::message::{RegionBody, RegionMessage};
-use torpor_proto::region::Peer;
 
 use crate::Counter;
-use crate::replica::{Activity, Replica};
+use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
 impl Replica {
-    fn is_unclaimed_voter(&self) -> bool {
-        self.may_campaign() && self.get_claim().is_none()
+    pub(super) fn query_voter(&self, store: NodeId, context: &mut Context) {
+        let (region, descriptor) = (self.get_region_id(), &self.state.descriptor);
+        let to = descriptor.find_peer(store).expect("the view has the region's voters").replica;
+        let query = ReplicaQuery { region, epoch: descriptor.epoch, from: self.id, to };
+        context.sessions.send_replica_query(store, query);
     }
 
-    pub(super) fn query_other_replica(&self, context: &mut Context) {
-        let is_answering = |voter: &Peer| context.liveness.is_answering(voter.store);
-        if self.is_unclaimed_voter()
-            && !self.list_other_voters().all(|voter| is_answering(&voter))
-            && let Some(voter) = self.list_other_voters().find(is_answering)
-        {
-            let (region, epoch) = (self.get_region_id(), self.state.descriptor.epoch);
-            let query = ReplicaQuery { region, epoch, from: self.id, to: voter.replica };
-            context.sessions.send_replica_query(voter.store, query);
-        }
-    }
-
-    /// The campaign waits for a snapshot now, so it need not keep another from starting.
+    /// Each campaign repeats the offer of a snapshot, until the voter exists.
     pub(crate) fn handle_missing_voter(&mut self, context: &mut Context) {
-        let region = self.get_region_id();
-        context.campaigns.finish_campaign(region, context.now);
-        if self.is_unclaimed_voter() {
-            self.wake(context).is_campaign_due = true;
-            if !context.campaigns.is_scheduled(region) {
-                context.campaigns.schedule(region, context.now + self.get_rank_delay(context));
-            }
+        if self.may_campaign() && self.get_claim().is_none() {
+            let deadline = context.now + context.config.tuning.election_duration;
+            context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }
-    }
-
-    pub(super) fn take_due_campaign(&mut self, context: &Context) -> bool {
-        let Activity::Awake(awake) = &mut self.activity else { return false };
-        mem::take(&mut awake.is_campaign_due)
-            && self.may_campaign()
-            && self.get_claimant().is_none_or(|leader| context.liveness.is_suspected(leader))
     }
 }
 

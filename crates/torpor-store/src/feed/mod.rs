@@ -89,7 +89,7 @@ impl Context {
 impl Worker {
     pub(crate) fn handle_feed_poll(&mut self, token: Token, mut poll: FeedPoll) {
         let (id, is_immediate) = (poll.subscription, poll.is_immediate);
-        if self.context.liveness.health == Health::Stopping {
+        if self.context.liveness.status.health == Health::Stopping {
             let message = format!("store {} is stopping", self.context.config.store);
             return self.context.reply(token, Err(Error::Unavailable(message)));
         }

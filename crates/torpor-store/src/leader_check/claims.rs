@@ -121,9 +121,8 @@ impl Replica {
         let accepted = AcceptedClaim::new(from, claim.term, claim.indexes);
         self.set_claim(Some(accepted), context);
         if is_new {
-            context.campaigns.cancel(region);
-            context.campaigns.finish_campaign(region, context.now);
-            self.consider_campaign(context);
+            context.elections.timers.cancel(region);
+            self.reconcile(context);
         }
         self.observe_claimed_commit(context);
     }
@@ -185,6 +184,6 @@ impl Replica {
         if self.get_claimant() == Some(neighbor) {
             self.set_claim(None, context);
         }
-        self.consider_campaign(context);
+        self.reconcile(context);
     }
 }

@@ -8,8 +8,8 @@ use torpor_proto::check::{Claim, ClaimUpdate, ReplicaQuery, Verdict};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId};
 
-use crate::election::Liveness;
 use crate::internal::{Deltas, SessionReport, Watermarks};
+use crate::liveness::Liveness;
 
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(150);
 
@@ -21,16 +21,15 @@ struct SessionView {
     lagging_regions: BTreeSet<RegionId>,
     /// Hibernated leaders whose preferred store is the neighbor.
     displaced_regions: BTreeSet<RegionId>,
-    /// How much longer the neighbor must stay healthy before leadership moves back to it.
-    probation: Duration,
+    /// How much longer leadership stays away from the neighbor, whatever it says about itself.
+    return_delay: Duration,
+    is_fit: bool,
     /// The time since the latest round that examined a message from the neighbor.
     silence: Duration,
     /// False until the neighbor has been heard.
     is_open: bool,
     /// The claims of the regions from this one on may not have been sent in this session.
     first_unsent_region: Option<RegionId>,
-    /// The regions from this one on have not been checked for an election since the liveness changed.
-    first_unconsidered_region: Option<RegionId>,
     watermarks: Watermarks,
     outgoing: Deltas,
 }
@@ -38,7 +37,7 @@ struct SessionView {
 impl SessionView {
     /// A store that has just been isolated does not suspect anyone yet, and should wake no region.
     fn is_trusted(&self) -> bool {
-        self.probation.is_zero() && self.silence <= MAX_TRUSTED_SILENCE
+        self.is_fit && self.return_delay.is_zero() && self.silence <= MAX_TRUSTED_SILENCE
     }
 }
 
@@ -143,33 +142,12 @@ impl SessionViews {
 
     /// Returns up to `limit` regions per session whose claims may not have been sent.
     pub(super) fn take_unsent_regions(&mut self, limit: usize) -> Vec<(NodeId, RegionId)> {
-        self.take_regions(limit, |view| &mut view.first_unsent_region)
-    }
-
-    pub fn reconsider_regions(&mut self, neighbor: NodeId) {
-        if let Some(view) = self.0.get_mut(&neighbor) {
-            view.first_unconsidered_region = view.shared_regions.first().copied();
-        }
-    }
-
-    /// Returns up to `limit` regions per neighbor that may need an election, and whether more remain.
-    pub fn take_unconsidered_regions(&mut self, limit: usize) -> (Vec<(NodeId, RegionId)>, bool) {
-        let regions = self.take_regions(limit, |view| &mut view.first_unconsidered_region);
-        (regions, self.0.values().any(|view| view.first_unconsidered_region.is_some()))
-    }
-
-    /// Advances one cursor of each session over its shared regions.
-    fn take_regions(
-        &mut self,
-        limit: usize,
-        get_cursor: impl Fn(&mut SessionView) -> &mut Option<RegionId>,
-    ) -> Vec<(NodeId, RegionId)> {
         let mut taken = Vec::new();
         for (&neighbor, view) in &mut self.0 {
-            let Some(first) = *get_cursor(view) else { continue };
+            let Some(first) = view.first_unsent_region else { continue };
             let mut regions = view.shared_regions.range(first..).copied();
             taken.extend(regions.by_ref().take(limit).map(|region| (neighbor, region)));
-            *get_cursor(view) = regions.next();
+            view.first_unsent_region = regions.next();
         }
         taken
     }
@@ -195,22 +173,18 @@ impl SessionViews {
         self.0.entry(preferred_store).or_default().displaced_regions.insert(region);
     }
 
-    /// A neighbor is trusted once it has not been suspected for `probation`.
-    pub fn update_trust(&mut self, liveness: &Liveness, elapsed: Duration, probation: Duration) {
+    pub fn update_trust(&mut self, elapsed: Duration, is_fit: impl Fn(NodeId) -> bool) {
         for (&neighbor, view) in &mut self.0 {
             view.silence += elapsed;
-            view.probation = match liveness.is_suspected(neighbor) {
-                true => probation,
-                false if liveness.is_unfit_to_lead(neighbor) => view.probation.max(elapsed),
-                false => view.probation.saturating_sub(elapsed),
-            };
+            view.return_delay = view.return_delay.saturating_sub(elapsed);
+            view.is_fit = is_fit(neighbor);
         }
     }
 
     /// Has no effect if `store` is not a neighbor.
-    pub fn restart_probation(&mut self, store: NodeId, probation: Duration) {
+    pub fn delay_returns(&mut self, store: NodeId, delay: Duration) {
         if let Some(view) = self.0.get_mut(&store) {
-            view.probation = probation;
+            view.return_delay = delay;
         }
     }
 
@@ -231,7 +205,7 @@ impl SessionViews {
         let reports = self.0.iter_mut().filter_map(|(&neighbor, view)| {
             let deltas = mem::take(&mut view.outgoing);
             let has_unsent_claims = view.first_unsent_region.is_some();
-            (has_unsent_claims || !deltas.is_empty()).then_some(SessionReport {
+            (has_unsent_claims || deltas.len() > 0).then_some(SessionReport {
                 neighbor,
                 deltas,
                 has_unsent_claims,

@@ -70,7 +70,7 @@ impl Worker {
     /// Once a round. A store without timestamps cannot reach the directory either.
     pub(crate) fn check_doubts(&mut self) {
         let context = &mut self.context;
-        if context.liveness.health == Health::NoTimestamps
+        if context.liveness.status.health == Health::NoTimestamps
             || context.doubts.check_at.take_if(|time| *time <= context.now).is_none()
         {
             return;

@@ -14,7 +14,7 @@ mod snapshot;
 mod vacancy;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
-use torpor_proto::region::Peer;
+use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{KeyRange, RegionId, Timestamp};
 use torpor_raft::DurableState;
 
@@ -45,6 +45,16 @@ pub(crate) struct Handoff {
 }
 
 impl Context {
+    fn index_region(&mut self, descriptor: &RegionDescriptor) {
+        self.sessions.add_region(descriptor, self.config.store);
+        self.elections.voter_sets.add_region(descriptor, &self.liveness);
+    }
+
+    fn unindex_region(&mut self, descriptor: &RegionDescriptor) {
+        self.sessions.remove_region(descriptor);
+        self.elections.voter_sets.remove_region(descriptor);
+    }
+
     /// Gives up one hold on `range`. Where it was the last, the data is deleted after a checkpoint.
     pub fn release(&mut self, range: &KeyRange) {
         let parts = self.coverage.remove_unless_last(range);
@@ -74,9 +84,9 @@ impl Replica {
             self.revoke_claim(self.get_term(), context);
         }
         context.counters.increment(Counter::EpochChanges);
-        context.sessions.remove_region(&previous.descriptor);
-        context.sessions.add_region(&self.state.descriptor, context.config.store);
-        self.consider_campaign(context);
+        context.unindex_region(&previous.descriptor);
+        context.index_region(&self.state.descriptor);
+        self.reconcile(context);
         self.report_descriptor(context);
         // That entry follows the demotion, so a majority of the voters knows that it is no voter.
         if self.state.descriptor.find_store(self.id).is_none() {
@@ -94,7 +104,7 @@ impl Worker {
         is_leader: bool,
     ) {
         let context = &mut self.context;
-        context.sessions.add_region(&record.state.descriptor, context.config.store);
+        context.index_region(&record.state.descriptor);
         let replica = Replica::load(record, log, is_leader, context);
         if replica.reported_epoch < replica.state.descriptor.epoch {
             replica.report_descriptor(context);
@@ -164,8 +174,8 @@ impl Worker {
             replica.update_group(context, |group| group.step_down());
         }
         replica.revoke_claim(replica.get_term(), context);
-        context.sessions.remove_region(&replica.state.descriptor);
-        context.campaigns.cancel(region);
+        context.unindex_region(&replica.state.descriptor);
+        context.elections.timers.cancel(region);
         context.awake_regions.remove(&region);
         context.dirty_regions.insert(region);
         // Recovery must write the same data as this process did: a merge's target relies on it.

@@ -19,8 +19,8 @@ use torpor_raft::{HardState, RaftGroup};
 use super::import::{Import, ImportPermit, ImportResult, ImportedChunk};
 use super::rate_limit::{RateLimit, Urgency};
 use crate::Counter;
-use crate::election::Liveness;
 use crate::feed::RecentWrites;
+use crate::liveness::Liveness;
 use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
 use crate::replica::{Activity, Replica, get_configuration};
 use crate::task::{Export, Job};
@@ -81,7 +81,7 @@ impl Offer {
         let mut voters = self.state.descriptor.voters.iter();
         if self.is_for_voter() {
             Urgency::Voter
-        } else if voters.any(|voter| liveness.is_suspected_by(self.source.store, voter.store)) {
+        } else if voters.any(|voter| liveness.is_cut_from(self.source.store, voter.store)) {
             Urgency::Repair
         } else {
             Urgency::Rebalance
@@ -395,7 +395,7 @@ impl Worker {
     /// To the protocol, a retried offer is a delayed message.
     fn retry_blocked_offers(&mut self) {
         // By then a source that still runs has repeated its offer.
-        let lifetime = 2 * self.context.config.tuning.leader_timeout;
+        let lifetime = 2 * self.context.config.tuning.get_response_timeout();
         for (region, blocked) in std::mem::take(&mut self.context.pulls.blocked_offers) {
             let is_missing =
                 !self.replicas.contains_key(&region) && !self.context.pulls.contains(region);
@@ -579,7 +579,7 @@ impl Worker {
                 pulls.queues[usize::from(!pull.offer.is_for_voter())].push_back(region);
             }
             // A new source becomes a neighbor only with its first check message.
-            if context.now - pull.started_at >= tuning.leader_timeout
+            if context.now - pull.started_at >= tuning.get_response_timeout()
                 && !context.liveness.can_replicate_to(pull.offer.source.store)
             {
                 abandoned.push(region);

@@ -35,7 +35,7 @@ impl Replica {
     fn may_catch_up(&self, context: &Context) -> bool {
         let idle_duration = self.get_awake().map(|awake| context.now - awake.last_active_at);
         context.pulls.contains(self.get_region_id())
-            || idle_duration.is_some_and(|idle| idle < context.config.tuning.leader_timeout)
+            || idle_duration.is_some_and(|idle| idle < context.config.tuning.get_response_timeout())
     }
 
     fn find_unapplied_change(&self) -> Option<LogPosition> {

@@ -197,7 +197,7 @@ impl Replica {
         context.reads.reads.insert(id, read);
         if !needs_timestamp {
             self.start_read_without_timestamp(id, context);
-        } else if context.liveness.health == Health::NoTimestamps {
+        } else if context.liveness.status.health == Health::NoTimestamps {
             context.refuse_read(id, "the timestamp service does not answer");
         } else {
             context.tickets.request(TicketHolder::Read(id));

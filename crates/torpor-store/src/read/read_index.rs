@@ -81,7 +81,6 @@ impl Replica {
             let body = RegionBody::ReadIndexRequest { id, term: self.get_term(), scope };
             self.send_read_message(leader, body, context);
         } else {
-            context.campaigns.prioritize(self.get_region_id(), context.now);
             context.refuse_read(id, "no leader answers");
         }
     }

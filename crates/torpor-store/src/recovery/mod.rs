@@ -283,9 +283,9 @@ impl Recovery {
             self.write_deferred_chunks(region);
         }
         let neighbors = self.get_stores().into_iter().filter(|store| *store != config.store);
-        let grace_count = if is_first_start { self.records.len() as u32 } else { 0 };
-        let control =
-            Control::new(config.clone(), neighbors, grace_count * CREATION_GRACE_PER_REPLICA, now);
+        let creation_grace =
+            is_first_start.then(|| self.records.len() as u32 * CREATION_GRACE_PER_REPLICA);
+        let control = Control::new(config.clone(), neighbors, creation_grace, now);
         let (coverage, rate_limit) = (Coverage::default(), RateLimit::default());
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
@@ -318,6 +318,7 @@ impl Recovery {
         coverage.compact();
         for worker in &mut workers {
             worker.context.sessions.compact();
+            worker.context.elections.voter_sets.compact();
         }
         for range in self.released_ranges {
             workers[0].context.release_uncovered(&range);

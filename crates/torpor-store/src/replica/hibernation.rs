@@ -1,7 +1,7 @@
 //! Dropping an idle replica's Raft group, and building it again.
 
 use thin_vec::ThinVec;
-use torpor_proto::{LogIndex, Term, Timestamp};
+use torpor_proto::{LogIndex, Timestamp};
 use torpor_raft::{DurableState, RaftGroup};
 
 use super::{Activity, Awake, FollowerLink, Replica, Role, get_configuration};
@@ -99,9 +99,6 @@ impl Replica {
             last_active_at: context.now,
             previous_round_applied_index: applied_index,
             commit_progress: (applied_index, context.running_time),
-            postponed_term: Term(0),
-            withheld_term: Term(0),
-            is_campaign_due: false,
             deferred_transfer: None,
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
@@ -147,7 +144,7 @@ impl Replica {
         };
         awake.group.is_idle()
             // A hibernated candidate would forget its candidacy, and ignore the votes.
-            && !context.campaigns.is_scheduled(self.get_region_id())
+            && !context.elections.timers.contains(self.get_region_id())
             && !awake.is_touched
             && self.state.locks.is_empty()
             && awake.apply_waiters.is_empty()

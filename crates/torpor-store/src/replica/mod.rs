@@ -103,12 +103,6 @@ pub(crate) struct Awake {
     pub previous_round_applied_index: LogIndex,
     /// A leader's commit index, and the running time since which it has waited for the next.
     pub commit_progress: (LogIndex, Duration),
-    /// The term in which another replica's pre-vote has postponed this one's campaign.
-    pub postponed_term: Term,
-    /// The term in which this replica has withheld its pre-vote from a simultaneous candidate.
-    pub withheld_term: Term,
-    /// Another voter lacks a current replica or log, so the timer starts a campaign whatever the checks say.
-    pub is_campaign_due: bool,
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     pub barriers: Barriers,

@@ -33,7 +33,7 @@ impl Awake {
 impl Replica {
     pub fn handle_raft_message(&mut self, from: Peer, message: RaftMessage, context: &mut Context) {
         if let RaftBody::PreVoteRequest { last } = message.body {
-            if !self.admit_pre_vote(from.replica, last, context) {
+            if !self.admit_pre_vote(from.store, last, context) {
                 return;
             }
             // The candidate may not know that the joint configuration has ended. It would then need
@@ -60,7 +60,7 @@ impl Replica {
         if self.get_links().iter().any(|link| link.peer == from) {
             self.update_group(context, |group| group.retransmit(from.replica));
         }
-        self.expedite_campaign(context);
+        self.repeat_pre_vote(context);
     }
 
     /// Wakes the replica and runs `update`. Every input that can change the group's term or role goes
@@ -88,16 +88,12 @@ impl Replica {
         }
         if leader == Some(self.id) {
             self.win_election(context);
-        } else if leader.is_some() {
-            context.campaigns.finish_campaign(region, context.now);
-            // A delayed append from a failed leader does not postpone its replacement.
-            let store = leader.and_then(|leader| self.find_replica(leader)).map(|peer| peer.store);
-            let is_silent = store.is_some_and(|store| !context.liveness.is_answering(store));
-            if !(is_silent && term == previous.0 && context.campaigns.is_scheduled(region)) {
-                self.await_claim(context.config.tuning.leader_timeout, context);
-            }
+        } else if let Some(leader) = leader.and_then(|leader| self.find_replica(leader))
+            && context.liveness.is_answering(leader.store)
+        {
+            self.await_claim(context.config.tuning.get_response_timeout(), context);
         } else if term > previous.0 {
-            self.await_claim(self.get_election_timeout(context), context);
+            self.await_claim(self.draw_election_timeout(context), context);
         }
         result
     }
@@ -110,16 +106,12 @@ impl Replica {
 
     fn win_election(&mut self, context: &mut Context) {
         context.counters.increment(Counter::Elections);
-        context.campaigns.cancel(self.get_region_id());
-        // The first commit can wait for a follower's snapshot, which must not delay other campaigns.
-        context.campaigns.finish_campaign(self.get_region_id(), context.now);
+        context.elections.timers.cancel(self.get_region_id());
         self.request_failover_round(context);
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
         // The preferred leader may have lost the region to a fault that the checks do not show.
         let preferred_store = self.state.descriptor.voters[0].store;
-        context
-            .sessions
-            .restart_probation(preferred_store, context.config.tuning.leader_return_delay);
+        context.sessions.delay_returns(preferred_store, context.config.tuning.leader_return_delay);
         self.take_leader_role(LogIndex(0), context);
     }
 
@@ -159,7 +151,7 @@ impl Replica {
         let previous_commit = get_commit(self);
         self.observe_commit(commit, context);
         if get_commit(self) != previous_commit {
-            self.expedite_campaign(context);
+            self.repeat_pre_vote(context);
         }
     }
 

@@ -33,7 +33,7 @@ impl Replica {
         let claimed_index = self.get_claim().and_then(|claim| claim.get_commit_index());
         if !self.has_answering_majority(context) {
             Some(ResolvedBlocker::NoMajority)
-        } else if context.liveness.health == Health::NoTimestamps {
+        } else if context.liveness.status.health == Health::NoTimestamps {
             Some(ResolvedBlocker::TimestampService)
         } else if self.get_resolved_ts(&context.sessions) >= expected_ts {
             None

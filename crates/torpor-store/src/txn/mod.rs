@@ -124,7 +124,6 @@ impl Replica {
     fn check_leadership(&mut self, context: &mut Context) -> Result<(), Error> {
         let region = self.get_region_id();
         if !self.is_leader() {
-            context.campaigns.prioritize(region, context.now);
             let leader = self.find_leader().map(|leader| leader.store);
             return Err(Error::NotLeader { region, leader });
         }
@@ -272,7 +271,7 @@ impl Replica {
         }
         let (waiters, cause) = if !has_majority {
             (pipeline.take_all_waiters(), "has lost its majority")
-        } else if context.liveness.health == Health::NoTimestamps {
+        } else if context.liveness.status.health == Health::NoTimestamps {
             (pipeline.take_unappended_waiters(), "gets no timestamps")
         } else {
             return self.with_proposer(context, |it| it.pipeline.table.expire(it.context.now));

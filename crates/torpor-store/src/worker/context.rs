@@ -16,13 +16,14 @@ use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::admission::AdmissionControl;
 use super::log_writer::LogWriter;
-use crate::election::{CampaignQueue, Liveness};
+use crate::election::Elections;
 use crate::engine::{Engine, WriteBatch};
 use crate::feed::{ExpiredWrites, Feeds};
 use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
 use crate::io::{Token, WorkerAction};
 use crate::leader_check::SessionViews;
 use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls, VacancyRequest};
+use crate::liveness::Liveness;
 use crate::read::{PendingReads, PlacementContact, ReadId};
 use crate::task::{Job, Task};
 use crate::txn::ContentionCounts;
@@ -79,7 +80,7 @@ pub(crate) struct Context {
     pub placement_contact: PlacementContact,
 
     pub sessions: SessionViews,
-    pub campaigns: CampaignQueue,
+    pub elections: Elections,
     pub tickets: Tickets,
     pub reads: PendingReads,
     pub feeds: Feeds,
@@ -107,8 +108,6 @@ pub(crate) struct Context {
     pub needs_extra_round: bool,
     /// Since the previous round.
     pub vacancy_request: VacancyRequest,
-    /// Since the previous round.
-    pub has_stalled_leader: bool,
     pub region_reports: Vec<RegionReport>,
     decision_requests: Vec<(Asker, DecisionRequest)>,
     last_query_sequence: u64,
@@ -139,7 +138,7 @@ impl Context {
             newest_ts: Timestamp::ZERO,
             placement_contact: PlacementContact::default(),
             sessions: SessionViews::default(),
-            campaigns: CampaignQueue::default(),
+            elections: Elections::default(),
             tickets: Tickets::default(),
             reads: PendingReads::default(),
             feeds: Feeds::default(),
@@ -151,7 +150,6 @@ impl Context {
             leader_return_budget: 0.0,
             removed_regions: Vec::new(),
             vacancy_request: VacancyRequest::default(),
-            has_stalled_leader: false,
             region_reports: Vec::new(),
             awake_regions: BTreeSet::new(),
             touched_regions: Vec::new(),
@@ -167,11 +165,17 @@ impl Context {
         }
     }
 
-    /// While another worker is stuck, no round runs, so the neighbors suspect this store although its
-    /// health says nothing.
+    pub fn set_liveness(&mut self, liveness: Arc<Liveness>) {
+        if !Arc::ptr_eq(&liveness, &self.liveness) {
+            self.elections.voter_sets.update_views(&liveness);
+            self.liveness = liveness;
+        }
+    }
+
+    /// While another worker is stuck, no round runs, so this one is not told of the store's health.
     pub fn is_self_suspected(&self) -> bool {
-        self.liveness.health != Health::Healthy
-            || self.now - self.last_round_at > self.config.tuning.leader_timeout
+        self.liveness.status.health != Health::Healthy
+            || self.now - self.last_round_at > self.config.tuning.get_stall_timeout()
     }
 
     /// Returns a duration of `count` round intervals.

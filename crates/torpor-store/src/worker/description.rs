@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use torpor_proto::RegionId;
+use torpor_proto::check::StoreStatus;
 use torpor_proto::region::Peer;
 
 use super::Worker;
@@ -18,7 +19,7 @@ impl Worker {
             (None, None) => "no replica".into(),
         };
         let notes = [
-            (self.context.campaigns.is_scheduled(region), " campaign_timer"),
+            (self.context.elections.timers.contains(region), " campaign_timer"),
             (self.context.pulls.contains(region), " pulling"),
             (self.context.pulls.is_blocked(region), " blocked_offer"),
         ];
@@ -28,17 +29,20 @@ impl Worker {
 
     pub fn describe_liveness(&self) -> String {
         let liveness = &self.context.liveness;
-        let mut text = format!("{:?} stable={}", liveness.health, liveness.is_stable);
-        if !liveness.stalled_stores.is_empty() {
-            _ = write!(text, " stalled={:?}", liveness.stalled_stores);
-        }
+        let describe_status = |status: &StoreStatus| {
+            let probation = if status.is_on_probation { ",probation" } else { "" };
+            let links = status.links.iter().map(|(store, link)| format!("{store}{link:?}"));
+            format!("{:?}{probation}[{}]", status.health, Vec::from_iter(links).join(","))
+        };
+        let mut text =
+            format!("{} stable={}", describe_status(&liveness.status), liveness.is_stable);
         for (store, neighbor) in &liveness.neighbors {
             _ = match neighbor {
                 None => write!(text, " n{store}:silent"),
                 Some(view) => {
-                    let suspects = Vec::from_iter(view.suspects.iter().map(|id| id.0));
+                    let status = view.status.as_ref().map_or("new".into(), describe_status);
                     let sync = if view.is_synchronized { "" } else { ",unsynchronized" };
-                    write!(text, " n{store}:{:?}{sync},suspects{suspects:?}", view.health)
+                    write!(text, " n{store}:{status}{sync}")
                 }
             };
         }

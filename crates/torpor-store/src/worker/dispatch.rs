@@ -90,7 +90,11 @@ impl Worker {
 
     pub(super) fn handle_control_event(&mut self, event: WorkerEvent) {
         match event {
-            WorkerEvent::Round(round) => self.run_round(round),
+            WorkerEvent::Round(round, liveness) => self.run_round(round, liveness),
+            WorkerEvent::Liveness(liveness) => {
+                self.context.set_liveness(liveness);
+                self.reconcile_regions();
+            }
             WorkerEvent::Timestamps { first, count } => self.handle_timestamps(first, count),
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
             WorkerEvent::Command(command) => match command.action {

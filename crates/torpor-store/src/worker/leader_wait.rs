@@ -53,7 +53,7 @@ impl Replica {
             Some(silence) if silence < undecided_silence.end => {
                 undecided_silence.contains(&silence)
             }
-            _ => context.campaigns.is_scheduled(self.get_region_id()),
+            _ => context.elections.timers.contains(self.get_region_id()),
         };
         is_changing && self.has_answering_majority(context)
     }

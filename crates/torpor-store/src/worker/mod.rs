@@ -24,10 +24,10 @@ use self::inspection::SlowestSearch;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
 pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
-use crate::election::Liveness;
 use crate::engine::Engine;
 use crate::io::{WorkerAction, WorkerInput};
 use crate::lifecycle::Coverage;
+use crate::liveness::Liveness;
 use crate::region::Tombstone;
 use crate::replica::Replica;
 use crate::{Counters, StoreConfig};
@@ -107,10 +107,7 @@ impl Worker {
     /// Runs the due timers, and turns everything since the previous flush into actions.
     pub fn flush(&mut self, now: MonotonicTime) {
         self.context.now = now;
-        let max_campaigns = self.context.config.tuning.max_campaigns;
-        while let Some(region) = self.context.campaigns.take_due(now, max_campaigns) {
-            self.with_replica(region, Replica::handle_campaign_timeout);
-        }
+        self.run_election_timers();
         self.advance_replicas();
         self.run_indexed_reads();
         self.end_leader_waits();
@@ -132,7 +129,8 @@ impl Worker {
 
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let context = &self.context;
-        let campaign_time = context.campaigns.poll_timeout(context.config.tuning.max_campaigns);
+        let campaign_time =
+            context.elections.timers.poll_timeout(context.config.tuning.max_campaigns);
         campaign_time
             .into_iter()
             .chain(context.admission.poll_timeout(context.now))

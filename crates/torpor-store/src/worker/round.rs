@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use torpor_proto::placement::StoreReport;
 
-use super::Worker;
-use crate::election::Liveness;
+use super::{Context, Worker};
+use crate::election::Fitness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport};
+use crate::liveness::Liveness;
 
-/// The most regions per neighbor that one round checks for an election.
-const MAX_CONSIDERED_REGIONS: usize = 32_768;
 /// The most idle regions per second that one worker of a returning store is brought up to date in.
 /// A read or a write does not wait for this.
 const CATCH_UPS_PER_SECOND: f64 = 1000.0;
@@ -26,23 +25,24 @@ pub(super) struct MemoryUse {
 impl Worker {
     /// Takes the round's timestamp and hands over the claim changes in one step, so that every claim
     /// that stands after this round is a barrier for that timestamp.
-    pub(super) fn run_round(&mut self, round: RoundInput) {
+    pub(super) fn run_round(&mut self, round: RoundInput, liveness: Arc<Liveness>) {
         let elapsed =
             round.running_time - mem::replace(&mut self.context.running_time, round.running_time);
         self.context.last_round_at = self.context.now;
         self.context.round_ts = round.round_ts;
         self.context.placement_contact = round.placement_contact;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
-        let previous_liveness = mem::replace(&mut self.context.liveness, round.liveness);
-        let probation = self.context.config.tuning.leader_return_delay;
-        self.context.sessions.update_trust(&self.context.liveness, elapsed, probation);
+        self.context.set_liveness(liveness);
+        let Context { sessions, elections, .. } = &mut self.context;
+        sessions
+            .update_trust(elapsed, |store| elections.voter_sets.get_fitness(store) == Fitness::Fit);
         for neighbor in round.closed_sessions {
             self.close_session(neighbor);
         }
         for session in round.sessions {
             self.examine_session(session);
         }
-        self.consider_campaigns(&previous_liveness);
+        self.reconcile_regions();
         if let Some(collection_point) = round.collection_point {
             self.context.engine.raise_collection_point(collection_point);
         }
@@ -69,25 +69,9 @@ impl Worker {
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
             vacancy_request: mem::take(&mut self.context.vacancy_request),
-            has_stalled_leader: mem::take(&mut self.context.has_stalled_leader),
+            has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
         };
         self.context.send_to_control(ControlEvent::RoundFinished(report));
-    }
-
-    /// Visits a bounded number of replicas, so that a large store's rounds stay on time.
-    fn consider_campaigns(&mut self, previous_liveness: &Arc<Liveness>) {
-        let context = &mut self.context;
-        if !Arc::ptr_eq(previous_liveness, &context.liveness) {
-            for neighbor in context.liveness.list_affected_neighbors(previous_liveness) {
-                context.sessions.reconsider_regions(neighbor);
-            }
-        }
-        let (regions, has_more) =
-            context.sessions.take_unconsidered_regions(MAX_CONSIDERED_REGIONS);
-        context.needs_extra_round |= has_more;
-        for (_, region) in regions {
-            self.with_replica(region, |replica, context| replica.consider_campaign(context));
-        }
     }
 
     /// Wakes, at a bounded rate, the leaders whose lagging follower or preferred store is back.

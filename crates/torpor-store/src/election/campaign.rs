@@ -1,0 +1,132 @@
+//! A replica without a leader waits for its turn, and then runs Raft's pre-vote and vote.
+
+use std::time::Duration;
+
+use rand::Rng;
+use torpor_proto::NodeId;
+use torpor_proto::raft::LogPosition;
+
+use super::view::{Step, Trigger, View};
+use crate::Counter;
+use crate::replica::Replica;
+use crate::worker::Context;
+
+impl Replica {
+    pub(crate) fn get_view(&self, context: &Context) -> View {
+        context.elections.voter_sets.get_view(&self.state.descriptor, &context.liveness)
+    }
+
+    pub(super) fn may_campaign(&self) -> bool {
+        !self.is_leader() && self.state.descriptor.can_lead(self.id)
+    }
+
+    /// Takes the view's step, unless that is a campaign. Returns whether it is.
+    fn needs_campaign(&self, trigger: Trigger, context: &mut Context) -> bool {
+        let trigger = if self.state.descriptor.is_joint() { Trigger::Required } else { trigger };
+        match self
+            .may_campaign()
+            .then(|| self.get_view(context).reconcile(self.get_claimant(), trigger))
+        {
+            Some(Step::Campaign) => return true,
+            Some(Step::QueryVoter(store)) => self.query_voter(store, context),
+            Some(Step::Rest) | None => {}
+        }
+        false
+    }
+
+    /// Starts the timer if the region needs an election. It wakes nothing yet.
+    pub(crate) fn reconcile(&self, context: &mut Context) {
+        let region = self.get_region_id();
+        if self.is_in_doubt(context) {
+            context.doubts.add(region, context.now);
+        }
+        if !context.elections.timers.contains(region)
+            && self.needs_campaign(Trigger::Change, context)
+        {
+            // Requests wait for the regions that are awake, so those go first.
+            let delay = Duration::from_micros(self.get_awake().is_none().into());
+            self.postpone_campaign(delay, context);
+        }
+    }
+
+    /// Gives another replica `delay` to win its election and to claim this one.
+    pub(crate) fn postpone_campaign(&self, delay: Duration, context: &mut Context) {
+        let deadline = context.now + delay + self.get_rank_delay(None, context);
+        context.elections.timers.schedule(self.get_region_id(), deadline);
+        context.doubts.add(self.get_region_id(), context.now);
+    }
+
+    /// Returns the time for the turns of the better-ranked voters, other than the leader and `loser`.
+    pub(super) fn get_rank_delay(&self, loser: Option<NodeId>, context: &Context) -> Duration {
+        let rank =
+            self.get_view(context).get_rank(&self.state.descriptor, [self.get_claimant(), loser]);
+        rank * context.config.tuning.election_duration
+    }
+
+    /// Doubles with each election that produced no leader, so that slow disks can finish one. A
+    /// voter starts to double later than a candidate, so that a slow candidate loses its turn.
+    pub(crate) fn draw_election_timeout(&self, context: &mut Context) -> Duration {
+        let first_doubling = if self.get_hard_state().vote == Some(self.id) { 1 } else { 3 };
+        let election_count = self.get_term().0 - self.get_applied().term.0;
+        let doubling_count = election_count.saturating_sub(first_doubling).min(2);
+        let duration = context.config.tuning.election_duration * (1 << doubling_count);
+        duration + duration.mul_f32(context.random.random::<f32>() / 2.0)
+    }
+
+    pub(super) fn handle_election_timer(&mut self, trigger: Trigger, context: &mut Context) {
+        if !self.needs_campaign(trigger, context) {
+            return;
+        }
+        let (region, duration) = (self.get_region_id(), context.config.tuning.election_duration);
+        let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
+        // It would lose, and force the others to campaign, which restarts its catch-up.
+        let is_catching_up = context.pulls.contains(region)
+            && self.get_claimant().is_some_and(|leader| context.liveness.can_replicate_to(leader));
+        if is_catching_up {
+            context.elections.timers.schedule(region, context.now + retry_delay);
+        } else {
+            context.elections.timers.start_campaign(region, context.now + retry_delay);
+            context.counters.increment(Counter::Campaigns);
+            self.update_group(context, |group| group.campaign());
+        }
+    }
+
+    /// Repeats a pre-vote at once, because a voter can now grant it.
+    pub(crate) fn repeat_pre_vote(&self, context: &mut Context) {
+        if self.get_awake().is_some_and(|awake| awake.group.is_pre_candidate()) {
+            context.elections.timers.schedule(self.get_region_id(), context.now);
+        }
+    }
+
+    /// Returns whether this replica has a leader that a candidate whose log ends at `last` must not depose.
+    pub(super) fn has_trusted_leader(&self, last: LogPosition, context: &Context) -> bool {
+        let leader =
+            if self.is_leader() { Some(context.config.store) } else { self.get_claimant() };
+        // A leader whose peers have all been replaced gets no verdict that would depose it.
+        let is_superseded =
+            last.term > self.get_claim().map_or(self.get_term(), |claim| claim.term);
+        !is_superseded && leader.is_some_and(|store| self.get_view(context).is_trusted(store))
+    }
+
+    /// Returns whether Raft should see a pre-vote request from `candidate`, whose log ends at `last`.
+    pub(crate) fn admit_pre_vote(
+        &mut self,
+        candidate: NodeId,
+        last: LogPosition,
+        context: &mut Context,
+    ) -> bool {
+        // The vote itself needs a sync, so a stalled store's pre-vote would only start a hopeless term.
+        if self.has_trusted_leader(last, context) || !context.liveness.status.health.can_follow() {
+            context.counters.increment(Counter::PreVotesIgnored);
+            return false;
+        }
+        let group = &self.wake(context).group;
+        if !group.is_log_up_to_date(last) && !group.is_candidate() && self.may_campaign() {
+            // The candidate cannot win this vote, and this may be the only replica that can win.
+            context.counters.increment(Counter::ForcedCampaigns);
+            let deadline = context.now + self.get_rank_delay(Some(candidate), context);
+            context.elections.timers.require_campaign(self.get_region_id(), deadline);
+        }
+        true
+    }
+}

@@ -1,0 +1,81 @@
+//! One worker's regions by their voter sets, and the current view of each set.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{NodeId, RegionId};
+
+use super::view::{Fitness, View, VoterSet};
+use crate::liveness::Liveness;
+
+struct Members {
+    view: View,
+    regions: BTreeSet<RegionId>,
+    /// The regions from this one on have not reconciled with `view`.
+    first_stale_region: Option<RegionId>,
+}
+
+#[derive(Default)]
+pub(crate) struct VoterSets(BTreeMap<VoterSet, Members>);
+
+impl VoterSets {
+    pub fn add_region(&mut self, descriptor: &RegionDescriptor, liveness: &Liveness) {
+        let members = self.0.entry(VoterSet::new(descriptor)).or_insert_with_key(|set| Members {
+            view: View::judge_voters(set, liveness),
+            regions: BTreeSet::new(),
+            first_stale_region: None,
+        });
+        members.regions.insert(descriptor.id);
+    }
+
+    pub fn remove_region(&mut self, descriptor: &RegionDescriptor) {
+        let set = VoterSet::new(descriptor);
+        let members = self.0.get_mut(&set).expect("the region was added");
+        members.regions.remove(&descriptor.id);
+        if members.regions.is_empty() {
+            self.0.remove(&set);
+        }
+    }
+
+    /// Rebuilds the trees with full nodes. Insertion in ascending order leaves them half empty.
+    pub fn compact(&mut self) {
+        for members in self.0.values_mut() {
+            members.regions = std::mem::take(&mut members.regions).into_iter().collect();
+        }
+    }
+
+    /// A replica that is applying a change of its members is not yet in their set.
+    pub fn get_view(&self, descriptor: &RegionDescriptor, liveness: &Liveness) -> View {
+        let set = VoterSet::new(descriptor);
+        self.0
+            .get(&set)
+            .map_or_else(|| View::judge_voters(&set, liveness), |members| members.view.clone())
+    }
+
+    /// Returns the worst fitness of `store` in any set.
+    pub fn get_fitness(&self, store: NodeId) -> Fitness {
+        let fitnesses = self.0.values().filter_map(|members| members.view.get_fitness(store));
+        fitnesses.max().unwrap_or(Fitness::Fit)
+    }
+
+    pub fn update_views(&mut self, liveness: &Liveness) {
+        for (set, members) in &mut self.0 {
+            let view = View::judge_voters(set, liveness);
+            if view != members.view {
+                (members.view, members.first_stale_region) = (view, Some(RegionId::default()));
+            }
+        }
+    }
+
+    /// Returns up to `limit` regions whose view has changed.
+    pub(super) fn take_stale_regions(&mut self, limit: usize) -> Vec<RegionId> {
+        let mut taken = Vec::new();
+        for members in self.0.values_mut() {
+            let Some(first) = members.first_stale_region else { continue };
+            let mut regions = members.regions.range(first..).copied();
+            taken.extend(regions.by_ref().take(limit - taken.len()));
+            members.first_stale_region = regions.next();
+        }
+        taken
+    }
+}

@@ -1,0 +1,109 @@
+//! What a store knows about itself and its neighbors.
+
+use std::collections::BTreeMap;
+
+use torpor_proto::check::{Health, LinkState, StoreStatus};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{Error, NodeId};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct NeighborLiveness {
+    /// `None` until a new neighbor has been heard.
+    pub status: Option<StoreStatus>,
+    pub is_disk_full: bool,
+    pub is_congested: bool,
+    /// This store has received all of the neighbor's claims.
+    pub is_synchronized: bool,
+    /// The neighbor has had no timestamp during a response timeout in which this store had several.
+    pub is_starved: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Liveness {
+    pub store: NodeId,
+    pub status: StoreStatus,
+    pub is_disk_full: bool,
+    /// The named feed that keeps deletes from freeing a full disk.
+    pub holding_feed: Option<Box<str>>,
+    /// This store has had timestamps and log syncs throughout the last response timeout.
+    pub is_stable: bool,
+    /// `None` for a neighbor that does not answer.
+    pub neighbors: BTreeMap<NodeId, Option<NeighborLiveness>>,
+}
+
+impl Liveness {
+    pub fn find_answering(&self, store: NodeId) -> Option<&NeighborLiveness> {
+        self.neighbors.get(&store)?.as_ref()
+    }
+
+    pub fn is_answering(&self, store: NodeId) -> bool {
+        self.find_answering(store).is_some()
+    }
+
+    /// Returns whether appends to `store` can be expected to be acknowledged.
+    pub fn can_replicate_to(&self, store: NodeId) -> bool {
+        self.status.find_link(store).is_some()
+    }
+
+    pub fn has_full_disk(&self, store: NodeId) -> bool {
+        self.find_answering(store)
+            .map_or(store == self.store && self.is_disk_full, |it| it.is_disk_full)
+    }
+
+    pub fn build_disk_full_error(&self, store: NodeId) -> Error {
+        Error::DiskFull { store, holding_feed: self.holding_feed.clone() }
+    }
+
+    pub fn has_congested_neighbor(&self) -> bool {
+        self.neighbors.iter().any(|(id, neighbor)| {
+            neighbor.as_ref().is_some_and(|neighbor| neighbor.is_congested)
+                && !self.is_suspected(*id)
+        })
+    }
+
+    /// Returns the status of this store, or of a neighbor that answers.
+    pub fn find_status(&self, store: NodeId) -> Option<&StoreStatus> {
+        if store == self.store {
+            Some(&self.status)
+        } else {
+            self.find_answering(store)?.status.as_ref()
+        }
+    }
+
+    /// Returns what `observer` says about its link to `store`. A new neighbor's links count as good.
+    pub fn find_link(&self, observer: NodeId, store: NodeId) -> Option<LinkState> {
+        match self.find_status(observer) {
+            Some(status) => status.find_link(store),
+            None => self.is_answering(observer).then_some(LinkState::Good),
+        }
+    }
+
+    pub fn is_suspected(&self, store: NodeId) -> bool {
+        if store == self.store {
+            return self.status.health != Health::Healthy;
+        }
+        matches!(self.status.find_link(store), None | Some(LinkState::Unhealthy))
+    }
+
+    pub fn is_on_probation(&self, store: NodeId) -> bool {
+        self.find_status(store).is_some_and(|status| status.is_on_probation)
+    }
+
+    /// Returns whether the neighbor `observer` says that it cannot replicate to `store`.
+    pub fn is_cut_from(&self, observer: NodeId, store: NodeId) -> bool {
+        observer != store
+            && self.is_answering(observer)
+            && self.find_link(observer, store).is_none()
+    }
+
+    pub fn list_suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.neighbors.keys().copied().filter(|neighbor| self.is_suspected(*neighbor))
+    }
+
+    /// Returns whether the two other voters of `region` may form no majority.
+    pub fn is_local_voter_needed(&self, region: &RegionDescriptor) -> bool {
+        let others =
+            || region.voters.iter().map(|voter| voter.store).filter(|it| *it != self.store);
+        others().any(|observer| others().any(|store| self.is_cut_from(observer, store)))
+    }
+}
