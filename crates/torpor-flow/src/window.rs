@@ -86,13 +86,22 @@ impl<T> Window<T> {
     }
 
     /// The last request may exceed the size, so one of any cost is admitted in its turn.
-    fn has_room(&self) -> bool {
+    pub fn has_room(&self) -> bool {
         self.admitted_cost.load(Relaxed) < self.size.0
     }
 
     fn create_permit(&self, cost: Cost) -> Permit {
         self.admitted_cost.fetch_add(cost.0, Relaxed);
         Permit { admitted_cost: Arc::clone(&self.admitted_cost), cost }
+    }
+
+    /// Makes `permit` count against this window instead of its own.
+    pub fn take_over_permit(&self, permit: &mut Permit) {
+        *permit = self.create_permit(permit.cost);
+    }
+
+    pub fn has_permit(&self, permit: &Permit) -> bool {
+        Arc::ptr_eq(&self.admitted_cost, &permit.admitted_cost)
     }
 
     pub fn try_admit(&mut self, cost: Cost) -> Option<Permit> {

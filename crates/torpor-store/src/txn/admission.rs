@@ -67,19 +67,24 @@ impl Proposer<'_> {
             self.release_reservation(owner.id);
             return self.refuse_lock(submission.token, Outcome::Conflict);
         }
-        let token = submission.token;
+        let (token, is_commit) = (submission.token, matches!(proposal, Proposal::Commit(_)));
+        let may_wait = !is_commit || self.context.admission.may_wait_for_lock(token);
         let request = Request {
             owner,
             footprint: proposal.get_footprint(),
             hold,
             holds_other_keys: proposal.holds_other_keys(),
             reserving_client: matches!(proposal, Proposal::Reserve(_)).then_some(submission.client),
-            deadline: submission.deadline.min(now + MAX_LOCK_WAIT),
+            deadline: if may_wait { submission.deadline.min(now + MAX_LOCK_WAIT) } else { now },
             payload: (submission, hold),
         };
         if let Some(key) = self.pipeline.table.submit(request, now) {
             // The waiters of one key must not fill the window for the other keys.
-            self.context.admission.take_work(token);
+            if is_commit {
+                self.context.admission.start_lock_wait(token);
+            } else {
+                self.context.admission.take_work(token);
+            }
             self.context.counters.increment(Counter::LockWaits);
             self.context.contention.record_conflict(&key, now);
         }

@@ -52,6 +52,8 @@ pub(super) struct PendingRequest {
 
 pub(crate) struct AdmissionControl {
     windows: [Window<PendingRequest>; WorkClass::ALL.len()],
+    /// The commits that have met a lock. One release can start all of them, so they need a bound too.
+    lock_waits: Window<()>,
     admitted: FxHashMap<Token, AdmittedWork>,
     /// For `Read` and `BulkRead`, by their index.
     estimators: [Arc<ResponseCostEstimator>; 2],
@@ -74,6 +76,7 @@ impl AdmissionControl {
         };
         Self {
             windows: WorkClass::ALL.map(create_window),
+            lock_waits: Window::new(Cost(4 * tuning.admission_window.0), Cost(0), Duration::ZERO),
             admitted: FxHashMap::default(),
             estimators: Default::default(),
             batch_permits: Vec::new(),
@@ -84,6 +87,20 @@ impl AdmissionControl {
     /// Stops counting a request, because it ends, or waits for something other than this store's work.
     pub fn take_work(&mut self, token: Token) -> Option<AdmittedWork> {
         self.admitted.remove(&token)
+    }
+
+    pub fn may_wait_for_lock(&self, token: Token) -> bool {
+        self.lock_waits.has_room()
+            || self
+                .admitted
+                .get(&token)
+                .is_some_and(|work| self.lock_waits.has_permit(&work.permit))
+    }
+
+    pub fn start_lock_wait(&mut self, token: Token) {
+        if let Some(work) = self.admitted.get_mut(&token) {
+            self.lock_waits.take_over_permit(&mut work.permit);
+        }
     }
 
     pub fn finish_work(&mut self, token: Token, reply: &Reply) {

@@ -123,6 +123,9 @@ impl<T> LockTable<T> {
         }
         if !is_reserved && !request.holds_other_keys {
             match conflicts.first() {
+                Some((_, key)) if request.deadline <= now => {
+                    self.answers.push_back((request.payload, Err(Refusal::Contended(key.clone()))))
+                }
                 Some((holder, _)) if request.hold == Hold::Nothing => {
                     self.get_entry(*holder).parked.push(request)
                 }
