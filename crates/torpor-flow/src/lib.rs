@@ -2,6 +2,7 @@
 
 mod batching;
 mod cost;
+mod latency;
 mod memory;
 mod response_cost;
 mod shedding;
@@ -9,6 +10,7 @@ mod window;
 
 pub use batching::BatchingRule;
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
+pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
 pub use response_cost::ResponseCostEstimator;
 pub use shedding::{RetryBudget, Shedder};

@@ -97,7 +97,7 @@ impl Default for SchedulerTuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            election_timeout: Duration::from_millis(350),
+            election_timeout: Duration::from_millis(300),
             rank_delay: Duration::from_millis(100),
             slow_sync_latency: Duration::from_millis(300),
             decision_retention: Duration::from_secs(10),

@@ -30,6 +30,8 @@ pub enum Counter {
     ElectionsWon,
     /// Times that this member gave up leadership, for a slow disk or a lost majority.
     Resignations,
+    /// Times that this member asked another to lead, because its own links or disk were slow.
+    SlowLeaderTransfers,
     /// Bytes appended to the log.
     LogBytes,
     /// Completed checkpoints.

@@ -34,6 +34,8 @@ pub(crate) struct ElectionTimer {
     resigned_term: Term,
     /// When this member next announces its own resignation, until an election starts.
     announce_resignation_at: Option<RunningTime>,
+    /// After its own resignation, this member does not campaign before this time.
+    abstention_end: RunningTime,
     rng: SmallRng,
 }
 
@@ -49,6 +51,7 @@ impl ElectionTimer {
             is_election_running: false,
             resigned_term: Term::default(),
             announce_resignation_at: None,
+            abstention_end: RunningTime::ZERO,
             rng: SmallRng::seed_from_u64(config.seed ^ u64::from(config.id.0)),
         };
         timer.deadline = timer.tuning.rank_delay + timer.get_rank_delay(membership.voters[2]);
@@ -102,6 +105,17 @@ impl ElectionTimer {
         let delay =
             if leader == self.id { 2 * self.tuning.election_timeout } else { RESIGNATION_DELAY };
         self.deadline = now + delay + self.get_rank_delay(leader);
+        if leader == self.id {
+            self.abstention_end = self.deadline;
+        }
+    }
+
+    /// The leader's process has ended, so the election needs no timeout. If that is wrong, the other
+    /// follower ignores the pre-vote.
+    pub fn handle_refusal(&mut self, now: RunningTime, peer: NodeId) {
+        if self.leader.take_if(|(leader, _)| *leader == peer).is_some() {
+            self.deadline = self.deadline.min(now + RESIGNATION_DELAY + self.get_rank_delay(peer));
+        }
     }
 
     /// Returns whether to announce the own resignation now. It is repeated, because slow or lossy
@@ -119,7 +133,8 @@ impl ElectionTimer {
         self.leader = None;
         self.announce_resignation_at = None;
         self.is_election_running = true;
-        self.deadline = now + self.tuning.rank_delay.mul_f64(self.rng.random_range(1.5..3.0));
+        let delay = self.tuning.rank_delay.mul_f64(self.rng.random_range(1.5..3.0));
+        self.deadline = self.abstention_end.max(now + delay);
     }
 
     /// Yields to a candidate that can win, and otherwise campaigns at once. Only the first pre-vote
@@ -129,6 +144,13 @@ impl ElectionTimer {
             (true, _) => {}
             (false, true) => self.restart_election(now),
             (false, false) => self.deadline = self.deadline.min(now),
+        }
+    }
+
+    /// This member has refused its vote to a shorter log, as after a transfer, which has no pre-vote.
+    pub fn expedite_campaign(&mut self, now: RunningTime) {
+        if self.is_election_running && now >= self.abstention_end {
+            self.deadline = self.deadline.min(now);
         }
     }
 

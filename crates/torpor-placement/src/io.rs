@@ -24,6 +24,8 @@ pub enum Input {
     LogSynced { sequence: u64 },
     /// The new log segment that [`Action::RequestCheckpoint`] asked for has been started.
     Checkpoint,
+    /// No process listens at the address of this node.
+    ConnectionRefused(NodeId),
     /// The process is about to stop. The member never campaigns again, and hands over leadership.
     HandOver,
 }

@@ -14,6 +14,7 @@ mod feeds;
 pub mod formats;
 mod io;
 mod leader;
+mod links;
 mod log;
 mod member;
 mod message;

@@ -17,6 +17,7 @@ use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 
 use crate::clock::RunningTime;
 use crate::directory::DirectoryRequest;
+use crate::links::LinkReport;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -25,6 +26,7 @@ pub(crate) struct Envelope {
     pub term: Term,
     pub unix_ms: u64,
     pub sync_latency: Duration,
+    pub link: LinkReport,
     /// The stores that have reported to a follower since its previous message to the leader.
     pub heard_stores: BTreeSet<NodeId>,
     pub body: Body,

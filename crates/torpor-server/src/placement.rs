@@ -317,6 +317,12 @@ impl Core for MemberDriver {
         }
     }
 
+    fn handle_refused_connection(&self, peer: NodeId) {
+        self.run_member(|state, (now, unix_ms)| {
+            state.member.handle_input(now, unix_ms, Input::ConnectionRefused(peer));
+        });
+    }
+
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()> {
         Box::pin(wait_for_hand_over(mode, self.hand_over_leadership()))
     }

@@ -20,7 +20,7 @@ const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_ACKNOWLEDGED_BROADCASTS: usize = 8;
 const RESPONSIVENESS_WINDOW: Duration = Duration::from_secs(1);
 /// With slower confirmations, a lock's decision and a new route use up the bound on the resolved lag.
-const MAX_PROMPT_ROUND_TRIP: Duration = Duration::from_millis(200);
+pub(crate) const MAX_PROMPT_ROUND_TRIP: Duration = Duration::from_millis(200);
 const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// A learner this close to the commit index is promoted.
 const MAX_LEARNER_LAG: u64 = 64;
@@ -123,6 +123,10 @@ impl Followers {
     /// leader. Reachability is not enough: a new leader assumes it of a dead follower too.
     pub fn has_caught_up_majority(&self, now: RunningTime, commit_index: LogIndex) -> bool {
         self.membership.has_quorum(|id| self.is_caught_up(now, id, commit_index))
+    }
+
+    pub fn has_reachable_majority(&self, now: RunningTime) -> bool {
+        self.has_quorum(|follower| follower.is_reachable(now))
     }
 
     pub fn has_responsive_majority(&self, now: RunningTime) -> bool {

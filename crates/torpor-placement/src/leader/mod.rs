@@ -21,6 +21,7 @@ use self::collection::CollectionClock;
 use self::decisions::DecisionPipeline;
 use self::feeds::FeedPipeline;
 use self::followers::Followers;
+pub(crate) use self::followers::MAX_PROMPT_ROUND_TRIP;
 use self::reports::ReportPipeline;
 pub(crate) use self::snapshot::SNAPSHOT_TIMEOUT;
 pub(crate) use self::timestamps::BOUND_LEAD;

@@ -4,16 +4,19 @@ mod images;
 mod peers;
 mod replication;
 mod requests;
+mod transfer;
 
 use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 
+use torpor_flow::SlownessDetector;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{CollectionPoint, FromPlacement};
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
 
 use self::images::Images;
+use self::transfer::TransferBackoff;
 use crate::batcher::Batcher;
 use crate::clock::{Clock, ClockReading, PeerSamples, RunningTime};
 use crate::config::{MemberConfig, to_replica_id};
@@ -21,6 +24,7 @@ use crate::counters::{Counter, Counters};
 use crate::election::ElectionTimer;
 use crate::io::{Action, Input};
 use crate::leader::{BOUND_LEAD, Leadership};
+use crate::links::Links;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, Outbox};
 use crate::recovery::RecoveredState;
@@ -49,6 +53,9 @@ pub struct Member {
     leadership: Option<Leadership>,
     batcher: Batcher,
     peer_samples: PeerSamples,
+    links: Links,
+    disk_slowness: SlownessDetector,
+    transfer_backoff: TransferBackoff,
     /// When each member is due to get a message.
     presence_deadlines: BTreeMap<NodeId, RunningTime>,
     store_reports: StoreReports,
@@ -91,6 +98,9 @@ impl Member {
             leadership: None,
             batcher: Batcher::new(config.incarnation),
             peer_samples: PeerSamples::default(),
+            links: Links::default(),
+            disk_slowness: SlownessDetector::default(),
+            transfer_backoff: TransferBackoff::default(),
             presence_deadlines: Default::default(),
             heard_stores: BTreeSet::new(),
             store_reports: StoreReports::default(),
@@ -120,6 +130,9 @@ impl Member {
             Input::GetTimestamp { token } => self.handle_timestamp_request(token),
             Input::LogSynced { sequence } => self.handle_log_synced(sequence),
             Input::Checkpoint => self.start_checkpoint(),
+            Input::ConnectionRefused(peer) => {
+                self.election.handle_refusal(self.clock.running, peer)
+            }
             Input::HandOver => self.hand_over_at = Some(self.clock.running),
         }
     }
@@ -131,6 +144,7 @@ impl Member {
         let has_unapplied_entries = self.apply_committed_entries();
         self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
         self.hand_over_leadership();
+        self.transfer_slow_leadership();
         self.send_batches();
         self.run_leader();
         self.write_raft_log();

@@ -13,12 +13,11 @@ use crate::config::to_replica_id;
 use crate::counters::Counter;
 use crate::election::SyncLatencies;
 use crate::io::Action;
-use crate::leader::Leadership;
+use crate::leader::{Leadership, MAX_PROMPT_ROUND_TRIP};
 use crate::message::{Body, Envelope};
 
-/// The longest silence toward another member, which needs this one's liveness and clock.
-const PRESENCE_INTERVAL: Duration = Duration::from_millis(500);
-const HAND_OVER_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest silence toward another member, which needs this one's liveness, clock and probe.
+const PRESENCE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 
 impl Member {
@@ -27,7 +26,7 @@ impl Member {
             Ok(envelope) if from != self.config.id => envelope,
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        let Envelope { term, unix_ms, sync_latency, heard_stores, body } = envelope;
+        let Envelope { term, unix_ms, sync_latency, link, heard_stores, body } = envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
         if matches!(body, Body::Removal) {
             self.is_removal_reported = true;
@@ -36,6 +35,7 @@ impl Member {
         }
         let sample = PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency };
         self.peer_samples.record(from, sample);
+        self.links.handle_report(self.clock.running, from, link);
         let contacts = heard_stores.into_iter().map(|store| (store, sample.received_at));
         self.peer_samples.store_contacts.extend(contacts);
         if term > self.get_term() {
@@ -111,10 +111,14 @@ impl Member {
             _ => {}
         }
         let previous_term = self.get_term();
+        let is_from_shorter_log = matches!(message.body, RaftBody::VoteRequest { last } if !self.raft.is_log_up_to_date(last));
         self.raft.handle_message(to_replica_id(from), message);
         if self.get_term() > previous_term {
             self.leadership = None;
             self.election.restart_election(now);
+        }
+        if is_from_shorter_log {
+            self.election.expedite_campaign(now);
         }
         if self.raft.is_leader() && !self.is_leader() {
             let membership = self.state.directory.membership;
@@ -127,7 +131,8 @@ impl Member {
     pub(super) fn check_leadership(&mut self) {
         let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
         if let Some(Leadership { followers, .. }) = &self.leadership {
-            if !followers.has_responsive_majority(now)
+            if !followers.has_reachable_majority(now)
+                || (!followers.has_responsive_majority(now) && self.can_others_respond_faster())
                 || self.is_only_slow_disk()
                 || self.is_successor_ready()
             {
@@ -145,6 +150,14 @@ impl Member {
         }
     }
 
+    /// If every link is slow, an election would only interrupt the service. The links of a member
+    /// that is joining are not reported.
+    fn can_others_respond_faster(&self) -> bool {
+        let (now, voters) = (self.clock.running, self.peer_samples.voters);
+        self.links.is_third_link_below(now, voters, MAX_PROMPT_ROUND_TRIP / 2)
+            || self.state.directory.membership.replacement.is_some()
+    }
+
     /// The leader that is being replaced leaves the joint configuration to another one, if the
     /// others can elect one. Otherwise it would resign after each of its own elections.
     fn is_successor_ready(&self) -> bool {
@@ -157,26 +170,7 @@ impl Member {
         })
     }
 
-    /// Keeps serving until the successor's election deposes this leader. Both voters are asked in
-    /// turn, since one may be stopping too.
-    pub(super) fn hand_over_leadership(&mut self) {
-        let now = self.clock.running;
-        if !self.is_leader() || self.hand_over_at.is_none_or(|time| now < time) {
-            return;
-        }
-        let mut voters = self.state.directory.membership.get_peer_voters(self.config.id);
-        voters.rotate_left((now.as_millis() / HAND_OVER_INTERVAL.as_millis() % 2) as usize);
-        let has_log = |voter: &NodeId| {
-            self.raft.get_matched_index(to_replica_id(*voter)) >= self.raft.get_commit().index
-        };
-        if let Some(successor) = voters.into_iter().find(has_log) {
-            self.hand_over_at = Some(now + HAND_OVER_INTERVAL);
-            let message = RaftMessage { term: self.get_term(), body: RaftBody::TimeoutNow };
-            self.outbox.push((successor, Body::Raft(message)));
-        }
-    }
-
-    fn resign_leadership(&mut self) {
+    pub(super) fn resign_leadership(&mut self) {
         self.raft.step_down();
         self.leadership = None;
         self.election.handle_resignation(self.clock.running, self.config.id, self.get_term());
@@ -252,8 +246,9 @@ impl Member {
                 false => Default::default(),
             };
             let lane = body.get_lane();
+            let link = self.links.create_report(now, to, self.peer_samples.voters);
             let payload =
-                codec::encode(&Envelope { term, unix_ms, sync_latency, heard_stores, body });
+                codec::encode(&Envelope { term, unix_ms, sync_latency, link, heard_stores, body });
             self.actions.push(Action::Send {
                 to,
                 lane,

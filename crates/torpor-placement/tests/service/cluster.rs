@@ -47,6 +47,10 @@ pub struct Cluster {
     pub delay_us: Range<u64>,
     /// Limits `loss_probability` and `delay_us` to the links of this member.
     pub degraded_member: Option<NodeId>,
+    /// Added to everything that a member sends to another.
+    pub send_delays: BTreeMap<NodeId, Duration>,
+    /// The mean of an exponentially distributed delay that is added on every link.
+    pub mean_jitter: Duration,
     /// Each is a sender and a receiver.
     pub cut_links: BTreeSet<(NodeId, NodeId)>,
     /// The answers to stores, by the sequence of their batch ID.
@@ -69,6 +73,8 @@ impl Cluster {
             loss_probability: 0.0,
             delay_us: USUAL_DELAY_US,
             degraded_member: None,
+            send_delays: BTreeMap::new(),
+            mean_jitter: Duration::ZERO,
             cut_links: BTreeSet::new(),
             answers: BTreeMap::new(),
             store_messages: Vec::new(),
@@ -291,7 +297,12 @@ impl Cluster {
                 };
                 if !self.cut_links.contains(&(from, to)) && !self.rng.random_bool(loss_probability)
                 {
-                    let delay = Duration::from_micros(self.rng.random_range(delay_us));
+                    let mut delay = Duration::from_micros(self.rng.random_range(delay_us))
+                        + self.send_delays.get(&from).copied().unwrap_or_default();
+                    if !self.mean_jitter.is_zero() {
+                        delay +=
+                            self.mean_jitter.mul_f64(-self.rng.random_range(1e-9..1.0f64).ln());
+                    }
                     let key = (self.now + delay, self.allocate_id());
                     self.in_transit.insert(key, (to, Input::FromMember { from, payload }));
                 }

@@ -15,7 +15,7 @@ fn begin_attempt(cluster: &mut Cluster) -> AttemptId {
     AttemptId { begin_ts: get_timestamp(cluster, MEMBER_IDS[0]), nonce: 1 }
 }
 
-fn send_intent(
+pub fn send_intent(
     cluster: &mut Cluster,
     to: NodeId,
     attempt: AttemptId,

@@ -13,4 +13,5 @@ mod random_faults;
 mod replacement;
 mod report_flood;
 mod reshaping;
+mod slow_members;
 mod timestamps;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_flow::SlownessDetector;
 use torpor_proto::check::{CheckMessage, Health, LinkState, Probe, StoreStatus};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
@@ -17,9 +18,6 @@ const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
 /// A session is established when it has carried all of the neighbor's claims, and the neighbor has
 /// answered a message that was sent this many intervals after the session began.
 const ESTABLISHMENT_ROUNDS: u32 = 2;
-/// A link is slow if no round trip was shorter for `SLOW_LINK_DURATION`. Queues drain more often.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(90);
-const SLOW_LINK_DURATION: Duration = Duration::from_secs(2);
 
 /// All times are running times.
 #[derive(Default)]
@@ -30,7 +28,7 @@ struct Neighbor {
     probe_sent_at: Option<Duration>,
     /// When the newest message that it has answered was sent.
     answered_at: Duration,
-    fast_round_trip_at: Duration,
+    round_trips: SlownessDetector,
     liveness: NeighborLiveness,
     /// The sessions that began since the last established one.
     unestablished_session_count: u32,
@@ -107,7 +105,7 @@ impl FailureDetector {
         let neighbor = Neighbor {
             heard_at: Some(time + self.tuning.get_response_timeout()),
             answered_at: time,
-            fast_round_trip_at: time,
+            round_trips: SlownessDetector::new(time),
             ..Neighbor::default()
         };
         self.neighbors.insert(id, neighbor);
@@ -135,7 +133,7 @@ impl FailureDetector {
         let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
         let was_answering = now < neighbor.get_deadline(tuning);
         if !was_answering {
-            neighbor.fast_round_trip_at = now;
+            neighbor.round_trips = SlownessDetector::new(now);
         }
         (neighbor.heard_at, neighbor.probe_sent_at) = (Some(now), Some(message.probe.sent_at));
         if message.sequence == 0 {
@@ -150,9 +148,8 @@ impl FailureDetector {
             if neighbor.unestablished_session_count <= MAX_UNESTABLISHED_SESSIONS {
                 neighbor.answered_at = sent_at.min(now);
             }
-            if now.saturating_sub(sent_at).saturating_sub(echo_delay) < SLOW_ROUND_TRIP {
-                neighbor.fast_round_trip_at = now;
-            }
+            let round_trip = now.saturating_sub(sent_at).saturating_sub(echo_delay);
+            neighbor.round_trips.record_latency(now, round_trip);
         }
         if message.round_ts > neighbor.round_ts {
             (neighbor.round_ts, neighbor.starved_since) = (message.round_ts, None);
@@ -243,7 +240,7 @@ impl FailureDetector {
 
     pub fn get_status(&self) -> StoreStatus {
         let get_link = |(&id, neighbor): (&NodeId, &Neighbor)| {
-            let is_slow = self.running_time > neighbor.fast_round_trip_at + SLOW_LINK_DURATION;
+            let is_slow = neighbor.round_trips.is_slow(self.running_time);
             match neighbor.get_health() {
                 health if !self.is_answering(neighbor) || !health.can_follow() => None,
                 Health::Healthy if is_slow => Some((id, LinkState::Slow)),

@@ -188,6 +188,7 @@ impl Control {
         self.detector.advance_time(now);
         match input {
             ControlInput::ConnectionRefused(peer) => {
+                self.placement.handle_refusal(now, peer);
                 if self.detector.handle_refusal(peer) {
                     self.next_heartbeat_at = now;
                 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use torpor_flow::{SLOW_LATENCY, SlownessDetector};
 use torpor_proto::message::{NodeMessage, QueryId};
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
@@ -17,7 +18,8 @@ use crate::{Counter, StoreConfig};
 
 /// A batch without an answer for this long goes to the next member.
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(150);
-/// How often a batch also goes to the nearest member, while another one is in use.
+/// How often a batch also goes to the nearest member, while another one is in use, or to another one
+/// while the current member is slow.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const DECISION_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_DECISION_BATCHES: usize = 2;
@@ -57,16 +59,40 @@ struct Batch<Waiter> {
     waiters: Vec<Waiter>,
     created_at: MonotonicTime,
     retry_at: MonotonicTime,
+    try_count: usize,
     /// The member of the latest try.
     member_index: usize,
 }
 
+impl<Waiter> Batch<Waiter> {
+    fn new(id: BatchId, message: ToPlacement, waiters: Vec<Waiter>, now: MonotonicTime) -> Self {
+        Self { id, message, waiters, created_at: now, retry_at: now, try_count: 0, member_index: 0 }
+    }
+
+    /// Only the first try ends early, so that a batch does not cycle fast when all members refuse.
+    fn handle_refusal(&mut self, now: MonotonicTime, member_index: usize) {
+        if self.try_count == 1 && self.member_index == member_index {
+            self.retry_at = now;
+        }
+    }
+}
+
+/// A batch of timestamps that went to a second member too.
+struct MemberProbe {
+    id: BatchId,
+    sent_at: MonotonicTime,
+    first_latency: Option<Duration>,
+}
+
 /// Chooses the member that batches go to.
+#[derive(Default)]
 struct MemberChoice {
     members: Vec<NodeId>,
     current_index: usize,
-    /// The latest batch that also went to the nearest member, and when.
-    probe: Option<(BatchId, MonotonicTime)>,
+    probe: Option<MemberProbe>,
+    probe_count: usize,
+    /// Of the batches of timestamps, whichever member answered.
+    slowness: SlownessDetector,
 }
 
 impl MemberChoice {
@@ -76,38 +102,58 @@ impl MemberChoice {
         }
         // A batch tries the members in its own cycle. The answers to other batches reset the current
         // member, and could otherwise send every retry to the same failed one.
-        if now > batch.created_at {
-            batch.member_index = (batch.member_index + 1) % self.members.len();
-            self.current_index = batch.member_index;
-        } else {
-            batch.member_index = self.current_index;
-        }
+        batch.member_index = match batch.try_count {
+            0 => self.current_index,
+            _ => (batch.member_index + 1) % self.members.len(),
+        };
+        batch.try_count += 1;
         batch.retry_at = now + MEMBER_TIMEOUT;
-        let is_probe = self.current_index != 0
-            && self.probe.is_none_or(|(_, sent_at)| now - sent_at >= PROBE_INTERVAL);
-        if is_probe {
-            self.probe = Some((batch.id, now));
-        }
-        for index in [self.current_index].into_iter().chain(is_probe.then_some(0)) {
-            output.counters.increment(match batch.message {
-                ToPlacement::Timestamps { .. } => Counter::TimestampRequests,
-                _ => Counter::DecisionRequests,
-            });
+        let (counter, probe_index) = match batch.message {
+            ToPlacement::Timestamps { .. } => {
+                self.current_index = batch.member_index;
+                (Counter::TimestampRequests, self.start_probe(now, batch.id))
+            }
+            _ => (Counter::DecisionRequests, None),
+        };
+        for index in [batch.member_index].into_iter().chain(probe_index) {
+            output.counters.increment(counter);
             output.send(self.members[index], NodeMessage::ToPlacement(batch.message.clone()));
         }
     }
 
-    /// Prefers the nearest member if it answers a probe in time, and otherwise the first to answer.
+    /// Returns the index of the member that also gets the batch `id`, if a probe is due.
+    fn start_probe(&mut self, now: MonotonicTime, id: BatchId) -> Option<usize> {
+        if self.probe.as_ref().is_some_and(|probe| now - probe.sent_at < PROBE_INTERVAL) {
+            return None;
+        }
+        let index = match self.slowness.is_slow(now - MonotonicTime(0)) {
+            true => (self.current_index + 1 + self.probe_count % 2) % self.members.len(),
+            false => 0,
+        };
+        (index != self.current_index).then(|| {
+            self.probe = Some(MemberProbe { id, sent_at: now, first_latency: None });
+            self.probe_count += 1;
+            index
+        })
+    }
+
+    /// Prefers the nearest member unless it answers a probe much later than the other member, and
+    /// otherwise the first to answer.
     fn handle_answer(&mut self, now: MonotonicTime, from: NodeId, id: BatchId, is_first: bool) {
-        let is_timely_probe = self
-            .probe
-            .is_some_and(|(probe, sent_at)| probe == id && now - sent_at < MEMBER_TIMEOUT);
-        match self.members.iter().position(|member| *member == from) {
+        let is_timely_probe = self.probe.as_mut().filter(|it| it.id == id).is_some_and(|probe| {
+            let latency = now - probe.sent_at;
+            latency < SLOW_LATENCY.max(*probe.first_latency.get_or_insert(latency) * 5 / 4)
+        });
+        match self.find_index(from) {
             Some(index) if is_first || (index == 0 && is_timely_probe) => {
                 self.current_index = index
             }
             _ => {}
         }
+    }
+
+    fn find_index(&self, node: NodeId) -> Option<usize> {
+        self.members.iter().position(|member| *member == node)
     }
 }
 
@@ -128,7 +174,7 @@ impl PlacementClient {
     pub fn new(config: &StoreConfig) -> Self {
         let members = config.placement_members.clone();
         Self {
-            choice: MemberChoice { members, current_index: 0, probe: None },
+            choice: MemberChoice { members, ..MemberChoice::default() },
             last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
             timestamp_queue: VecDeque::new(),
             timestamp_batch: None,
@@ -145,6 +191,16 @@ impl PlacementClient {
         if members != self.choice.members {
             (self.choice.members, self.choice.current_index) = (members, 0);
         }
+    }
+
+    /// No process listens at the address of `peer`, which need not be a member.
+    pub fn handle_refusal(&mut self, now: MonotonicTime, peer: NodeId) {
+        let Some(index) = self.choice.find_index(peer) else { return };
+        if index == self.choice.current_index {
+            self.choice.current_index = (index + 1) % self.choice.members.len();
+        }
+        self.timestamp_batch.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
+        self.decision_batches.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
     }
 
     pub fn request_timestamp(&mut self, waiter: TimestampWaiter) {
@@ -205,6 +261,7 @@ impl PlacementClient {
         let batch = self.timestamp_batch.take_if(|batch| batch.id == id);
         self.choice.handle_answer(now, from, id, batch.is_some());
         let Batch { waiters, created_at, .. } = batch?;
+        self.choice.slowness.record_latency(now - MonotonicTime(0), now - created_at);
         for &waiter in &waiters {
             match waiter {
                 TimestampWaiter::Worker { worker_index, count } => {
@@ -267,7 +324,7 @@ impl PlacementClient {
         }
         let id = self.take_batch_id();
         let message = ToPlacement::Timestamps { id, count };
-        Batch { id, message, waiters, created_at: now, retry_at: now, member_index: 0 }
+        Batch::new(id, message, waiters, now)
     }
 
     fn take_decision_batch(
@@ -282,7 +339,7 @@ impl PlacementClient {
         self.is_finalized_due = false;
         let id = self.take_batch_id();
         let message = ToPlacement::Decisions { id, requests, finalized };
-        Batch { id, message, waiters, created_at: now, retry_at: now, member_index: 0 }
+        Batch::new(id, message, waiters, now)
     }
 
     pub fn get_current_member(&self) -> NodeId {

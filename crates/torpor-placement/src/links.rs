@@ -1,0 +1,75 @@
+//! Measures the round trips between members, from a probe in each of their messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_flow::SlownessDetector;
+use torpor_proto::NodeId;
+use torpor_proto::check::Probe;
+
+use crate::clock::RunningTime;
+
+/// An older round trip or report is ignored.
+const MAX_SAMPLE_AGE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LinkReport {
+    probe: Probe,
+    /// The latest round trip between the sender and the voter that is not the receiver.
+    third_round_trip: Option<Duration>,
+}
+
+struct Link {
+    report: LinkReport,
+    received_at: RunningTime,
+    /// The latest round trip, and when its probe was sent.
+    round_trip: Option<(Duration, RunningTime)>,
+    slowness: SlownessDetector,
+}
+
+#[derive(Default)]
+pub(crate) struct Links(BTreeMap<NodeId, Link>);
+
+impl Links {
+    pub fn handle_report(&mut self, now: RunningTime, from: NodeId, report: LinkReport) {
+        let round_trip = (report.probe.echo).and_then(|(sent_at, echo_delay)| {
+            Some((now.checked_sub(sent_at)?.saturating_sub(echo_delay), sent_at))
+        });
+        let mut slowness =
+            self.find_live_link(now, from).map_or(SlownessDetector::new(now), |link| link.slowness);
+        if let Some((latency, _)) = round_trip {
+            slowness.record_latency(now, latency);
+        }
+        self.0.insert(from, Link { report, received_at: now, round_trip, slowness });
+    }
+
+    /// `voters` are those of the other two zones, here and below.
+    pub fn create_report(&self, now: RunningTime, to: NodeId, voters: [NodeId; 2]) -> LinkReport {
+        let echo = self.0.get(&to).map(|link| (link.report.probe.sent_at, now - link.received_at));
+        let third_round_trip = (voters.iter().find(|voter| **voter != to))
+            .and_then(|voter| self.0.get(voter)?.round_trip)
+            .and_then(|(latency, sent_at)| (now < sent_at + MAX_SAMPLE_AGE).then_some(latency));
+        LinkReport { probe: Probe { sent_at: now, echo }, third_round_trip }
+    }
+
+    pub fn are_all_slow(&self, now: RunningTime, voters: [NodeId; 2]) -> bool {
+        voters.iter().all(|voter| self.0.get(voter).is_none_or(|link| link.slowness.is_slow(now)))
+    }
+
+    /// Returns whether one of `voters` reports a round trip below `limit` to the other.
+    pub fn is_third_link_below(
+        &self,
+        now: RunningTime,
+        voters: [NodeId; 2],
+        limit: Duration,
+    ) -> bool {
+        (voters.into_iter())
+            .filter_map(|voter| self.find_live_link(now, voter)?.report.third_round_trip)
+            .any(|round_trip| round_trip < limit)
+    }
+
+    fn find_live_link(&self, now: RunningTime, peer: NodeId) -> Option<&Link> {
+        self.0.get(&peer).filter(|link| now < link.received_at + MAX_SAMPLE_AGE)
+    }
+}
