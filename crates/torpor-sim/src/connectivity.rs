@@ -63,6 +63,7 @@ impl Connectivity {
             Fault::FillDisk(_) => {}
             Fault::CutLinks(links)
             | Fault::HoldMessages(links, _)
+            | Fault::DelayLinks(links, _)
             | Fault::DegradeLinks { links, .. } => {
                 for node in NodeSet::ALL.iter() {
                     let receivers = &mut self.receivers[node.0 as usize];

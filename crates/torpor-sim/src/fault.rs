@@ -20,6 +20,8 @@ pub enum Fault {
     CutLinks(Links),
     /// Holds the messages that the filter selects. The repair delivers them in order.
     HoldMessages(Links, MessageFilter),
+    /// Delays every message by the same time.
+    DelayLinks(Links, Duration),
     /// Loses some messages, and delays the others by up to `max_delay`.
     DegradeLinks {
         links: Links,
@@ -60,6 +62,7 @@ impl Fault {
         match *self {
             Self::CutLinks(links)
             | Self::HoldMessages(links, _)
+            | Self::DelayLinks(links, _)
             | Self::DegradeLinks { links, .. } => Some(links),
             _ => None,
         }

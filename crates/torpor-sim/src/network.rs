@@ -22,7 +22,7 @@ pub(crate) struct Packet {
 pub(crate) enum Payload {
     /// Messages from or to a client have no stamp. Only those to a client carry the cluster's time.
     Message { stamp: Option<Stamp>, message: NodeMessage, cluster_ms: Option<u64> },
-    /// No process listened, so the call with this ID, or else a check, had no effect.
+    /// No process listened, so the call with this ID, or else a node's message, had no effect.
     Refused { call_id: Option<u64> },
     /// The connection is gone, with every call that began before this packet was sent.
     Reset,
@@ -113,6 +113,7 @@ impl SimulatedNetwork {
                         return Transit::Held;
                     }
                 }
+                Fault::DelayLinks(_, fixed_delay) => delay += fixed_delay,
                 Fault::DegradeLinks { loss_percent, max_delay, is_reordering, .. }
                     if !random.draw_bool(loss_percent) =>
                 {

@@ -83,6 +83,10 @@ impl MemberDriver {
         self.thread.push_input(context, input);
     }
 
+    pub fn handle_refused_connection(&mut self, context: &mut Context<'_>, peer: NodeId) {
+        self.thread.push_input(context, Input::ConnectionRefused(peer));
+    }
+
     pub fn hand_over(&mut self, context: &mut Context<'_>) {
         self.thread.push_input(context, Input::HandOver);
     }

@@ -239,7 +239,11 @@ impl Node {
             (Event::Arrival(packet), None) if !self.conditions.is_powered_off => {
                 let call_id = match packet.get_message() {
                     Some(&NodeMessage::Request { id, .. }) => Some(id),
-                    Some(NodeMessage::Check(_)) => None,
+                    Some(
+                        NodeMessage::Check(_)
+                        | NodeMessage::Member(_)
+                        | NodeMessage::ToPlacement(_),
+                    ) => None,
                     _ => return,
                 };
                 environment.send_payload(self.id, packet.from, Payload::Refused { call_id });

@@ -208,9 +208,11 @@ impl Process {
                 }
             }
             (Payload::Refused { call_id: None }, _) => {
-                if let Role::Store(driver) = &mut self.role {
-                    let context = &mut Context { environment, machine: &mut self.machine };
-                    driver.handle_refused_connection(context, packet.from);
+                let context = &mut Context { environment, machine: &mut self.machine };
+                match &mut self.role {
+                    Role::Store(driver) => driver.handle_refused_connection(context, packet.from),
+                    Role::Member(driver) => driver.handle_refused_connection(context, packet.from),
+                    _ => {}
                 }
             }
             (Payload::Refused { call_id: Some(call_id) }, Some(driver)) => {
