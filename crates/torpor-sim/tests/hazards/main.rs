@@ -14,5 +14,6 @@ mod overload;
 mod reads;
 mod region_changes;
 mod resolved_timestamps;
+mod slow_nodes;
 mod timestamp_service;
 mod verification;
