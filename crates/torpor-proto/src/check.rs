@@ -102,6 +102,9 @@ pub struct Claim {
     /// `None` until the leader has committed an entry in its term, while the region is frozen, and
     /// where the leader and the recipient are not a majority. Such a claim only blocks campaigns.
     pub indexes: Option<ClaimIndexes>,
+    /// At least this many entries up to the commit index are empty. A hibernated recipient that lacks
+    /// only those takes on the commit index without waking.
+    pub empty_entry_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +119,8 @@ pub struct Verdict {
     pub region: RegionId,
     /// The claim's term if it is accepted, and otherwise the higher term that supersedes it.
     pub term: Term,
-    pub is_accepted: bool,
+    /// The follower's applied index if it accepts the claim. It may not be durable.
+    pub accepted_at: Option<LogIndex>,
 }
 
 /// From a replica that has no claim, and cannot hear the third voter. A receiver with a current replica

@@ -94,18 +94,29 @@ pub struct FeedFrame {
     pub newest_ts: Timestamp,
     /// The writes with these commit timestamps lack some old values, which the consumer must read.
     pub incomplete_commits: Vec<Timestamp>,
+    /// No neighbor answers the store, so no election will end a stall there.
+    pub is_isolated: bool,
 }
 
 impl FeedFrame {
     /// Adds the frame of another worker of the same store.
     pub fn append_frame(&mut self, frame: Self) {
-        let Self { dropped, batches, joined, groups, has_more, newest_ts, incomplete_commits } =
-            frame;
+        let Self {
+            dropped,
+            batches,
+            joined,
+            groups,
+            has_more,
+            newest_ts,
+            incomplete_commits,
+            is_isolated,
+        } = frame;
         self.dropped.extend(dropped);
         self.batches.extend(batches);
         self.joined.extend(joined);
         self.groups.extend(groups);
         self.has_more |= has_more;
+        self.is_isolated |= is_isolated;
         self.newest_ts = self.newest_ts.max(newest_ts);
         self.incomplete_commits.extend(incomplete_commits);
     }

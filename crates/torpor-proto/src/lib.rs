@@ -7,6 +7,7 @@ pub mod cluster_vote;
 pub mod codec;
 pub mod cpu_cache;
 pub mod disaster;
+pub mod election;
 pub mod error;
 pub mod feed;
 pub mod ids;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::check::CheckMessage;
+use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
 use crate::raft::{LogPosition, RaftMessage};
@@ -42,6 +43,8 @@ pub enum NodeMessage {
     Superseded {
         generation: u32,
     },
+    /// Between stores, for the receiver's control.
+    Elections(ElectionList),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,8 +196,19 @@ impl DataChunk {
 pub enum Lane {
     Interactive,
     Bulk,
-    /// For checks, which must not wait behind large appends.
+    /// For checks and lists of elections, which must not wait behind large appends.
     Control,
+}
+
+impl NodeMessage {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Region(message) => message.get_lane(),
+            Self::ToPlacement(message) => message.get_lane(),
+            Self::Check(_) | Self::Elections(_) => Lane::Control,
+            _ => Lane::Interactive,
+        }
+    }
 }
 
 impl ToPlacement {

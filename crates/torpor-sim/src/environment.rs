@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use torpor_proto::election::ElectionStep;
 use torpor_proto::message::{NodeMessage, RegionBody};
 use torpor_proto::placement::{FromPlacement, ToPlacement, Topology};
 use torpor_proto::raft::RaftBody;
@@ -158,6 +159,15 @@ impl Environment {
                     self.record_traffic(region, to, TrafficKind::Change);
                 }
             }
+            NodeMessage::Elections(list) => {
+                for item in &list.items {
+                    let kind = match list.step {
+                        ElectionStep::Append => TrafficKind::LeaderMessage(item.term),
+                        _ => TrafficKind::OtherMessage,
+                    };
+                    self.record_traffic(item.region, from, kind);
+                }
+            }
             NodeMessage::Check(_) => {
                 self.recorder.history.borrow_mut().checks.push((self.now, from, to));
             }
@@ -204,6 +214,9 @@ fn classify_message(body: &RegionBody) -> TrafficKind {
 fn find_topic(message: &NodeMessage) -> Topic {
     match message {
         NodeMessage::Region(message) => Topic::Regions(vec![message.region]),
+        NodeMessage::Elections(list) => {
+            Topic::Regions(list.items.iter().map(|item| item.region).collect())
+        }
         NodeMessage::Check(check) if !check.claims.is_empty() || !check.verdicts.is_empty() => {
             let claimed = check.claims.iter().map(|update| update.region);
             Topic::Regions(

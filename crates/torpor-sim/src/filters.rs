@@ -1,5 +1,6 @@
 //! The kinds of messages that scripts and schedules hold or wait for.
 
+use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::placement::{DecisionIntent, FromPlacement, ToPlacement};
 use torpor_proto::raft::{RaftBody, RaftMessage};
@@ -28,21 +29,44 @@ macro_rules! raft_body {
     };
 }
 
+macro_rules! election_step {
+    ($pattern:pat) => {
+        NodeMessage::Elections(ElectionList { step: $pattern, .. })
+    };
+}
+
 pub const ALL: MessageFilter = MessageFilter { name: "ALL", matches: |_| true };
 
 define_filter!(CHECKS, NodeMessage::Check(_));
 define_filter!(MEMBER_MESSAGES, NodeMessage::Member(_));
-define_filter!(REGION_MESSAGES, NodeMessage::Region(_));
+define_filter!(REGION_MESSAGES, NodeMessage::Region(_) | NodeMessage::Elections(_));
 define_filter!(REQUESTS, NodeMessage::Request { .. });
 define_filter!(REPLIES, NodeMessage::Reply { .. });
 
-define_filter!(APPENDS, raft_body!(RaftBody::Append { .. }));
-define_filter!(APPEND_ACCEPTANCES, raft_body!(RaftBody::AppendAccepted { .. }));
+define_filter!(APPENDS, raft_body!(RaftBody::Append { .. }) | election_step!(ElectionStep::Append));
+define_filter!(
+    APPEND_ACCEPTANCES,
+    raft_body!(RaftBody::AppendAccepted { .. }) | election_step!(ElectionStep::AcceptAppend)
+);
+define_filter!(
+    CAMPAIGN_STARTS,
+    raft_body!(RaftBody::PreVoteRequest { .. }) | election_step!(ElectionStep::RequestVote { .. })
+);
 define_filter!(PRE_VOTE_REQUESTS, raft_body!(RaftBody::PreVoteRequest { .. }));
-define_filter!(VOTE_REQUESTS, raft_body!(RaftBody::VoteRequest { .. }));
-define_filter!(GRANTED_VOTES, raft_body!(RaftBody::VoteResponse { is_granted: true }));
+define_filter!(
+    VOTE_REQUESTS,
+    raft_body!(RaftBody::VoteRequest { .. }) | election_step!(ElectionStep::RequestVote { .. })
+);
+define_filter!(
+    GRANTED_VOTES,
+    raft_body!(RaftBody::VoteResponse { is_granted: true })
+        | election_step!(ElectionStep::GrantVote)
+);
 define_filter!(COMMIT_NOTICES, region_body!(RegionBody::CommitNotice(_)));
-define_filter!(TRANSFERS, raft_body!(RaftBody::TimeoutNow));
+define_filter!(
+    TRANSFERS,
+    raft_body!(RaftBody::TimeoutNow) | election_step!(ElectionStep::HandOver)
+);
 define_filter!(MERGE_REPORTS, region_body!(RegionBody::MergeReport { .. }));
 define_filter!(SNAPSHOT_OFFERS, region_body!(RegionBody::SnapshotOffer { .. }));
 define_filter!(SNAPSHOT_CHUNKS, region_body!(RegionBody::SnapshotChunk { .. }));

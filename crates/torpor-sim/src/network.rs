@@ -126,12 +126,7 @@ impl SimulatedNetwork {
         if is_reordered {
             return Transit::Arrives(arrival + delay, packet);
         }
-        let lane = match packet.get_message() {
-            Some(NodeMessage::Region(message)) => message.get_lane(),
-            Some(NodeMessage::ToPlacement(message)) => message.get_lane(),
-            Some(NodeMessage::Check(_)) => Lane::Control,
-            _ => Lane::Interactive,
-        };
+        let lane = packet.get_message().map_or(Lane::Interactive, NodeMessage::get_lane);
         let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane as usize];
         *last_arrival = (arrival + delay).max(*last_arrival);
         Transit::Arrives(*last_arrival, packet)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::{ClaimUpdate, ReplicaQuery, Verdict};
+use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::SourceStatus;
 use torpor_proto::placement::{
@@ -32,6 +33,10 @@ pub struct ToControl {
 pub(crate) enum WorkerEvent {
     Round(RoundInput, Arc<Liveness>),
     Liveness(Arc<Liveness>),
+    Elections {
+        from: NodeId,
+        list: ElectionList,
+    },
     /// Answers the worker's oldest `count` timestamp requests with consecutive timestamps.
     Timestamps {
         first: Timestamp,
@@ -74,6 +79,7 @@ pub(crate) struct ReportAnswer {
 pub(crate) enum ControlEvent {
     RoundFinished(RoundReport),
     RequestExtraRound,
+    SendElections { to: NodeId, list: ElectionList },
     RequestTimestamps { count: u32 },
     RequestDecisions(Vec<(Asker, DecisionRequest)>),
     Report(Vec<RegionReport>),

@@ -4,6 +4,7 @@
 //! deliver what one of them sends to another in order and without loss.
 
 use torpor_proto::check::CheckMessage;
+use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
 use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement};
@@ -92,6 +93,10 @@ pub enum ControlInput {
     FromPlacement {
         from: NodeId,
         message: FromPlacement,
+    },
+    Elections {
+        from: NodeId,
+        list: ElectionList,
     },
     FromWorker(ToControl),
     /// No process listens at this node's address, so it is suspected without a timeout.

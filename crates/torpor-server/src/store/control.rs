@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use torpor_proto::inspection::SlowestReplica;
-use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{Decision, DecisionRequest, StoreReport};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, Timestamp};
@@ -112,12 +111,7 @@ impl Store {
         for action in state.control.drain_actions() {
             match action {
                 ControlAction::Send { to, message } => {
-                    let lane = match &message {
-                        NodeMessage::ToPlacement(message) => message.get_lane(),
-                        NodeMessage::Check(_) => Lane::Control,
-                        _ => Lane::Interactive,
-                    };
-                    state.outbox.add_message(to, lane, &message);
+                    state.outbox.add_message(to, message.get_lane(), &message);
                 }
                 ControlAction::ToWorker { worker_index, message } => {
                     let item = WorkerItem::Input(WorkerInput::FromControl(message));

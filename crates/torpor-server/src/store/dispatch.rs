@@ -176,6 +176,9 @@ impl Core for StoreCore {
                         encoded_bytes,
                     );
                 }
+                NodeMessage::Elections(list) => {
+                    control_inputs.push(ControlInput::Elections { from, list });
+                }
                 NodeMessage::Check(message) => {
                     control_inputs.push(ControlInput::Check { from, message });
                 }

@@ -166,6 +166,9 @@ impl StoreDriver {
                 let thread = &mut self.worker_threads[self.config.get_worker_index(message.region)];
                 thread.push_input(context, WorkerInput::Message { from, message });
             }
+            NodeMessage::Elections(list) => {
+                self.control_thread.push_input(context, ControlInput::Elections { from, list });
+            }
             NodeMessage::Check(message) => {
                 self.control_thread.push_input(context, ControlInput::Check { from, message });
             }

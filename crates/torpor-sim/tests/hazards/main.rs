@@ -7,6 +7,7 @@ mod feed;
 mod fixture;
 mod hibernation;
 mod impaired_links;
+mod listed_elections;
 mod lock_waits;
 mod malformed_snapshots;
 mod missing_voters;

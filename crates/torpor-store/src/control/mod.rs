@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::{CheckMessage, Health, SessionNonce};
+use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport};
@@ -197,6 +198,7 @@ impl Control {
             ControlInput::FromPlacement { from, message } => {
                 self.handle_placement_message(now, from, message);
             }
+            ControlInput::Elections { from, list } => self.split_election_list(from, list),
             ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
             ControlInput::GetTimestamp { token } => {
                 if self.liveness.status.health == Health::NoTimestamps {
@@ -277,6 +279,17 @@ impl Control {
             if self.detector.handle_message(from, message) {
                 self.send_liveness();
             }
+        }
+    }
+
+    fn split_election_list(&mut self, from: NodeId, list: ElectionList) {
+        let mut parts = BTreeMap::<usize, Vec<_>>::new();
+        for item in list.items {
+            parts.entry(self.config.get_worker_index(item.region)).or_default().push(item);
+        }
+        for (worker_index, items) in parts {
+            let list = ElectionList { step: list.step, items };
+            self.output.send_to_worker(worker_index, WorkerEvent::Elections { from, list });
         }
     }
 
@@ -362,6 +375,9 @@ impl Control {
             ControlEvent::Relay { region, message } => {
                 let worker_index = self.config.get_worker_index(region);
                 self.output.send_to_worker(worker_index, WorkerEvent::Local { region, message });
+            }
+            ControlEvent::SendElections { to, list } => {
+                self.output.send(to, NodeMessage::Elections(list))
             }
             ControlEvent::RequestExtraRound => self.request_urgent_round(),
             ControlEvent::RequestTimestamps { count } => {

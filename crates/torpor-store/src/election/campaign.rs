@@ -77,6 +77,12 @@ impl Replica {
         if !self.needs_campaign(trigger, context) {
             return;
         }
+        if trigger == Trigger::Timeout
+            && self.can_campaign_in_list(context)
+            && let Some(voter) = self.get_view(context).choose_voter(self.get_claimant())
+        {
+            return self.take_turn_in_list(voter, context);
+        }
         let (region, duration) = (self.get_region_id(), context.config.tuning.election_duration);
         let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
         // It would lose, and force the others to campaign, which restarts its catch-up.
@@ -103,8 +109,7 @@ impl Replica {
         let leader =
             if self.is_leader() { Some(context.config.store) } else { self.get_claimant() };
         // A leader whose peers have all been replaced gets no verdict that would depose it.
-        let is_superseded =
-            last.term > self.get_claim().map_or(self.get_term(), |claim| claim.term);
+        let is_superseded = last.term > self.get_newest_term();
         !is_superseded && leader.is_some_and(|store| self.get_view(context).is_trusted(store))
     }
 

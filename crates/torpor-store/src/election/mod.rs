@@ -2,15 +2,19 @@
 //! while it lacks a leader.
 //!
 //! [`view`] judges the stores of each voter set. A region reconciles with that judgment whenever it or
-//! the region's claim changes, and [`campaign`] carries out the result.
+//! the region's claim changes, and [`campaign`] carries out the result. [`lists`] does so without
+//! waking a hibernated region.
 
 mod campaign;
+mod lists;
 mod replica_query;
 mod stall;
 mod timers;
 mod view;
 mod voter_sets;
 
+pub(crate) use self::lists::ListPhase;
+use self::lists::Lists;
 use self::timers::Timers;
 pub(crate) use self::view::Fitness;
 use self::voter_sets::VoterSets;
@@ -23,6 +27,7 @@ const MAX_RECONCILED_REGIONS: usize = 65_536;
 pub(crate) struct Elections {
     pub voter_sets: VoterSets,
     pub timers: Timers,
+    lists: Lists,
     /// Since the previous round.
     pub has_stalled_leader: bool,
 }

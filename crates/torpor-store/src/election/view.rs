@@ -173,6 +173,14 @@ impl View {
         }
     }
 
+    /// Returns the voter that is the most likely to grant a vote.
+    pub(super) fn choose_voter(&self, claimant: Option<NodeId>) -> Option<NodeId> {
+        let voters = self.list_other_voters().filter(|voter| voter.link.is_some());
+        voters
+            .min_by_key(|voter| (Some(voter.store) == claimant, voter.fitness))
+            .map(|voter| voter.store)
+    }
+
     /// Counts the voters, other than `excluded`, whose turn precedes this store's. Among equally fit ones
     /// the preferred leader is first. A hash breaks ties, which spreads a failed store's regions evenly.
     pub(super) fn get_rank(&self, region: &RegionDescriptor, excluded: [Option<NodeId>; 2]) -> u32 {

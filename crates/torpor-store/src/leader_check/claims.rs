@@ -6,7 +6,7 @@ use torpor_proto::raft::LogPosition;
 use torpor_proto::{NodeId, Term};
 
 use crate::Counter;
-use crate::replica::{AcceptedClaim, Activity, FollowerLink, Replica, Role};
+use crate::replica::{AcceptedClaim, Activity, FollowerLink, Hibernated, Replica, Role};
 use crate::worker::Context;
 
 impl Replica {
@@ -14,7 +14,7 @@ impl Replica {
     /// whose fate is open, and its commit index can be behind an earlier leader's.
     pub(super) fn get_claim_indexes(&self) -> Option<ClaimIndexes> {
         let indexes = match &self.activity {
-            Activity::Hibernated { applied, .. } => {
+            Activity::Hibernated(Hibernated { applied, .. }) => {
                 Some(ClaimIndexes { last: applied.index, commit: applied.index })
             }
             Activity::Awake(awake) => {
@@ -27,17 +27,19 @@ impl Replica {
     }
 
     /// Sends the current claim to the follower on `neighbor`, if this replica leads.
-    pub(super) fn announce_claim(&self, neighbor: NodeId, context: &mut Context) {
+    pub(crate) fn announce_claim(&self, neighbor: NodeId, context: &mut Context) {
         let Some(link) = self.get_links().iter().find(|link| link.peer.store == neighbor) else {
             return;
         };
+        let indexes =
+            self.get_claim_indexes().filter(|_| self.state.descriptor.has_voter(link.peer.replica));
+        let is_applied = indexes.is_some_and(|indexes| indexes.commit == self.get_applied().index);
         let claim = Claim {
             recipient: link.peer.replica,
             term: self.get_term(),
             epoch: self.state.descriptor.epoch,
-            indexes: self
-                .get_claim_indexes()
-                .filter(|_| self.state.descriptor.has_voter(link.peer.replica)),
+            indexes,
+            empty_entry_count: if is_applied { self.get_empty_entry_count() } else { 0 },
         };
         context.counters.increment(Counter::Claims);
         context.sessions.send_claim(neighbor, self.get_region_id(), Some(claim));
@@ -54,7 +56,7 @@ impl Replica {
     }
 
     /// Leadership is held only in memory, so a hibernated replica gives it up without its Raft group.
-    fn step_down_hibernated(&mut self, context: &mut Context) {
+    pub(crate) fn step_down_hibernated(&mut self, context: &mut Context) {
         self.detach(context);
         self.leave_leader_role(context);
     }
@@ -98,10 +100,10 @@ impl Replica {
             return;
         }
         let held = self.get_claim();
-        let newest_term = held.map_or(self.get_term(), |held| held.term);
+        let newest_term = self.get_newest_term();
         if claim.term < newest_term {
             context.counters.increment(Counter::ClaimRejections);
-            let verdict = Verdict { region, term: newest_term, is_accepted: false };
+            let verdict = Verdict { region, term: newest_term, accepted_at: None };
             return context.sessions.send_verdict(from, verdict);
         }
         if self.is_leader() && self.get_awake().is_none() {
@@ -114,9 +116,10 @@ impl Replica {
         let is_new = held.is_none_or(|held| held.term != claim.term);
         if is_new {
             self.revoke_claim(claim.term, context);
-            context
-                .sessions
-                .send_verdict(from, Verdict { region, term: claim.term, is_accepted: true });
+        }
+        if self.apply_claimed_empty_entries(claim, context) || is_new {
+            let accepted_at = Some(self.get_applied().index);
+            context.sessions.send_verdict(from, Verdict { region, term: claim.term, accepted_at });
         }
         let accepted = AcceptedClaim::new(from, claim.term, claim.indexes);
         self.set_claim(Some(accepted), context);
@@ -125,6 +128,18 @@ impl Replica {
             self.reconcile(context);
         }
         self.observe_claimed_commit(context);
+    }
+
+    /// Returns whether this replica is hibernated, and lacked only the entries of elections.
+    fn apply_claimed_empty_entries(&mut self, claim: Claim, context: &mut Context) -> bool {
+        let Some(ClaimIndexes { commit, .. }) = claim.indexes else { return false };
+        let missing_count = commit.0.saturating_sub(self.get_applied().index.0);
+        let is_possible = self.get_awake().is_none()
+            && (1..=claim.empty_entry_count.into()).contains(&missing_count);
+        if is_possible {
+            self.apply_empty_entries(LogPosition { index: commit, term: claim.term }, context);
+        }
+        is_possible
     }
 
     /// Also runs in every round of an awake follower: its entries can arrive after the claim, which
@@ -143,7 +158,7 @@ impl Replica {
         if let Some(store) = self.get_claimant() {
             context.counters.increment(Counter::ClaimRejections);
             let region = self.get_region_id();
-            let verdict = Verdict { region, term: superseding_term, is_accepted: false };
+            let verdict = Verdict { region, term: superseding_term, accepted_at: None };
             context.sessions.send_verdict(store, verdict);
             self.set_claim(None, context);
         }
@@ -158,13 +173,25 @@ impl Replica {
     pub(super) fn handle_verdict(&mut self, from: NodeId, verdict: Verdict, context: &mut Context) {
         let term = self.get_term();
         if self.is_leader() && verdict.term > term {
-            self.update_group(context, |group| group.observe_term(verdict.term));
-        } else {
-            self.set_acceptance(from, verdict.is_accepted && verdict.term == term, context);
-            // The follower may have been dropped, which only an awake leader finds out.
-            if self.is_leader() && !verdict.is_accepted {
-                context.sessions.add_lagging_region(from, self.get_region_id());
+            match self.get_awake() {
+                // The new leader's claim can then bring this replica up to date without waking it.
+                None => self.step_down_for_term(verdict.term, context),
+                Some(_) => self.update_group(context, |group| group.observe_term(verdict.term)),
             }
+            return;
+        }
+        let accepted_at = verdict.accepted_at.filter(|_| verdict.term == term);
+        self.set_acceptance(from, accepted_at.is_some(), context);
+        let (region, applied_index) = (self.get_region_id(), self.get_applied().index);
+        let is_current = self.get_awake().is_none() && accepted_at == Some(applied_index);
+        let Role::Leader { links } = &mut self.role else { return };
+        let Some(link) = links.iter_mut().find(|link| link.peer.store == from) else { return };
+        link.is_current = is_current;
+        if is_current {
+            context.sessions.remove_lagging_region(from, region);
+        } else if verdict.accepted_at.is_none() || link.matched_index < applied_index {
+            // The follower may also have been dropped, which only an awake leader finds out.
+            context.sessions.add_lagging_region(from, region);
         }
     }
 

@@ -6,7 +6,7 @@
 use torpor_proto::{NodeId, Timestamp};
 
 use super::SessionViews;
-use crate::replica::{Activity, Replica, Role};
+use crate::replica::{Activity, Hibernated, Replica, Role};
 use crate::worker::Context;
 
 /// The sessions that confirm a replica's timestamps.
@@ -50,7 +50,7 @@ impl Replica {
     /// A hibernated replica has no lock, so its resolved timestamp is the watermark itself once it
     /// has applied the claimed last index.
     pub(crate) fn get_attachment(&self) -> Option<Attachment> {
-        let Activity::Hibernated { applied, .. } = self.activity else { return None };
+        let Activity::Hibernated(Hibernated { applied, .. }) = self.activity else { return None };
         match self.role {
             Role::Leader { .. } => self.get_leader_attachment(),
             Role::Follower { claim } => {

@@ -11,6 +11,8 @@ use torpor_proto::{NodeId, RegionId};
 use crate::internal::{Deltas, SessionReport, Watermarks};
 use crate::liveness::Liveness;
 
+/// The time for a claim and its verdict. It may show that a follower needs no awake leader to catch up.
+const CATCH_UP_DELAY: Duration = Duration::from_millis(500);
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
@@ -19,6 +21,7 @@ struct SessionView {
     shared_regions: BTreeSet<RegionId>,
     /// Hibernated leaders whose follower on the neighbor lacks entries or their claim.
     lagging_regions: BTreeSet<RegionId>,
+    catch_up_delay: Duration,
     /// Hibernated leaders whose preferred store is the neighbor.
     displaced_regions: BTreeSet<RegionId>,
     /// How much longer leadership stays away from the neighbor, whatever it says about itself.
@@ -160,9 +163,17 @@ impl SessionViews {
         self.0.entry(neighbor).or_default().lagging_regions.insert(region);
     }
 
+    pub fn remove_lagging_region(&mut self, neighbor: NodeId, region: RegionId) {
+        self.0.entry(neighbor).and_modify(|view| _ = view.lagging_regions.remove(&region));
+    }
+
+    pub fn delay_catch_up(&mut self, neighbor: NodeId) {
+        self.0.entry(neighbor).and_modify(|view| view.catch_up_delay = CATCH_UP_DELAY);
+    }
+
     /// Returns up to `limit` regions whose lagging follower can be reached again.
-    pub fn take_lagging_regions(&mut self, liveness: &Liveness, limit: usize) -> Vec<RegionId> {
-        let reachable = self.0.iter_mut().filter(|(id, _)| liveness.can_replicate_to(**id));
+    pub fn take_lagging_regions(&mut self, limit: usize) -> Vec<RegionId> {
+        let reachable = self.0.iter_mut().filter(|(_, view)| view.catch_up_delay.is_zero());
         reachable
             .flat_map(|(_, view)| std::iter::from_fn(|| view.lagging_regions.pop_first()))
             .take(limit)
@@ -173,11 +184,21 @@ impl SessionViews {
         self.0.entry(preferred_store).or_default().displaced_regions.insert(region);
     }
 
-    pub fn update_trust(&mut self, elapsed: Duration, is_fit: impl Fn(NodeId) -> bool) {
+    pub fn advance_time(
+        &mut self,
+        elapsed: Duration,
+        liveness: &Liveness,
+        is_fit: impl Fn(NodeId) -> bool,
+    ) {
         for (&neighbor, view) in &mut self.0 {
             view.silence += elapsed;
             view.return_delay = view.return_delay.saturating_sub(elapsed);
             view.is_fit = is_fit(neighbor);
+            view.catch_up_delay =
+                match liveness.can_replicate_to(neighbor) && view.first_unsent_region.is_none() {
+                    true => view.catch_up_delay.saturating_sub(elapsed),
+                    false => CATCH_UP_DELAY,
+                };
         }
     }
 
@@ -192,13 +213,12 @@ impl SessionViews {
         self.0.get(&neighbor).is_some_and(SessionView::is_trusted)
     }
 
-    /// Returns up to `limit` regions whose preferred store is trusted.
-    pub fn take_displaced_regions(&mut self, limit: usize) -> Vec<RegionId> {
-        let trusted = self.0.values_mut().filter(|view| view.is_trusted());
-        trusted
-            .flat_map(|view| std::iter::from_fn(|| view.displaced_regions.pop_first()))
-            .take(limit)
-            .collect()
+    /// Returns a region whose preferred store is trusted.
+    pub fn take_displaced_region(&mut self) -> Option<RegionId> {
+        self.0
+            .values_mut()
+            .filter(|view| view.is_trusted())
+            .find_map(|view| view.displaced_regions.pop_first())
     }
 
     pub fn take_reports(&mut self) -> Vec<SessionReport> {

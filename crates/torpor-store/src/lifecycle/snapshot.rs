@@ -279,6 +279,7 @@ impl Replica {
         }
         context.counters.increment(Counter::Snapshots);
         let awake = self.wake(context);
+        awake.empty_entry_count = 0;
         awake.recent_writes = RecentWrites::new(state.summary.newest_commit_ts);
         awake.last_active_at = context.now;
         let previous = std::mem::replace(&mut self.state, state).get_shape();

@@ -12,7 +12,7 @@ use torpor_proto::region::Peer;
 
 use super::{Awaiting, PendingRead, ReadId};
 use crate::Counter;
-use crate::replica::{Activity, Replica};
+use crate::replica::{Activity, Hibernated, Replica};
 use crate::worker::Context;
 
 /// A follower whose log ends this far before the read index refuses the read at once.
@@ -125,12 +125,7 @@ impl Replica {
         context: &mut Context,
     ) {
         // Only an awake leader brings the follower up to the read index.
-        let applied_index = self.get_applied().index;
-        if self
-            .get_links()
-            .iter()
-            .any(|link| link.peer == from && link.matched_index < applied_index)
-        {
+        if self.get_links().iter().any(|link| link.peer == from && self.is_behind(link)) {
             self.wake(context);
         }
         self.find_read_index(IndexRequester::Follower(from, id), (from, term), scope, context);
@@ -148,7 +143,7 @@ impl Replica {
             return self.send_read_index(requester, None, context);
         }
         let commit = match &mut self.activity {
-            Activity::Hibernated { applied, .. } => Some(*applied),
+            Activity::Hibernated(Hibernated { applied, .. }) => Some(*applied),
             Activity::Awake(awake) => match &mut awake.pipeline {
                 // Without an entry of its own term, the commit index can be behind an earlier leader's.
                 None => None,
@@ -190,6 +185,7 @@ impl Replica {
             return;
         }
         let Some(commit) = commit else { return context.refuse_read(id, "leadership is changing") };
+        self.observe_commit(commit, context);
         if commit.index <= self.get_applied().index {
             return context.reads.indexed.push(id);
         }
@@ -198,7 +194,6 @@ impl Replica {
                 if commit.index.0 <= awake.group.get_last_index().0 + MAX_MISSING_ENTRIES =>
             {
                 awake.apply_waiters.push((commit, id));
-                self.observe_commit(commit, context);
             }
             _ => context.refuse_read(id, "the replica is catching up"),
         }

@@ -22,6 +22,8 @@ impl Replica {
             && let Some((index, entry)) = awake.group.take_committed_entry()
         {
             context.counters.increment(Counter::EntriesApplied);
+            awake.empty_entry_count =
+                if entry.data.is_empty() { awake.empty_entry_count.saturating_add(1) } else { 0 };
             // Applying a change can commit or append more, which must be written first.
             if self.apply_entry(index, &entry.data, context) {
                 self.wake(context).touch(region, context);

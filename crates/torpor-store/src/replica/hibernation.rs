@@ -1,18 +1,17 @@
 //! Dropping an idle replica's Raft group, and building it again.
 
 use thin_vec::ThinVec;
+use torpor_proto::raft::Entry;
 use torpor_proto::{LogIndex, Timestamp};
 use torpor_raft::{DurableState, RaftGroup};
 
-use super::{Activity, Awake, FollowerLink, Replica, Role, get_configuration};
+use super::{Activity, Awake, FollowerLink, Hibernated, Replica, Role, get_configuration};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
 use crate::region::{LogItem, RegionRecord};
 use crate::txn::Pipeline;
 use crate::worker::Context;
-
-const MASS_WAKEUP_DELAY_DIVISOR: u32 = 8;
 
 impl Replica {
     /// Builds a replica at the store's start. It is hibernated unless it has locks, a merge, or entries
@@ -30,7 +29,7 @@ impl Replica {
             resolved_ts: Timestamp::ZERO,
             reported_epoch,
             role: Role::Follower { claim: None },
-            activity: Activity::Hibernated { hard_state, applied },
+            activity: Activity::Hibernated(Hibernated::new(hard_state, applied, 0)),
         };
         if is_initial_leader {
             replica.take_leader_role(applied.index, context);
@@ -39,8 +38,7 @@ impl Replica {
             context.dirty_regions.insert(replica.get_region_id());
         }
         let log = log.unwrap_or(DurableState::new(hard_state, applied));
-        replica.activity =
-            Activity::Hibernated { hard_state: log.hard_state, applied: log.applied };
+        replica.activity = Activity::Hibernated(Hibernated::new(log.hard_state, log.applied, 0));
         let state = &replica.state;
         if !log.entries.is_empty() || !state.locks.is_empty() || state.merge.is_some() {
             replica.build_group(log, context);
@@ -67,10 +65,15 @@ impl Replica {
 
     /// Returns the awake state, after building it if necessary.
     pub fn wake(&mut self, context: &mut Context) -> &mut Awake {
-        if let Activity::Hibernated { hard_state, applied } = self.activity {
+        if let Activity::Hibernated(hibernated) = self.activity {
             context.counters.increment(Counter::Wakeups);
             self.detach(context);
-            self.build_group(DurableState::new(hard_state, applied), context);
+            let hard_state = hibernated.get_hard_state();
+            let mut state = DurableState::new(hard_state, hibernated.applied);
+            if hibernated.list_phase.has_entry() {
+                state.entries.push(Entry { term: hard_state.term, data: Default::default() });
+            }
+            self.build_group(state, context);
         }
         match &mut self.activity {
             Activity::Awake(awake) => awake,
@@ -88,7 +91,7 @@ impl Replica {
                 links.iter().map(|link| (link.peer.replica, link.matched_index)),
             );
             for link in links.iter_mut().filter(|link| link.matched_index < applied_index) {
-                link.retransmit_at = Some(context.now);
+                (link.retransmit_at, link.is_current) = (Some(context.now), false);
             }
             barriers = Barriers::for_woken_leader(context.round_ts, applied_index);
             pipeline = Some(Box::new(Pipeline::new(&self.state, applied_index, context.now)));
@@ -100,6 +103,7 @@ impl Replica {
             previous_round_applied_index: applied_index,
             commit_progress: (applied_index, context.running_time),
             deferred_transfer: None,
+            empty_entry_count: self.get_empty_entry_count(),
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),
             apply_waiters: Vec::new(),
@@ -123,16 +127,8 @@ impl Replica {
     }
 
     pub fn is_past_hibernation_delay(&self, context: &Context) -> bool {
-        let Some(awake) = self.get_awake() else { return false };
-        let tuning = &context.config.tuning;
-        let mut delay = tuning.hibernation_delay;
-        // An awake replica takes about 3 KB and a visit in every round. One that only an election or
-        // a catch-up has woken expects no write, and holds nothing that a feed needs.
-        let is_mass_wakeup = context.awake_regions.len() > tuning.max_campaigns;
-        if is_mass_wakeup && awake.recent_writes.get_bytes() == 0 {
-            delay /= MASS_WAKEUP_DELAY_DIVISOR;
-        }
-        context.now - awake.last_active_at >= delay
+        let delay = context.config.tuning.hibernation_delay;
+        self.get_awake().is_some_and(|awake| context.now - awake.last_active_at >= delay)
     }
 
     fn is_quiescent(&self, context: &Context) -> bool {
@@ -154,19 +150,29 @@ impl Replica {
             && self.get_links().iter().all(is_follower_settled)
     }
 
+    /// Lists a hibernated leader under the neighbors that may give it work.
+    pub fn index_followers(&self, context: &mut Context) {
+        let region = self.get_region_id();
+        // Only an awake leader repeats a claim that the follower has ignored.
+        for link in
+            self.get_links().iter().filter(|link| self.is_behind(link) || !link.is_accepting)
+        {
+            context.sessions.add_lagging_region(link.peer.store, region);
+        }
+        if let Some(link) = self.find_preferred_link() {
+            context.sessions.add_displaced_region(link.peer.store, region);
+        }
+    }
+
     fn hibernate(&mut self, context: &mut Context) {
         let (region, applied) = (self.get_region_id(), self.get_applied());
-        for link in self.get_links() {
-            // Only an awake leader repeats a claim that the follower has ignored.
-            if link.matched_index < applied.index || !link.is_accepting {
-                context.sessions.add_lagging_region(link.peer.store, region);
-            }
-            if link.peer == self.state.descriptor.voters[0] {
-                context.sessions.add_displaced_region(link.peer.store, region);
-            }
-        }
+        self.index_followers(context);
         self.state.locks = ThinVec::new();
-        self.activity = Activity::Hibernated { hard_state: self.get_hard_state(), applied };
+        self.activity = Activity::Hibernated(Hibernated::new(
+            self.get_hard_state(),
+            applied,
+            self.get_empty_entry_count(),
+        ));
         context.awake_regions.remove(&region);
     }
 
@@ -176,6 +182,9 @@ impl Replica {
         let append = self.get_awake().map(|awake| awake.group.get_unapplied_append());
         if let Some(append) = append.filter(|append| !append.entries.is_empty()) {
             context.log.items.push(LogItem::Append { region, append });
+        }
+        if self.get_list_phase().has_entry() {
+            self.log_list_phase(context);
         }
         self.get_record()
     }

@@ -5,6 +5,7 @@ mod hibernation;
 mod replication;
 mod status;
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use torpor_proto::check::ClaimIndexes;
@@ -14,6 +15,7 @@ use torpor_proto::region::{MovePhase, Peer, RegionDescriptor};
 use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::{Configuration, HardState, RaftGroup};
 
+use crate::election::ListPhase;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
 use crate::read::ReadId;
@@ -79,6 +81,8 @@ pub(crate) struct FollowerLink {
     pub peer: Peer,
     /// The follower accepts this term's claim in the current session.
     pub is_accepting: bool,
+    /// The follower has applied this hibernated leader's log. Unlike `matched_index`, a crash can undo it.
+    pub is_current: bool,
     /// As of the latest round.
     pub matched_index: LogIndex,
     /// When to send again if `matched_index` has not moved. `None` while nothing is outstanding.
@@ -86,12 +90,38 @@ pub(crate) struct FollowerLink {
 }
 
 pub(crate) enum Activity {
-    /// Every entry is durable and applied, and there is no lock.
-    Hibernated {
-        hard_state: HardState,
-        applied: LogPosition,
-    },
+    /// Every entry is applied, except that of a [`ListPhase`], and there is no lock.
+    Hibernated(Hibernated),
     Awake(Box<Awake>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Hibernated {
+    pub applied: LogPosition,
+    // A `HardState` would leave no room for the other fields.
+    term: Term,
+    vote: Option<NonZeroU32>,
+    pub list_phase: ListPhase,
+    /// At least this many of the latest applied entries are empty.
+    pub empty_entry_count: u8,
+}
+
+impl Hibernated {
+    pub fn new(hard_state: HardState, applied: LogPosition, empty_entry_count: u8) -> Self {
+        let vote =
+            hard_state.vote.map(|vote| NonZeroU32::new(vote.0).expect("replica IDs start at 1"));
+        Self {
+            applied,
+            term: hard_state.term,
+            vote,
+            list_phase: ListPhase::Idle,
+            empty_entry_count,
+        }
+    }
+
+    fn get_hard_state(&self) -> HardState {
+        HardState { term: self.term, vote: self.vote.map(|vote| ReplicaId(vote.get())) }
+    }
 }
 
 pub(crate) struct Awake {
@@ -105,6 +135,8 @@ pub(crate) struct Awake {
     pub commit_progress: (LogIndex, Duration),
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
+    /// As in [`Hibernated`].
+    pub empty_entry_count: u8,
     pub barriers: Barriers,
     pub recent_writes: RecentWrites,
     /// A follower's reads, each waiting until the leader's commit position is applied.
@@ -117,7 +149,7 @@ pub(crate) struct Awake {
 
 impl FollowerLink {
     pub fn new(peer: Peer, matched_index: LogIndex) -> Self {
-        Self { peer, is_accepting: false, matched_index, retransmit_at: None }
+        Self { peer, is_accepting: false, is_current: false, matched_index, retransmit_at: None }
     }
 }
 
@@ -154,6 +186,20 @@ impl Replica {
         }
     }
 
+    /// Returns a leader's link to the preferred leader, unless it is that itself.
+    pub fn find_preferred_link(&self) -> Option<&FollowerLink> {
+        self.get_links().iter().find(|link| link.peer == self.state.descriptor.voters[0])
+    }
+
+    pub fn is_behind(&self, link: &FollowerLink) -> bool {
+        link.matched_index < self.get_applied().index && !link.is_current
+    }
+
+    /// Returns the term of the claim, which a hibernated replica does not take on, or else its own.
+    pub fn get_newest_term(&self) -> Term {
+        self.get_claim().map_or(self.get_term(), |claim| claim.term)
+    }
+
     pub fn get_claim(&self) -> Option<AcceptedClaim> {
         match self.role {
             Role::Follower { claim } => claim,
@@ -172,10 +218,24 @@ impl Replica {
         }
     }
 
+    pub fn get_list_phase(&self) -> ListPhase {
+        match &self.activity {
+            Activity::Awake(_) => ListPhase::Idle,
+            Activity::Hibernated(hibernated) => hibernated.list_phase,
+        }
+    }
+
+    pub fn get_empty_entry_count(&self) -> u8 {
+        match &self.activity {
+            Activity::Awake(awake) => awake.empty_entry_count,
+            Activity::Hibernated(hibernated) => hibernated.empty_entry_count,
+        }
+    }
+
     pub fn get_hard_state(&self) -> HardState {
         match &self.activity {
             Activity::Awake(awake) => awake.group.get_hard_state(),
-            Activity::Hibernated { hard_state, .. } => *hard_state,
+            Activity::Hibernated(hibernated) => hibernated.get_hard_state(),
         }
     }
 
@@ -186,7 +246,7 @@ impl Replica {
     pub fn get_applied(&self) -> LogPosition {
         match &self.activity {
             Activity::Awake(awake) => awake.group.get_applied(),
-            Activity::Hibernated { applied, .. } => *applied,
+            Activity::Hibernated(hibernated) => hibernated.applied,
         }
     }
 
@@ -195,8 +255,11 @@ impl Replica {
         if let Some(store) = self.get_claimant() {
             return self.state.descriptor.find_peer(store);
         }
-        let leader =
-            if self.is_leader() { self.id } else { self.get_awake()?.group.get_leader()? };
+        let leader = match self.get_list_phase() {
+            _ if self.is_leader() => self.id,
+            ListPhase::Appended => self.get_hard_state().vote.filter(|vote| *vote != self.id)?,
+            _ => self.get_awake()?.group.get_leader()?,
+        };
         self.find_replica(leader)
     }
 

@@ -104,7 +104,7 @@ impl Replica {
         }
     }
 
-    fn win_election(&mut self, context: &mut Context) {
+    pub fn win_election(&mut self, context: &mut Context) {
         context.counters.increment(Counter::Elections);
         context.elections.timers.cancel(self.get_region_id());
         self.request_failover_round(context);
@@ -133,9 +133,11 @@ impl Replica {
         self.await_claim(context.config.tuning.election_duration, context);
     }
 
-    /// On a follower, learns that the entry at `commit` is committed. A hibernated replica has
-    /// applied its whole log, so it has nothing to learn.
+    /// On a follower, learns that the entry at `commit` is committed.
     pub fn observe_commit(&mut self, commit: LogPosition, context: &mut Context) {
+        if self.find_listed_entry() == Some(commit) {
+            self.apply_empty_entries(commit, context);
+        }
         if let Activity::Awake(awake) = &mut self.activity
             && commit.index > awake.group.get_commit().index
             && !awake.group.is_leader()

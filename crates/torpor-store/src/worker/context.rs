@@ -202,7 +202,10 @@ impl Context {
 
     /// Is [`Self::send_after_sync`] for this store's replica of `region`.
     pub fn send_local_after_sync(&mut self, region: RegionId, message: LocalMessage) {
-        let event = ControlEvent::Relay { region, message };
+        self.send_to_control_after_sync(ControlEvent::Relay { region, message });
+    }
+
+    pub fn send_to_control_after_sync(&mut self, event: ControlEvent) {
         let message = ToControl { worker_index: self.worker_index, event };
         self.log.after_sync.actions.push(WorkerAction::ToControl(message));
     }

@@ -95,6 +95,7 @@ impl Worker {
                 self.context.set_liveness(liveness);
                 self.reconcile_regions();
             }
+            WorkerEvent::Elections { from, list } => self.handle_election_list(from, &list),
             WorkerEvent::Timestamps { first, count } => self.handle_timestamps(first, count),
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
             WorkerEvent::Command(command) => match command.action {

@@ -116,6 +116,7 @@ impl Worker {
         self.run_indexed_reads();
         self.request_chunks();
         self.advance_checkpoint();
+        self.context.send_election_lists();
         self.context.log.flush(self.context.running_time, &mut self.context.actions);
         self.context.flush_control_requests();
         self.context.admission.batch_permits.clear();

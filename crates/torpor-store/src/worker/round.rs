@@ -15,6 +15,9 @@ use crate::liveness::Liveness;
 /// A read or a write does not wait for this.
 const CATCH_UPS_PER_SECOND: f64 = 1000.0;
 
+/// The cost of returning a leadership in a list, as a share of an ordinary return.
+const LISTED_RETURN_COST: f64 = 0.125;
+
 /// What the awake replicas held at the previous round.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemoryUse {
@@ -33,9 +36,10 @@ impl Worker {
         self.context.placement_contact = round.placement_contact;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
         self.context.set_liveness(liveness);
-        let Context { sessions, elections, .. } = &mut self.context;
-        sessions
-            .update_trust(elapsed, |store| elections.voter_sets.get_fitness(store) == Fitness::Fit);
+        let Context { sessions, elections, liveness, .. } = &mut self.context;
+        sessions.advance_time(elapsed, liveness, |store| {
+            elections.voter_sets.get_fitness(store) == Fitness::Fit
+        });
         for neighbor in round.closed_sessions {
             self.close_session(neighbor);
         }
@@ -59,6 +63,7 @@ impl Worker {
         self.refuse_expired_requests();
         self.check_pulls();
         self.check_doubts();
+        self.check_hand_overs();
         self.send_feed_frames();
         self.context.shrink_buffers();
         let report = RoundReport {
@@ -82,18 +87,26 @@ impl Worker {
         let share = elapsed.min(tuning.round_interval).as_secs_f64()
             / context.sessions.count_neighbors().max(1) as f64;
         let catch_up_count = (CATCH_UPS_PER_SECOND * share).ceil() as usize;
-        let mut regions = context.sessions.take_lagging_regions(&context.liveness, catch_up_count);
+        let lagging_regions = context.sessions.take_lagging_regions(catch_up_count);
         // Idle regions get only the budget that the awake ones have left.
-        let unused_budget = context.leader_return_budget;
-        regions.extend(context.sessions.take_displaced_regions(unused_budget as usize));
+        let mut unused_budget = context.leader_return_budget;
         let new_budget = f64::from(tuning.leader_returns_per_second) * share;
         context.leader_return_budget = unused_budget.min(new_budget.max(1.0)) + new_budget;
-        for region in regions {
-            self.with_replica(region, |replica, context| {
-                if replica.is_leader() {
-                    replica.wake(context);
-                }
-            });
+        for region in lagging_regions {
+            if let Some(replica) = self.replicas.get_mut(&region).filter(|it| it.is_leader()) {
+                replica.wake(context);
+            }
+        }
+        while unused_budget >= 1.0
+            && let Some(region) = context.sessions.take_displaced_region()
+        {
+            unused_budget -= LISTED_RETURN_COST;
+            if let Some(replica) = self.replicas.get_mut(&region).filter(|it| it.is_leader())
+                && !replica.hand_over_in_list(context)
+            {
+                unused_budget -= 1.0 - LISTED_RETURN_COST;
+                replica.wake(context);
+            }
         }
     }
 

@@ -11,8 +11,13 @@ use super::state::{RouteSample, Slot, SpanId, Stream, Tick};
 use super::{Frontier, MAX_PROGRESS_LAG, PREFERRED_SLOT};
 use crate::route_page::REPLICA_COUNT;
 
-/// 500 ms without progress is a stall.
-const STALL_TICKS: u32 = 20;
+/// 400 ms without progress is a stall.
+const STALL_TICKS: u32 = 16;
+/// At a store that answers and has neighbors, the usual cause is a failed leader, which stalls every
+/// replica alike. So such a span waits 500 ms more for the election.
+const ELECTION_TICKS: u32 = 20;
+/// A store that has sent no frame for 300 ms does not count as answering.
+const SILENCE_TICKS: u32 = 12;
 /// Hedging a region takes about a microsecond, and loads the other stores. So the groups of a large
 /// subscription wait about as long as hedging all of it would take, up to 2 s in total.
 const SLOTS_PER_STALL_TICK: usize = 32_768;
@@ -44,6 +49,11 @@ const MAX_TAKEOVER_LAG: Duration = Duration::from_millis(300);
 pub(super) struct Advance {
     pub slot_ts: Timestamp,
     pub resolved_ts: Timestamp,
+}
+
+fn get_election_ticks(stream: &Stream) -> u32 {
+    let is_working = !stream.is_down && !stream.is_isolated && stream.silent_ticks < SILENCE_TICKS;
+    if is_working { ELECTION_TICKS } else { 0 }
 }
 
 fn get_group_stall_ticks(stream: &Stream) -> u32 {
@@ -265,7 +275,8 @@ impl Frontier {
     fn hedge_stalled_groups(&mut self) {
         let mut stalled_groups = Vec::new();
         for (store, stream) in &self.streams {
-            let stall_ticks = get_group_stall_ticks(stream);
+            let stall_ticks =
+                get_group_stall_ticks(stream).max(STALL_TICKS + get_election_ticks(stream));
             let stalled = stream.groups.iter().filter(|(_, group)| {
                 !group.is_stalled && self.tick.count_since(group.progress_tick) >= stall_ticks
             });
@@ -297,6 +308,10 @@ impl Frontier {
         }
         if span.own_ts >= self.recent_ceilings[0] {
             return self.record_progress(id);
+        }
+        let election_ticks = streams.clone().map(get_election_ticks).max().unwrap_or(0);
+        if self.tick.count_since(span.progress_tick) < STALL_TICKS + election_ticks {
+            return self.set_stall_timer(id, ELECTION_TICKS / 5);
         }
         let has_backlog =
             streams.any(|stream| stream.backlog_tick.is_some_and(|tick| !self.is_overdue(tick)));

@@ -26,7 +26,7 @@ impl Frontier {
     ) -> Result<(), Error> {
         let tick = self.tick;
         let stream = self.get_stream_mut(store);
-        (stream.is_down, stream.silent_ticks) = (false, 0);
+        (stream.is_down, stream.silent_ticks, stream.is_isolated) = (false, 0, frame.is_isolated);
         if frame.has_more {
             stream.backlog_tick = Some(tick);
         }

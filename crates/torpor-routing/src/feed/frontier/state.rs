@@ -308,6 +308,8 @@ pub(super) struct Stream {
     pub is_down: bool,
     /// The ticks since the latest frame.
     pub silent_ticks: u32,
+    /// As of the latest frame.
+    pub is_isolated: bool,
     /// When a frame last left out changes for its size.
     pub backlog_tick: Option<Tick>,
     pub route_sample: RouteSample,

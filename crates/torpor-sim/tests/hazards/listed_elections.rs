@@ -1,0 +1,106 @@
+//! Elections of hibernated regions, which build no Raft group.
+
+use torpor_proto::NodeId;
+use torpor_routing::Freshness;
+use torpor_sim::{Fault, FaultId, filters};
+
+use crate::fixture::*;
+
+#[test]
+fn failover_and_return_wake_no_idle_region() {
+    let pause: fn(NodeId) -> Fault = Fault::PauseProcess;
+    let kill = |node| Fault::Crash { node, is_power_loss: false };
+    for (create_fault, max_lag) in [(pause, 750 * MILLISECOND), (kill, 400 * MILLISECOND)] {
+        run_script_with_config(create_config(3, 99), |script| {
+            let wakeup_count = script.get_count("wakeups");
+            let fault = create_fault(script.leader);
+            let fault = script.inject(fault);
+            let lag = script.measure_max_lag(MAX_LAG);
+            assert!(lag <= max_lag, "{lag:?}");
+            script.repair(fault);
+            assert!(script.measure_max_lag(8 * SECOND) < 500 * MILLISECOND);
+
+            assert_eq!(script.find_leader(REGION), Some(script.leader));
+            assert_eq!(script.get_count("elections"), 2 * 33);
+            assert_eq!(script.get_count("wakeups"), wakeup_count);
+        });
+    }
+}
+
+/// Cuts the leader off with an unreplicated write, while the followers stay hibernated.
+fn isolate_leader_with_write(script: &mut Script) -> FaultId {
+    let cut = script.cut_links(script.leader, script.followers);
+    let put = script.start_put("unreplicated");
+    script.expect_message(filters::APPENDS);
+    put.cancel();
+    cut
+}
+
+#[test]
+fn listed_entry_outlasts_checkpoints_and_a_restart() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let cut = isolate_leader_with_write(script);
+        let acceptance = script.expect_message(filters::APPEND_ACCEPTANCES);
+        let (voter, successor) = (acceptance.from, acceptance.to);
+        script.hold_messages(successor, voter, filters::ALL);
+        assert_eq!(script.wait_for_new_leader(SECOND), successor);
+        script.cut_power(successor);
+        for _ in 0..2 {
+            script.start_checkpoint(voter);
+            script.advance(100 * MILLISECOND);
+        }
+        assert!(script.get_status(REGION, voter).is_hibernated);
+        script.restart_node(voter);
+        script.repair(cut);
+
+        script.advance(MAX_LAG);
+        assert_eq!(script.read_value(voter, Freshness::Fresh).unwrap(), "old");
+    });
+}
+
+#[test]
+fn uncommitted_listed_entry_is_replaced_by_a_write() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let cut = isolate_leader_with_write(script);
+        let successor = script.expect_message(filters::GRANTED_VOTES).to;
+        let stores = script.get_stores();
+        let messages = script.hold_messages(successor, stores, filters::ALL);
+        script.repair(cut);
+        script.advance(MAX_LAG);
+        script.repair(messages);
+
+        script.advance(MAX_LAG);
+        assert_eq!(script.read_value(successor, Freshness::Fresh).unwrap(), "unreplicated");
+    });
+}
+
+#[test]
+fn replica_that_missed_a_write_neither_wins_nor_skips_it() {
+    run_script(|script| {
+        let (leader, [lagging, current]) = script.get_roles();
+        script.cut_links(leader, lagging);
+        script.put_value("new");
+        script.advance(5 * SECOND);
+        script.cut_power(leader);
+        assert_eq!(script.wait_for_new_leader(FAILOVER_TIMEOUT), current);
+
+        script.advance(SECOND);
+        assert_eq!(script.read_value(lagging, Freshness::Fresh).unwrap(), "new");
+    });
+}
+
+#[test]
+fn returning_replica_skips_no_write_before_an_empty_entry() {
+    run_script(|script| {
+        let (leader, [absent, _]) = script.get_roles();
+        let cut = script.cut_links(absent, script.get_stores());
+        script.put_value("new");
+        script.advance(MAX_LAG);
+        script.restart_node(leader);
+        script.advance(MAX_LAG);
+        script.repair(cut);
+
+        script.advance(MAX_LAG);
+        assert_eq!(script.read_value(absent, Freshness::Fresh).unwrap(), "new");
+    });
+}

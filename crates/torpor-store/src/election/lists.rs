@@ -1,0 +1,313 @@
+//! Elects hibernated regions in lists for each pair of stores, without waking them.
+//!
+//! Each item is an ordinary Raft message of its region, between two replicas with equal logs, and is sent
+//! after the sync of what it reports. So every execution is one of plain Raft. Anything else is refused,
+//! and a replica that wakes becomes an ordinary follower with the same vote and log.
+//!
+//! The empty entry cannot be skipped. The old leader may hold an unreplicated write with an old timestamp.
+//! Without a newer entry on a majority it could win again, and commit that below a resolved timestamp.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use torpor_proto::election::{ElectionItem, ElectionList, ElectionStep};
+use torpor_proto::raft::{Entry, LogPosition};
+use torpor_proto::region::Peer;
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, Term};
+use torpor_raft::{HardState, LogAppend};
+
+use crate::Counter;
+use crate::internal::ControlEvent;
+use crate::region::LogItem;
+use crate::replica::{Activity, Hibernated, Replica, Role};
+use crate::worker::{Context, Worker};
+
+/// A hibernated replica's part in the election of its current term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum ListPhase {
+    #[default]
+    Idle,
+    Candidate,
+    /// It has won and logged the empty entry. It leads only once that is committed, because a hibernated
+    /// leader confirms reads and timestamps.
+    Elected,
+    /// It has logged the empty entry, and must not count it as applied: another leader can replace it.
+    Appended,
+}
+
+impl ListPhase {
+    pub fn has_entry(self) -> bool {
+        matches!(self, Self::Elected | Self::Appended)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Lists {
+    outgoing: BTreeMap<(NodeId, ElectionStep), Vec<ElectionItem>>,
+    /// Until then, a neighbor counts as working through its own turns.
+    neighbor_busy_until: MonotonicTime,
+    /// Each with its deadline, in ascending order.
+    hand_overs: VecDeque<(MonotonicTime, RegionId)>,
+}
+
+impl Context {
+    pub(crate) fn send_election_lists(&mut self) {
+        for ((to, step), items) in mem::take(&mut self.elections.lists.outgoing) {
+            let list = ElectionList { step, items };
+            self.send_to_control_after_sync(ControlEvent::SendElections { to, list });
+        }
+    }
+
+    fn add_election_item(&mut self, to: NodeId, step: ElectionStep, item: ElectionItem) {
+        self.counters.increment(Counter::RegionMessages);
+        self.elections.lists.outgoing.entry((to, step)).or_default().push(item);
+    }
+}
+
+impl Worker {
+    pub(crate) fn handle_election_list(&mut self, store: NodeId, list: &ElectionList) {
+        let is_vote_request = matches!(list.step, ElectionStep::RequestVote { .. });
+        if list.step == (ElectionStep::RequestVote { is_transfer: false }) {
+            let context = &mut self.context;
+            context.elections.lists.neighbor_busy_until =
+                context.now + context.config.tuning.election_duration;
+        }
+        self.visit_prefetched(
+            &list.items,
+            |item| item.region,
+            |worker, &item| {
+                let (context, from) = (&mut worker.context, Peer { replica: item.from, store });
+                let replica = worker.replicas.get_mut(&item.region).filter(|replica| {
+                    replica.id == item.to && replica.state.descriptor.voters.contains(&from)
+                });
+                let answer =
+                    replica.and_then(|it| it.handle_election_item(from, list.step, item, context));
+                if let Some(step) = answer.or(is_vote_request.then_some(ElectionStep::RefuseVote)) {
+                    context.add_election_item(
+                        store,
+                        step,
+                        ElectionItem { from: item.to, to: item.from, ..item },
+                    );
+                }
+            },
+        );
+    }
+
+    /// Once a round: a preferred leader that has not taken over gets no leadership for a while.
+    pub(crate) fn check_hand_overs(&mut self) {
+        let context = &mut self.context;
+        let hand_overs = &mut context.elections.lists.hand_overs;
+        while let Some((_, region)) =
+            hand_overs.pop_front_if(|(deadline, _)| *deadline <= context.now)
+        {
+            if let Some(replica) = self.replicas.get(&region).filter(|it| it.is_leader())
+                && let Some(link) = replica.find_preferred_link()
+            {
+                context.sessions.add_displaced_region(link.peer.store, region);
+                context
+                    .sessions
+                    .delay_returns(link.peer.store, context.config.tuning.leader_return_delay);
+            }
+        }
+    }
+}
+
+impl Replica {
+    fn can_use_lists(&self, context: &Context) -> bool {
+        let descriptor = &self.state.descriptor;
+        self.get_awake().is_none()
+            && descriptor.voters.len() == 3
+            && descriptor.replica_move.is_none()
+            && !context.pulls.contains(descriptor.id)
+    }
+
+    /// The view replaces the pre-vote. So only a replica that has seen neither a later term nor a later
+    /// entry may campaign, which raises its term at most once without a majority's consent.
+    pub(super) fn can_campaign_in_list(&self, context: &Context) -> bool {
+        let applied = self.get_applied();
+        self.can_use_lists(context)
+            && self.get_newest_term() == applied.term
+            && self.get_claim().and_then(|claim| claim.get_last_index()) <= Some(applied.index)
+    }
+
+    pub(super) fn take_turn_in_list(&mut self, voter: NodeId, context: &mut Context) {
+        let busy_until = context.elections.lists.neighbor_busy_until;
+        if context.now < busy_until && !self.get_rank_delay(None, context).is_zero() {
+            // With many regions, the better-ranked voter needs more than one turn to reach this one.
+            return context.elections.timers.schedule(self.get_region_id(), busy_until);
+        }
+        let voter =
+            self.state.descriptor.find_peer(voter).expect("the view has the region's voters");
+        self.campaign_in_list(voter, false, context);
+    }
+
+    fn campaign_in_list(&mut self, voter: Peer, is_transfer: bool, context: &mut Context) {
+        context.counters.increment(Counter::Campaigns);
+        let hard_state = HardState { term: Term(self.get_term().0 + 1), vote: Some(self.id) };
+        self.enter_list_phase(ListPhase::Candidate, hard_state, context);
+        let deadline = context.now + context.config.tuning.get_response_timeout();
+        context.elections.timers.start_campaign(self.get_region_id(), deadline);
+        self.send_election_item(voter, ElectionStep::RequestVote { is_transfer }, context);
+    }
+
+    /// Asks the preferred leader to take over. Returns `false` if that needs an awake leader.
+    pub(crate) fn hand_over_in_list(&mut self, context: &mut Context) -> bool {
+        let link =
+            self.find_preferred_link().filter(|link| link.is_accepting && !self.is_behind(link));
+        let Some(link) = link.filter(|_| self.can_use_lists(context)) else { return false };
+        context.counters.increment(Counter::Transfers);
+        let deadline = context.now + context.config.tuning.get_response_timeout();
+        context.elections.lists.hand_overs.push_back((deadline, self.get_region_id()));
+        self.send_election_item(link.peer, ElectionStep::HandOver, context);
+        true
+    }
+
+    fn send_election_item(&self, to: Peer, step: ElectionStep, context: &mut Context) {
+        let (region, term, last) = (self.get_region_id(), self.get_term(), self.get_applied());
+        context.add_election_item(
+            to.store,
+            step,
+            ElectionItem { region, from: self.id, to: to.replica, term, last },
+        );
+    }
+
+    /// Returns the step of the answer, if there is one. `from` is another voter.
+    fn handle_election_item(
+        &mut self,
+        from: Peer,
+        step: ElectionStep,
+        ElectionItem { term, last, .. }: ElectionItem,
+        context: &mut Context,
+    ) -> Option<ElectionStep> {
+        if !self.can_use_lists(context) || last != self.get_applied() {
+            if step == (ElectionStep::RequestVote { is_transfer: true }) && self.is_leader() {
+                // A write has overtaken the hand-over. The successor's term ends this leadership anyway.
+                self.update_group(context, |group| group.observe_term(term));
+            }
+            return None;
+        }
+        let phase = (term == self.get_term()).then_some(self.get_list_phase());
+        let vote = HardState { term, vote: Some(from.replica) };
+        let timeout = context.config.tuning.get_response_timeout();
+        match step {
+            ElectionStep::HandOver if phase.is_some() && self.can_campaign_in_list(context) => {
+                self.campaign_in_list(from, true, context);
+            }
+            ElectionStep::RequestVote { is_transfer }
+                if term > self.get_newest_term()
+                    && (is_transfer || !self.has_trusted_leader(last, context)) =>
+            {
+                self.enter_list_phase(ListPhase::Idle, vote, context);
+                self.postpone_campaign(timeout, context);
+                return Some(ElectionStep::GrantVote);
+            }
+            ElectionStep::RefuseVote if phase == Some(ListPhase::Candidate) => {
+                context.elections.timers.schedule(self.get_region_id(), context.now);
+            }
+            ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
+                self.enter_list_phase(ListPhase::Elected, self.get_hard_state(), context);
+                for &voter in self.state.descriptor.voters.iter() {
+                    if context.liveness.can_replicate_to(voter.store) {
+                        self.send_election_item(voter, ElectionStep::Append, context);
+                    }
+                }
+            }
+            ElectionStep::Append if term >= self.get_newest_term() => {
+                // A vote for the winner changes no outcome, and names the leader until its claim arrives.
+                let hard_state = if phase.is_some() { self.get_hard_state() } else { vote };
+                self.enter_list_phase(ListPhase::Appended, hard_state, context);
+                self.postpone_campaign(timeout, context);
+                return Some(ElectionStep::AcceptAppend);
+            }
+            ElectionStep::AcceptAppend
+                if phase == Some(ListPhase::Elected) && self.get_claim().is_none() =>
+            {
+                self.lead_hibernated(from, context);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub(crate) fn step_down_for_term(&mut self, term: Term, context: &mut Context) {
+        self.enter_list_phase(ListPhase::Idle, HardState { term, vote: None }, context);
+    }
+
+    fn enter_list_phase(&mut self, phase: ListPhase, hard_state: HardState, context: &mut Context) {
+        if self.is_leader() {
+            self.step_down_hibernated(context);
+        }
+        if self.get_claim().is_some_and(|claim| claim.term < hard_state.term) {
+            self.revoke_claim(hard_state.term, context);
+        }
+        let mut hibernated =
+            Hibernated::new(hard_state, self.get_applied(), self.get_empty_entry_count());
+        hibernated.list_phase = phase;
+        self.activity = Activity::Hibernated(hibernated);
+        self.log_list_phase(context);
+    }
+
+    pub(crate) fn log_list_phase(&self, context: &mut Context) {
+        let commit = self.get_applied().index;
+        self.log_empty_entries(
+            self.get_hard_state(),
+            self.get_list_phase().has_entry().into(),
+            commit,
+            context,
+        );
+    }
+
+    /// The region stays dirty, or a checkpoint would truncate the log without its vote or entry.
+    fn log_empty_entries(
+        &self,
+        hard_state: HardState,
+        count: u64,
+        commit: LogIndex,
+        context: &mut Context,
+    ) {
+        let (region, first_index) = (self.get_region_id(), self.get_applied().index.next());
+        let entries =
+            vec![Entry { term: hard_state.term, data: Default::default() }; count as usize];
+        let append = LogAppend { hard_state, commit, first_index, entries };
+        context.log.items.push(LogItem::Append { region, append });
+        context.dirty_regions.insert(region);
+    }
+
+    /// Applies the committed entries up to `commit` on a hibernated replica. The caller knows that all
+    /// of them are empty, from a leader whose term is `commit.term` and not below this replica's.
+    ///
+    /// They are logged with that term even if some are older. Only the last one's term is ever compared.
+    pub(crate) fn apply_empty_entries(&mut self, commit: LogPosition, context: &mut Context) {
+        self.detach(context);
+        let hard_state = self.get_hard_state().max(HardState { term: commit.term, vote: None });
+        let count = commit.index.0 - self.get_applied().index.0;
+        self.log_empty_entries(hard_state, count, commit.index, context);
+        let empty_entry_count = self.get_empty_entry_count().saturating_add(count as u8);
+        self.activity =
+            Activity::Hibernated(Hibernated::new(hard_state, commit, empty_entry_count));
+    }
+
+    /// Returns the position of the empty entry that this replica has logged and not applied.
+    pub(crate) fn find_listed_entry(&self) -> Option<LogPosition> {
+        let index = self.get_applied().index.next();
+        self.get_list_phase().has_entry().then(|| LogPosition { index, term: self.get_term() })
+    }
+
+    fn lead_hibernated(&mut self, voter: Peer, context: &mut Context) {
+        let commit = self.find_listed_entry().expect("an elected replica has its entry");
+        self.apply_empty_entries(commit, context);
+        self.win_election(context);
+        let Role::Leader { links } = &mut self.role else {
+            unreachable!("the replica has just won")
+        };
+        links
+            .iter_mut()
+            .filter(|link| link.peer == voter)
+            .for_each(|it| it.matched_index = commit.index);
+        self.index_followers(context);
+        for link in self.get_links() {
+            self.announce_claim(link.peer.store, context);
+            context.sessions.delay_catch_up(link.peer.store);
+        }
+    }
+}
