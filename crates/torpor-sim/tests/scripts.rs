@@ -215,7 +215,7 @@ fn candidate_does_not_hibernate_while_its_vote_is_unsynced() {
     let mut cluster = Cluster::new(config);
     cluster.advance(SECOND);
     cluster.inject(Fault::Crash { node: cluster.get_leader(REGION), is_power_loss: true });
-    let candidate = cluster.wait_for_message(filters::PRE_VOTE_REQUESTS, 2 * SECOND).unwrap();
+    let candidate = cluster.wait_for_message(filters::CAMPAIGN_STARTS, 2 * SECOND).unwrap();
     let hang = cluster.inject(Fault::HangDisk(candidate.from));
     cluster.advance(Duration::from_millis(150));
     cluster.repair(hang);

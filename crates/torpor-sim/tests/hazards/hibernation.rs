@@ -49,6 +49,7 @@ fn follower_that_notices_a_dead_leader_last_grants_its_vote_at_once() {
 fn late_append_of_a_dead_leader_does_not_cancel_the_election() {
     run_script(|script| {
         let (leader, followers) = script.get_roles();
+        script.put_value("awake");
         let appends = script.hold_messages(leader, followers, filters::APPENDS);
         let put = script.start_put("late");
         script.expect_message(filters::APPENDS);
@@ -147,13 +148,13 @@ fn failed_store_causes_bounded_batches_of_elections_and_no_timestamp_requests() 
         };
         script.cut_power(script.leader);
         let extra_timestamp_count = count_extra_timestamps(script);
-        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
-        script.expect_message(filters::PRE_VOTE_REQUESTS);
+        let campaigns = script.hold_all_messages(filters::CAMPAIGN_STARTS);
+        script.expect_message(filters::CAMPAIGN_STARTS);
         script.advance(200 * MILLISECOND);
         // 2 stores, each with 2 workers, each with `max_campaigns`.
         assert!((1..=8).contains(&script.get_count("campaigns")));
 
-        script.repair(pre_votes);
+        script.repair(campaigns);
         assert!(script.measure_max_lag(2 * SECOND) < MAX_LAG);
         assert_eq!(script.get_count("elections"), MANY_REGIONS / 3);
         assert!(count_extra_timestamps(script) <= extra_timestamp_count + 2);

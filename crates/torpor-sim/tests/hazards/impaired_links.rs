@@ -14,7 +14,7 @@ fn follower_is_elected_although_its_session_keeps_resetting() {
         config.store_tuning.max_claims_per_round = 1;
         run_script_with_config(config, |script| {
             let (leader, [candidate, other]) = script.get_roles();
-            script.hold_messages([leader, other], NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+            script.hold_messages([leader, other], NodeSet::ALL, filters::CAMPAIGN_STARTS);
             let crash = script.cut_power(leader);
             script.repair(crash);
             let end_time = script.get_time() + MAX_LAG;
@@ -32,7 +32,11 @@ fn follower_is_elected_although_its_session_keeps_resetting() {
 
 #[test]
 fn leader_whose_appends_are_held_is_not_elected_again_for_its_longer_log() {
-    run_script(|script| {
+    // Hibernated followers would elect each other without asking the former leader.
+    let mut config = create_config(3, 3);
+    config.store_tuning.hibernation_delay = 1800 * MILLISECOND;
+    run_script_with_config(config, |script| {
+        script.put_value("awake");
         let (leader, followers) = script.get_roles();
         script.hold_messages(leader, followers, filters::APPENDS);
         // The former leader receives each pre-vote first, and refuses it.

@@ -9,6 +9,7 @@ fn delayed_pre_vote_does_not_depose_a_leader_that_answers_again() {
     run_script(|script| {
         let (leader, followers) = script.get_roles();
         let term = script.get_status(REGION, leader).term;
+        script.put_value("awake");
         let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
         let pause = script.inject(Fault::PauseProcess(leader));
         let candidate = script.expect_message(filters::PRE_VOTE_REQUESTS).from;

@@ -12,7 +12,7 @@ use crate::fixture::*;
 fn assert_vote_ends_confirmations(script: &mut Script) {
     let (leader, [voter, successor]) = script.get_roles();
     script.cut_links(leader, successor);
-    script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+    script.hold_messages(voter, NodeSet::ALL, filters::CAMPAIGN_STARTS);
     script.hold_messages(voter, leader, filters::REGION_MESSAGES);
     let cut = script.cut_links(leader, NodeSet::MEMBERS);
     assert_eq!(script.wait_for_new_leader(MAX_LAG), successor);
@@ -165,7 +165,7 @@ fn leader_that_commits_nothing_resolves_nothing() {
             script.advance(20 * MILLISECOND);
             commit.cancel();
         }
-        script.hold_messages(voter, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        script.hold_messages(voter, NodeSet::ALL, filters::CAMPAIGN_STARTS);
         script.hold_messages(interim, NodeSet::ALL, filters::APPENDS);
         assert_eq!(script.wait_for_new_leader(MAX_LAG), interim);
         let read_ts = script.fetch_timestamp();
@@ -175,7 +175,7 @@ fn leader_that_commits_nothing_resolves_nothing() {
         let appends = script.hold_messages(leader, interim, filters::APPENDS);
         script.repair(cut);
         let (links, max_delay) = (Links::one_way(leader, interim), 400 * MILLISECOND);
-        script.hold_messages(interim, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        script.hold_messages(interim, NodeSet::ALL, filters::CAMPAIGN_STARTS);
         let get_index = |it: &Script, store| it.get_status(REGION, store).applied_index;
         script.wait_until(3 * MAX_LAG, |it| get_index(it, leader) > get_index(it, interim));
         // Without its acknowledgement, the replica receives only the first of the entries.

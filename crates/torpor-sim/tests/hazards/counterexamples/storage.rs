@@ -93,7 +93,7 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
         script.repair(cut);
         script.expect_message(SNAPSHOT_PULLS);
         // The commit index of the last entry is not in the log.
-        script.hold_messages(NodeSet::ALL, NodeSet::ALL, filters::PRE_VOTE_REQUESTS);
+        script.hold_messages(NodeSet::ALL, NodeSet::ALL, filters::CAMPAIGN_STARTS);
         script.restart_node(leader);
         let get_index = |store| script.get_status(REGION, store).applied_index;
         assert!(get_index(leader) < get_index(other));
