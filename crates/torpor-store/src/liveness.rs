@@ -16,6 +16,8 @@ pub(crate) struct NeighborLiveness {
     pub is_synchronized: bool,
     /// The neighbor has had no timestamp during a response timeout in which this store had several.
     pub is_starved: bool,
+    /// A recent long round trip, in whole round intervals.
+    pub round_trip_rounds: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -29,6 +29,8 @@ struct Neighbor {
     /// When the newest message that it has answered was sent.
     answered_at: Duration,
     round_trips: SlownessDetector,
+    /// A maximum that decays with each sample.
+    round_trip: Duration,
     liveness: NeighborLiveness,
     /// The sessions that began since the last established one.
     unestablished_session_count: u32,
@@ -94,8 +96,9 @@ impl FailureDetector {
     pub fn advance_time(&mut self, now: MonotonicTime) {
         let elapsed = now - std::mem::replace(&mut self.now, now);
         self.running_time += elapsed.min(self.tuning.get_heartbeat_interval());
-        if elapsed > self.tuning.leader_timeout {
+        if elapsed > self.tuning.leader_timeout || self.get_health() != Health::Healthy {
             self.stable_since = self.running_time;
+            self.start_probation();
         }
     }
 
@@ -150,6 +153,12 @@ impl FailureDetector {
             }
             let round_trip = now.saturating_sub(sent_at).saturating_sub(echo_delay);
             neighbor.round_trips.record_latency(now, round_trip);
+            // After an outage, a sample measures the outage.
+            neighbor.round_trip = if was_answering {
+                round_trip.max(neighbor.round_trip * 3 / 4)
+            } else {
+                Duration::ZERO
+            };
         }
         if message.round_ts > neighbor.round_ts {
             (neighbor.round_ts, neighbor.starved_since) = (message.round_ts, None);
@@ -185,7 +194,7 @@ impl FailureDetector {
         if self.sync_wait.max(self.get_placement_wait()) > self.tuning.get_response_timeout() / 2 {
             self.stable_since = self.running_time;
         }
-        if self.get_health() != Health::Healthy || self.is_isolated() {
+        if self.is_isolated() {
             self.start_probation();
         }
     }
@@ -198,7 +207,6 @@ impl FailureDetector {
         self.probation_end = self.running_time + self.tuning.leader_return_delay;
     }
 
-    /// After a pause, the neighbors' messages show it.
     fn is_isolated(&self) -> bool {
         let is_unlinked = |neighbor: &Neighbor| {
             let status = neighbor.liveness.status.as_ref();
@@ -262,6 +270,8 @@ impl FailureDetector {
                 is_synchronized: is_synchronized(id),
                 is_starved: (neighbor.starved_since)
                     .is_some_and(|time| self.last_timestamp_at >= time + timeout),
+                round_trip_rounds: neighbor.round_trip.div_duration_f32(self.tuning.round_interval)
+                    as u32,
                 ..neighbor.liveness.clone()
             });
             (id, liveness)
@@ -271,7 +281,7 @@ impl FailureDetector {
             status: self.get_status(),
             is_disk_full: self.is_disk_full,
             holding_feed: self.holding_feed.clone(),
-            is_stable: self.running_time - self.stable_since >= timeout && !self.is_stopping,
+            is_stable: self.running_time - self.stable_since >= timeout,
             neighbors: neighbors.collect(),
         }
     }

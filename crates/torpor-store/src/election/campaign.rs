@@ -56,11 +56,19 @@ impl Replica {
         context.doubts.add(self.get_region_id(), context.now);
     }
 
+    /// A turn includes a pre-vote and a vote with the nearest voter.
+    fn get_turn_duration(&self, context: &Context) -> Duration {
+        let voters = self.state.descriptor.voters.iter();
+        let neighbors = voters.filter_map(|voter| context.liveness.find_answering(voter.store));
+        let round_count = neighbors.map(|neighbor| neighbor.round_trip_rounds).min().unwrap_or(0);
+        context.config.tuning.election_duration + context.get_rounds(round_count.min(4))
+    }
+
     /// Returns the time for the turns of the better-ranked voters, other than the leader and `loser`.
     pub(super) fn get_rank_delay(&self, loser: Option<NodeId>, context: &Context) -> Duration {
         let rank =
             self.get_view(context).get_rank(&self.state.descriptor, [self.get_claimant(), loser]);
-        rank * context.config.tuning.election_duration
+        rank * self.get_turn_duration(context)
     }
 
     /// Doubles with each election that produced no leader, so that slow disks can finish one. A
@@ -69,7 +77,7 @@ impl Replica {
         let first_doubling = if self.get_hard_state().vote == Some(self.id) { 1 } else { 3 };
         let election_count = self.get_term().0 - self.get_applied().term.0;
         let doubling_count = election_count.saturating_sub(first_doubling).min(2);
-        let duration = context.config.tuning.election_duration * (1 << doubling_count);
+        let duration = self.get_turn_duration(context) * (1 << doubling_count);
         duration + duration.mul_f32(context.random.random::<f32>() / 2.0)
     }
 
@@ -83,7 +91,7 @@ impl Replica {
         {
             return self.take_turn_in_list(voter, context);
         }
-        let (region, duration) = (self.get_region_id(), context.config.tuning.election_duration);
+        let (region, duration) = (self.get_region_id(), self.get_turn_duration(context));
         let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
         // It would lose, and force the others to campaign, which restarts its catch-up.
         let is_catching_up = context.pulls.contains(region)

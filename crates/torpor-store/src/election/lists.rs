@@ -176,9 +176,10 @@ impl Replica {
         &mut self,
         from: Peer,
         step: ElectionStep,
-        ElectionItem { term, last, .. }: ElectionItem,
+        item: ElectionItem,
         context: &mut Context,
     ) -> Option<ElectionStep> {
+        let ElectionItem { term, last, .. } = item;
         if !self.can_use_lists(context) || last != self.get_applied() {
             if step == (ElectionStep::RequestVote { is_transfer: true }) && self.is_leader() {
                 // A write has overtaken the hand-over. The successor's term ends this leadership anyway.

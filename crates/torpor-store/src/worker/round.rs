@@ -88,16 +88,17 @@ impl Worker {
             / context.sessions.count_neighbors().max(1) as f64;
         let catch_up_count = (CATCH_UPS_PER_SECOND * share).ceil() as usize;
         let lagging_regions = context.sessions.take_lagging_regions(catch_up_count);
-        // Idle regions get only the budget that the awake ones have left.
-        let mut unused_budget = context.leader_return_budget;
+        // Awake and idle regions each have the whole budget.
         let new_budget = f64::from(tuning.leader_returns_per_second) * share;
-        context.leader_return_budget = unused_budget.min(new_budget.max(1.0)) + new_budget;
+        context.leader_return_budget =
+            context.leader_return_budget.min(new_budget.max(1.0)) + new_budget;
+        let mut unused_budget = new_budget;
         for region in lagging_regions {
             if let Some(replica) = self.replicas.get_mut(&region).filter(|it| it.is_leader()) {
                 replica.wake(context);
             }
         }
-        while unused_budget >= 1.0
+        while unused_budget > 0.0
             && let Some(region) = context.sessions.take_displaced_region()
         {
             unused_budget -= LISTED_RETURN_COST;
