@@ -62,6 +62,7 @@ impl Connectivity {
             Fault::SlowDisk { max_latency, .. } if max_latency <= MAX_HEALTHY_DISK_LATENCY => {}
             Fault::FillDisk(_) => {}
             Fault::CutLinks(links)
+            | Fault::LimitBandwidth { links, .. }
             | Fault::HoldMessages(links, _)
             | Fault::DelayLinks(links, _)
             | Fault::DegradeLinks { links, .. } => {

@@ -29,6 +29,11 @@ pub enum Fault {
         max_delay: Duration,
         is_reordering: bool,
     },
+    /// Each connection on the links carries at most this rate, and queues the rest.
+    LimitBandwidth {
+        links: Links,
+        bytes_per_second: u32,
+    },
     PauseProcess(NodeId),
     PauseWorker {
         store: NodeId,
@@ -63,6 +68,7 @@ impl Fault {
             Self::CutLinks(links)
             | Self::HoldMessages(links, _)
             | Self::DelayLinks(links, _)
+            | Self::LimitBandwidth { links, .. }
             | Self::DegradeLinks { links, .. } => Some(links),
             _ => None,
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use torpor_proto::NodeId;
+use torpor_proto::{NodeId, codec};
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_witness::Stamp;
 
@@ -44,6 +44,8 @@ pub(crate) struct SimulatedNetwork {
     /// For each sender, the receivers whose link has a fault.
     faulty_receivers: [NodeSet; NODE_ID_LIMIT],
     held_packets: Vec<Packet>,
+    /// The size of all messages that were sent under [`Fault::LimitBandwidth`].
+    pub limited_byte_count: usize,
 }
 
 pub(crate) enum Transit {
@@ -62,6 +64,7 @@ impl SimulatedNetwork {
             faults: Vec::new(),
             faulty_receivers: Default::default(),
             held_packets: Vec::new(),
+            limited_byte_count: 0,
         }
     }
 
@@ -103,6 +106,7 @@ impl SimulatedNetwork {
             if is_same_zone { self.latencies.same_zone } else { self.latencies.cross_zone };
         let arrival = now + latency + random.draw_duration(latency);
         let (mut delay, mut is_reordered) = (Duration::ZERO, false);
+        let mut transfer_duration = Duration::ZERO;
         let has_fault = self.faulty_receivers[from.0 as usize].contains(to);
         for fault in if has_fault { &self.faults[..] } else { &[] } {
             match *fault {
@@ -120,6 +124,11 @@ impl SimulatedNetwork {
                     delay += random.draw_duration(max_delay);
                     is_reordered |= is_reordering;
                 }
+                Fault::LimitBandwidth { bytes_per_second, .. } => {
+                    let byte_count = packet.get_message().map_or(0, |it| codec::encode(it).len());
+                    self.limited_byte_count += byte_count;
+                    transfer_duration = Duration::from_secs(byte_count as u64) / bytes_per_second;
+                }
                 _ => return Transit::Lost,
             }
         }
@@ -128,7 +137,7 @@ impl SimulatedNetwork {
         }
         let lane = packet.get_message().map_or(Lane::Interactive, NodeMessage::get_lane);
         let last_arrival = &mut self.links[get_link_index(from, to)].last_arrivals[lane as usize];
-        *last_arrival = (arrival + delay).max(*last_arrival);
+        *last_arrival = (arrival + delay).max(*last_arrival) + transfer_duration;
         Transit::Arrives(*last_arrival, packet)
     }
 }

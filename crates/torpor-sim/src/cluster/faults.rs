@@ -71,6 +71,11 @@ impl Cluster {
         }
     }
 
+    /// Returns the size of all messages that were sent under [`Fault::LimitBandwidth`].
+    pub fn get_limited_byte_count(&self) -> usize {
+        self.environment.network.limited_byte_count
+    }
+
     /// Starts a checkpoint on `store`, or one more after the running one.
     pub fn start_checkpoint(&mut self, store: NodeId) {
         let node = &mut self.nodes[store.0 as usize];
