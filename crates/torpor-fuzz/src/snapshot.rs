@@ -56,11 +56,11 @@ pub fn offer_state(input: &[u8]) {
 
 /// A cursor starts with the byte of a key space, which a random one rarely does.
 pub fn export_chunk(input: &[u8]) {
-    let SnapshotPull { range, since, cursor, .. } =
+    let SnapshotPull { range, since, until, cursor, .. } =
         codec::decode(input).expect("the input was accepted");
     for prefix in ["", "r", "v", "vk\0\x01"] {
         let cursor = [prefix.as_bytes(), &cursor].concat().into();
-        ENGINE.with(|(engine, _)| engine.export_chunk(&range, since, &cursor, EXPORT_BYTES));
+        ENGINE.with(|(engine, _)| engine.export_chunk(&range, since, until, &cursor, EXPORT_BYTES));
     }
 }
 
@@ -78,7 +78,7 @@ pub fn import_chunk(input: &[u8]) {
         for range in ranges {
             engine.scan(&range, Timestamp::MAX, false, &mut |_, _| true);
             engine
-                .export_chunk(&range, Timestamp::ZERO, &Bytes::new(), EXPORT_BYTES)
+                .export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &Bytes::new(), EXPORT_BYTES)
                 .expect("an empty cursor is valid");
         }
     });

@@ -120,9 +120,17 @@ pub enum RegionBody {
     ChangeNotice {
         epoch: Epoch,
     },
+    /// Asks whether the chunk of a pull is lost or only slow.
+    ChunkProbe {
+        id: QueryId,
+    },
+    /// Follows that chunk on its lane. So a receiver that still lacks the chunk requests it again.
+    ChunkProbeReply {
+        id: QueryId,
+    },
 }
 
-/// Asks for the data in `range` above `since`, from `cursor` on. An empty cursor starts.
+/// Asks for the data in `range` and `(since, until]`, from `cursor` on. An empty cursor starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotPull {
     pub id: QueryId,
@@ -130,6 +138,7 @@ pub struct SnapshotPull {
     pub applied_index: LogIndex,
     pub range: KeyRange,
     pub since: Timestamp,
+    pub until: Timestamp,
     pub cursor: Bytes,
     /// The follower's. The sender raises its own to it.
     pub collection_point: CollectionPoint,
@@ -222,14 +231,20 @@ impl ToPlacement {
 
 impl RegionBody {
     pub fn is_snapshot_data(&self) -> bool {
-        matches!(self, Self::SnapshotOffer { .. } | Self::SnapshotChunk { .. })
+        matches!(
+            self,
+            Self::SnapshotOffer { .. }
+                | Self::SnapshotChunk { .. }
+                | Self::ChunkProbe { .. }
+                | Self::ChunkProbeReply { .. }
+        )
     }
 }
 
 impl RegionMessage {
     pub fn get_lane(&self) -> Lane {
         match self.body {
-            RegionBody::SnapshotChunk { .. } => Lane::Bulk,
+            RegionBody::SnapshotChunk { .. } | RegionBody::ChunkProbeReply { .. } => Lane::Bulk,
             _ => Lane::Interactive,
         }
     }

@@ -12,6 +12,8 @@ use crate::log_tail::{DurableState, HardState, LogAppend, LogTail, make_snapshot
 
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 128;
+/// Up to this size, sending entries again costs less than asking whether they were lost.
+const MAX_UNPROBED_BYTES: usize = 1024;
 
 thread_local! {
     // One logger per thread: every group clones it, and a shared count would be contended.
@@ -163,6 +165,11 @@ impl RaftGroup {
         if is_transfer && self.is_pre_candidate() && message.term == self.get_term() {
             self.step_down();
         }
+        if let RaftBody::AppendAccepted { index } = message.body
+            && message.term == self.get_term()
+        {
+            self.resume_replication(from, index);
+        }
         if !is_transfer || self.can_campaign() {
             self.step(to_library_message(from, message));
         }
@@ -244,6 +251,53 @@ impl RaftGroup {
         }
         progress.recent_active = true;
         self.raft.send_append(follower.0.into());
+    }
+
+    /// Is [`Self::retransmit`] for entries that may be slow instead of lost. If they are large, it sends
+    /// an empty append behind them, whose answer tells which.
+    pub fn retransmit_if_lost(&mut self, follower: ReplicaId) {
+        let awaits_snapshot = self.get_progress(follower).state == ProgressState::Snapshot;
+        if awaits_snapshot {
+            self.pause_replication(follower);
+        }
+        let Progress { state, matched, next_idx, .. } = *self.get_progress(follower);
+        let first_index = if state == ProgressState::Replicate { matched + 1 } else { next_idx };
+        if !self.raft.store().exceeds_bytes(LogIndex(first_index), MAX_UNPROBED_BYTES) {
+            self.retransmit(follower);
+            // An empty probe does not pause, and the next proposal would be sent in vain.
+            self.get_progress(follower).paused |= awaits_snapshot;
+            return;
+        }
+        self.raft.msgs.push(Message {
+            msg_type: MessageType::MsgAppend,
+            to: follower.0.into(),
+            term: self.raft.term,
+            index: next_idx - 1,
+            log_term: self.raft.raft_log.term(next_idx - 1).expect("the tail holds first_index"),
+            commit: self.raft.raft_log.committed,
+            ..Default::default()
+        });
+    }
+
+    /// `raft-rs` stays paused after an acceptance that confirms no new entry, even if it answers a probe,
+    /// and after one for a snapshot that is older than the latest offer.
+    fn resume_replication(&mut self, follower: ReplicaId, accepted_index: LogIndex) {
+        let held_indexes = self.raft.store().base.index..self.get_last_index();
+        if self.is_leader()
+            && held_indexes.contains(&accepted_index)
+            && let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into())
+        {
+            match progress.state {
+                ProgressState::Snapshot if accepted_index.0 > progress.matched => {
+                    progress.become_probe()
+                }
+                ProgressState::Probe if accepted_index.0 == progress.matched => {
+                    progress.become_replicate();
+                    self.raft.send_append(follower.0.into());
+                }
+                _ => {}
+            }
+        }
     }
 
     /// On the leader, stops sending to `follower` until it responds or [`Self::retransmit`] runs.

@@ -105,6 +105,16 @@ impl LogTail {
         (index.0 - self.base.index.0 - 1) as usize
     }
 
+    /// Returns whether the tail holds the entries from `first_index` on, and they exceed `byte_limit`.
+    pub fn exceeds_bytes(&self, first_index: LogIndex, byte_limit: usize) -> bool {
+        let mut byte_count = 0;
+        first_index > self.base.index
+            && self.entries.iter().skip(self.get_offset(first_index)).any(|entry| {
+                byte_count += entry.data.len();
+                byte_count > byte_limit
+            })
+    }
+
     pub fn append(&mut self, first_index: LogIndex, entries: &[Entry]) {
         let replaced = self.entries.drain(self.get_offset(first_index)..);
         self.entry_bytes -= replaced.map(|entry| entry.data.len()).sum::<usize>();

@@ -35,6 +35,7 @@ struct Export<'a> {
     view: &'a View<'a>,
     range: &'a KeyRange,
     since: Timestamp,
+    until: Timestamp,
     point: CollectionPoint,
     byte_limit: usize,
     chunk: DataChunk,
@@ -46,12 +47,13 @@ impl View<'_> {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         position: &[u8],
         byte_limit: usize,
     ) -> Option<DataChunk> {
         let (point, chunk) = (self.collection_point.get_point(), DataChunk::default());
         let mut export =
-            Export { view: self, range, since, point, byte_limit, chunk, chunk_bytes: 0 };
+            Export { view: self, range, since, until, point, byte_limit, chunk, chunk_bytes: 0 };
         match position {
             [] => export.add_retry_records((get_bucket(point.first_try_ms), &[])),
             [RETRY_SPACE, rest @ ..] if rest.len() > TIMESTAMP_BYTES => {
@@ -100,7 +102,9 @@ impl Export<'_> {
             let rank = get_retry_rank(key);
             if rank >= start
                 && get_first_try_ms(key) >= self.point.first_try_ms
-                && decode_retry_record(key, value).or_abort(directory).recorded_ts > self.since
+                && let recorded_ts = decode_retry_record(key, value).or_abort(directory).recorded_ts
+                && recorded_ts > self.since
+                && recorded_ts <= self.until
                 && let Some(slot) = records.get_or_insert((rank.0, key.to_vec()))
             {
                 value.clone_into(slot);
@@ -136,7 +140,7 @@ impl Export<'_> {
 
     /// `deletion_ts` is that of the last deletion that was exported of the row at `position`.
     fn add_versions(&mut self, position: &[u8], deletion_ts: Option<Timestamp>) {
-        let (view, since) = (self.view, self.since);
+        let (view, since, until) = (self.view, self.since, self.until);
         let mut complete_row = self.find_complete_row(position).unwrap_or_default();
         let mut last_deletion =
             deletion_ts.map(|it| append_timestamp(get_row_prefix(position), it));
@@ -152,10 +156,11 @@ impl Export<'_> {
         let mut cursor = view.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
         let mut layers: Vec<Box<dyn Iterator<Item = KeyedWrite>>> =
-            vec![Box::new(iter::from_fn(|| take_flushed_write(&mut cursor, since)))];
+            vec![Box::new(iter::from_fn(|| take_flushed_write(&mut cursor, since, until)))];
         for buffer in view.iterate_buffers() {
             let mut remaining = bounds.clone();
-            let take_write = move || take_buffered_write(view, buffer, &mut remaining, since);
+            let take_write =
+                move || take_buffered_write(view, buffer, &mut remaining, since, until);
             layers.push(Box::new(iter::from_fn(take_write)));
         }
         let merged = layers.into_iter().kmerge_by(|left, right| left.0 < right.0);
@@ -183,9 +188,17 @@ impl Export<'_> {
     }
 }
 
-fn take_flushed_write(cursor: &mut Cursor, since: Timestamp) -> Option<KeyedWrite> {
+fn take_flushed_write(
+    cursor: &mut Cursor,
+    since: Timestamp,
+    until: Timestamp,
+) -> Option<KeyedWrite> {
     loop {
         let (key, version) = cursor.get_entry()?;
+        if get_commit_ts(key) > until {
+            cursor.advance_to(&append_timestamp(get_row_prefix(key), until));
+            continue;
+        }
         if get_commit_ts(key) > since {
             let write = (key.into(), decode_write(key, version).or_abort(cursor.directory));
             cursor.iterator.next();
@@ -200,9 +213,14 @@ fn take_buffered_write(
     buffer: &WriteBuffer,
     remaining: &mut Bounds,
     since: Timestamp,
+    until: Timestamp,
 ) -> Option<KeyedWrite> {
     loop {
         let key = buffer.find_first_key(remaining)?;
+        if get_commit_ts(&key) > until {
+            remaining.start = append_timestamp(get_row_prefix(&key), until);
+            continue;
+        }
         if get_commit_ts(&key) > since {
             remaining.start.clone_from(&key);
             remaining.start.push(0);

@@ -215,10 +215,11 @@ impl Engine for RocksEngine {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk> {
-        self.storage.open_view().export_chunk(range, since, cursor, byte_limit)
+        self.storage.open_view().export_chunk(range, since, until, cursor, byte_limit)
     }
 
     fn get_collection_point(&self) -> CollectionPoint {

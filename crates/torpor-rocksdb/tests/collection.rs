@@ -260,7 +260,9 @@ fn export_omits_versions_that_the_point_passed_between_chunks() {
     write_rows(&engine, 0..1, 1, false);
     write_rows(&engine, 0..1, 2, true);
     let export_chunk = |cursor: &Bytes| {
-        engine.export_chunk(&KeyRange::default(), Timestamp::ZERO, cursor, 0).unwrap()
+        engine
+            .export_chunk(&KeyRange::default(), Timestamp::ZERO, Timestamp::MAX, cursor, 0)
+            .unwrap()
     };
     let mut chunk = export_chunk(&Bytes::new());
     while chunk.writes.is_empty() {

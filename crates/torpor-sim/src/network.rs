@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use torpor_proto::{NodeId, codec};
 use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::{NodeId, codec};
 use torpor_witness::Stamp;
 
 use crate::config::{Latencies, ZONES};

@@ -61,6 +61,8 @@ pub(crate) struct Export {
     pub to: Peer,
     pub pull: SnapshotPull,
     pub byte_limit: usize,
+    /// While it exists, the worker answers no probe for this chunk.
+    pub _guard: Arc<()>,
 }
 
 #[derive(Debug)]
@@ -185,12 +187,15 @@ impl Task {
 
 impl Export {
     fn run(self, engine: &dyn Engine) -> TaskOutput {
-        let SnapshotPull { id, range, since, cursor, collection_point, .. } = self.pull;
+        let SnapshotPull { id, range, since, until, cursor, collection_point, .. } = self.pull;
         engine.raise_collection_point(collection_point);
         // The receiver takes on the returned point, so the chunk must have been filtered by it.
         let body = loop {
             let collection_point = engine.get_collection_point();
-            let chunk = engine.export_chunk(&range, since, &cursor, self.byte_limit).map(Box::new);
+            // A version at or below the point stands for the older ones, which may be collected.
+            let until = until.max(collection_point.history_ts);
+            let chunk =
+                engine.export_chunk(&range, since, until, &cursor, self.byte_limit).map(Box::new);
             if engine.get_collection_point() == collection_point {
                 let span_points = engine.get_span_points_above(collection_point.history_ts);
                 let span_points = span_points.map(|points| points.restrict_to(&range));

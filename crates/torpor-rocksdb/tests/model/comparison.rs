@@ -56,13 +56,13 @@ type ExportedVersions = BTreeMap<(Key, Timestamp), (TxnHeader, Mutation)>;
 
 fn collect_export(
     engine: &dyn Engine,
-    (range, since, byte_limit): &(KeyRange, Timestamp, usize),
+    (range, since, until, byte_limit): &(KeyRange, Timestamp, Timestamp, usize),
 ) -> (ExportedVersions, BTreeMap<RetryKey, RetryRecord>) {
     let (mut versions, mut retry_records) = (BTreeMap::new(), BTreeMap::new());
     let (mut last_timestamps, mut deletion_timestamps) = (BTreeMap::new(), BTreeMap::new());
     let mut next_cursor = Some(Bytes::new());
     while let Some(cursor) = next_cursor {
-        let chunk = engine.export_chunk(range, *since, &cursor, *byte_limit).unwrap();
+        let chunk = engine.export_chunk(range, *since, *until, &cursor, *byte_limit).unwrap();
         for (index, write) in chunk.writes.into_iter().enumerate() {
             let CommittedWrite { commit_ts, header, mutations, .. } = write;
             for mutation in mutations {
@@ -124,7 +124,7 @@ pub fn compare_bulk_reads(generator: &mut Generator, engine: &dyn Engine, model:
     let (from, to) = (first_ts.min(second_ts), first_ts.max(second_ts));
     let query = (generator.generate_range(), from, to, byte_limit);
     assert!(collect_changes(engine, &query) == collect_changes(model, &query), "changes {query:?}");
-    let query = (generator.generate_range(), from, byte_limit);
+    let query = (generator.generate_range(), from, to, byte_limit);
     assert!(collect_export(engine, &query) == collect_export(model, &query), "export {query:?}");
     let range = generator.generate_range();
     assert!(engine.has_data(&range) || !model.has_data(&range), "has_data {range:?}");

@@ -59,7 +59,10 @@ fn run_seed(seed: u64) {
         model.raise_collection_point(generator.point);
         compare_point_reads(&mut generator, &engine, &model);
     }
-    assert_eq!(engine.export_chunk(&KeyRange::default(), Timestamp::ZERO, &"?".into(), 1), None);
+    assert_eq!(
+        engine.export_chunk(&KeyRange::default(), Timestamp::ZERO, Timestamp::MAX, &"?".into(), 1),
+        None
+    );
 }
 
 #[test]

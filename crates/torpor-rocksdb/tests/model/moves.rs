@@ -111,8 +111,13 @@ impl Cluster {
             // Most chunks end within a key's history.
             let max_bits = if self.generator.rng.random_ratio(1, 8) { 18 } else { 9 };
             let byte_limit = 1 << self.generator.rng.random_range(4..max_bits);
-            let chunk =
-                source.engine.export_chunk(&range, Timestamp::ZERO, &transfer.cursor, byte_limit);
+            let chunk = source.engine.export_chunk(
+                &range,
+                Timestamp::ZERO,
+                Timestamp::MAX,
+                &transfer.cursor,
+                byte_limit,
+            );
             transfer.chunk = Some((chunk.unwrap(), source.engine.get_collection_point()));
             return;
         };

@@ -118,10 +118,11 @@ impl Engine for RecordingEngine {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk> {
-        self.inner.export_chunk(range, since, cursor, byte_limit)
+        self.inner.export_chunk(range, since, until, cursor, byte_limit)
     }
 
     fn get_collection_point(&self) -> CollectionPoint {

@@ -1,6 +1,7 @@
 //! Scenarios in which similar systems have failed. Each script asserts that it has reached its
 //! situation and its outcome, and then every checker judges its history.
 
+mod catch_up;
 mod counterexamples;
 mod failover;
 mod feed;

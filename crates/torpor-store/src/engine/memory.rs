@@ -199,6 +199,7 @@ impl Tables {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         start: (Key, Timestamp),
         remaining_bytes: &mut usize,
         writes: &mut Vec<CommittedWrite>,
@@ -211,7 +212,7 @@ impl Tables {
             let repeated_deletion = history.iter().find(|it| is_returned(*it.0) && it.1.is_none());
             for (&commit_ts, value) in history.range((Excluded(floor_ts), Unbounded)).rev() {
                 let is_repeated = repeated_deletion.is_some_and(|it| *it.0 == commit_ts);
-                if is_returned(commit_ts) && !is_repeated {
+                if commit_ts > until || (is_returned(commit_ts) && !is_repeated) {
                     continue;
                 }
                 if *remaining_bytes == 0 {
@@ -237,6 +238,7 @@ impl Tables {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         start: Option<RetryKey>,
         mut remaining_bytes: usize,
         retry_records: &mut Vec<RetryRecord>,
@@ -246,7 +248,9 @@ impl Tables {
         let start = start.filter(|start| *start > range_start).unwrap_or(range_start);
         let records = self.retry_records.range(start..).map(|(_, record)| record);
         let records = records.take_while(|record| range.ends_after(&record.key.anchor_key));
-        for record in records.filter(|record| record.recorded_ts > since) {
+        for record in
+            records.filter(|record| record.recorded_ts > since && record.recorded_ts <= until)
+        {
             if remaining_bytes == 0 {
                 return Some(ExportCursor::RetryRecord(record.key.clone()));
             }
@@ -394,6 +398,7 @@ impl Engine for MemoryEngine {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk> {
@@ -409,7 +414,14 @@ impl Engine for MemoryEngine {
             ExportCursor::Version(key, commit_ts) => {
                 let start = (key, commit_ts);
                 (
-                    tables.export_versions(range, since, start, &mut remaining_bytes, &mut writes),
+                    tables.export_versions(
+                        range,
+                        since,
+                        until,
+                        start,
+                        &mut remaining_bytes,
+                        &mut writes,
+                    ),
                     None,
                 )
             }
@@ -417,7 +429,7 @@ impl Engine for MemoryEngine {
         };
         let next_cursor = next_cursor.or_else(|| {
             let records = &mut retry_records;
-            tables.export_retry_records(range, since, retry_start, remaining_bytes, records)
+            tables.export_retry_records(range, since, until, retry_start, remaining_bytes, records)
         });
         let next_cursor = next_cursor.map(|cursor| codec::encode(&cursor).into());
         Some(DataChunk { writes, retry_records, next_cursor })

@@ -123,10 +123,11 @@ pub trait Engine: Send + Sync {
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome>;
 
-    /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps above
-    /// `since`. Following `next_cursor` from an empty cursor returns all that were written before
+    /// Returns about `byte_limit` of the versions and retry records in `range` with timestamps in
+    /// `(since, until]`. Following `next_cursor` from an empty cursor returns all that were written before
     /// the first call, each key's newest version first, except versions that have a newer one at or
     /// below the collection point, and possibly the span points. A malformed cursor gives `None`.
+    /// `until` is at least the collection point.
     ///
     /// A chunk that continues a key's history repeats the last deletion that was returned for that key.
     /// So recovery can write any chunk again after that deletion has been collected.
@@ -134,6 +135,7 @@ pub trait Engine: Send + Sync {
         &self,
         range: &KeyRange,
         since: Timestamp,
+        until: Timestamp,
         cursor: &Bytes,
         byte_limit: usize,
     ) -> Option<DataChunk>;

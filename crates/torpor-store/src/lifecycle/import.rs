@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use torpor_proto::message::{DataChunk, QueryId};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{RegionId, codec};
+use torpor_proto::{RegionId, Timestamp, codec};
 
 use crate::engine::{Engine, WriteBatch};
 use crate::region::LogItem;
@@ -34,6 +34,8 @@ pub(crate) struct Import {
     pub collection_point: CollectionPoint,
     /// The chunk can also lack the overwritten versions at or below these.
     pub span_points: Option<SpanPoints>,
+    /// Up to this timestamp, each deletion in the engine that hides a version of the chunk is in the chunk.
+    pub complete_ts: Timestamp,
     pub permit: ImportPermit,
 }
 
@@ -54,7 +56,8 @@ pub(crate) struct ImportedChunk {
 
 impl Import {
     pub fn run(self, engine: &dyn Engine) -> ImportResult {
-        let Self { region, id, mut chunk, collection_point, span_points, permit } = self;
+        let Self { region, id, mut chunk, collection_point, span_points, complete_ts, permit } =
+            self;
         let next_cursor = chunk.next_cursor.take();
         let item = LogItem::Import { region, chunk, collection_point };
         let log_item = codec::encode(&item);
@@ -72,7 +75,7 @@ impl Import {
         let is_written = !*is_revoked
             && engine.write_unless_collected(
                 WriteBatch::from_chunk(*chunk),
-                collection_point.history_ts,
+                collection_point.history_ts.max(complete_ts),
             );
         let imported = is_written.then_some(ImportedChunk { log_items, next_cursor });
         ImportResult { region, id, imported }
@@ -81,8 +84,8 @@ impl Import {
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::KeyRange;
     use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
-    use torpor_proto::{KeyRange, Timestamp};
 
     use super::*;
     use crate::Recovery;
@@ -103,8 +106,9 @@ mod tests {
         let mut cursor = Some(Bytes::new());
         std::array::from_fn(|_| {
             let (range, position) = (KeyRange::default(), cursor.take().unwrap());
-            let chunk =
-                Box::new(source.export_chunk(&range, Timestamp::ZERO, &position, 1).unwrap());
+            let chunk = Box::new(
+                source.export_chunk(&range, Timestamp::ZERO, Timestamp::MAX, &position, 1).unwrap(),
+            );
             cursor.clone_from(&chunk.next_cursor);
             let (region, collection_point) = Default::default();
             let id = QueryId { incarnation: 0, sequence: 0 };
@@ -114,6 +118,7 @@ mod tests {
                 chunk,
                 collection_point,
                 span_points: None,
+                complete_ts: Timestamp::ZERO,
                 permit: ImportPermit::default(),
             }
         })
@@ -126,6 +131,15 @@ mod tests {
         engine.raise_collection_point(PAST_DELETION);
         assert!(second.run(&engine).imported.is_none());
         assert!(!engine.has_data(&KeyRange::default()));
+    }
+
+    #[test]
+    fn chunk_that_is_complete_at_the_collection_point_is_written_with_its_deletion() {
+        let (engine, [first, second]) = (MemoryEngine::new(), export_deleted_key());
+        first.run(&engine);
+        engine.raise_collection_point(PAST_DELETION);
+        assert!(Import { complete_ts: Timestamp(2), ..second }.run(&engine).imported.is_some());
+        assert_eq!(engine.get(b"a", Timestamp::MAX).and_then(|version| version.value), None);
     }
 
     #[test]

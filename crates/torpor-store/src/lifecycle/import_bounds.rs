@@ -11,7 +11,8 @@ use crate::region::LogItem;
 use crate::worker::{Context, Worker};
 
 impl Context {
-    pub(super) fn raise_import_bound(&mut self, region: RegionId, chunk: &DataChunk) {
+    /// Returns the new bound.
+    pub(super) fn raise_import_bound(&mut self, region: RegionId, chunk: &DataChunk) -> Timestamp {
         let max_commit_ts =
             chunk.writes.iter().map(|write| write.commit_ts).fold(Timestamp::ZERO, Timestamp::max);
         let bound = self.pulls.import_bounds.entry(region).or_default();
@@ -19,6 +20,7 @@ impl Context {
             *bound = max_commit_ts;
             self.log.items.push(LogItem::ImportBound { region, max_commit_ts });
         }
+        *bound
     }
 }
 

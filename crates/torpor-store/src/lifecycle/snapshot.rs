@@ -6,6 +6,8 @@
 //! point finds every key that it found before. A follower that missed only an election pulls nothing.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_proto::message::{DataChunk, QueryId, RegionBody, RegionMessage, SnapshotPull};
@@ -13,7 +15,7 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{Epoch, MonotonicTime, RegionId, ReplicaId, Term, Timestamp, codec};
+use torpor_proto::{Epoch, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp, codec};
 use torpor_raft::{HardState, RaftGroup};
 
 use super::import::{Import, ImportPermit, ImportResult, ImportedChunk};
@@ -33,10 +35,13 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 16;
 const FIRST_CHUNK_DIVISOR: usize = 16;
 /// No commit waits for a learner, so its chunks are small enough not to delay other messages and syncs.
 const MAX_LEARNER_CHUNK_BYTES: usize = 256 << 10;
-/// A chunk is requested again after this many rounds. It is short because the region may have no
-/// majority without this replica, and it doubles for a slow link.
+/// A chunk is late after this many rounds. Its source is then probed, and may be replaced.
 const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
+const PROBE_INTERVAL_ROUNDS: u32 = 2;
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// A pull that has received data waits this long for a silent source, unless another one offers.
+const SILENT_SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most offers that one worker keeps until their ranges are vacant.
 const MAX_BLOCKED_OFFERS: usize = 256;
 /// After this many rounds, an offer that a majority needs displaces an outdated holder of its range.
@@ -106,6 +111,8 @@ struct Pull {
     since: Option<Timestamp>,
     cursor: Bytes,
     started_at: MonotonicTime,
+    /// The latest round in which the source's store answered.
+    source_heard_at: MonotonicTime,
     /// `None` while the pull waits for its turn or for `import`.
     request: Option<ChunkRequest>,
     /// The request whose chunk a task is writing to the engine.
@@ -113,8 +120,9 @@ struct Pull {
     permit: ImportPermit,
     /// What the latest request took from the rate limit.
     reserved_cost: i64,
-    /// Rises with each timeout, and falls with each chunk.
+    /// Rises with each change of the source, so that two slow ones cannot replace each other for ever.
     timeout_doublings: u32,
+    first_request_at: Option<MonotonicTime>,
 }
 
 impl Pull {
@@ -127,13 +135,21 @@ impl Pull {
     }
 
     /// A creation that has received nothing has nothing to lose by a change of its source.
-    fn should_change_source(&self, offer: &Offer, liveness: &Liveness) -> bool {
+    fn should_change_source(&self, offer: &Offer, context: &Context) -> bool {
+        let timeout = context.get_rounds(CHUNK_TIMEOUT_ROUNDS << self.timeout_doublings);
         self.since.is_none()
             && !self.has_received_data()
             && self.offer.recipient == offer.recipient
             && self.offer.source != offer.source
-            && liveness.can_replicate_to(offer.source.store)
-            && (self.timeout_doublings > 0 || !liveness.can_replicate_to(self.offer.source.store))
+            && context.liveness.can_replicate_to(offer.source.store)
+            && (self.first_request_at.is_some_and(|time| context.now - time >= timeout)
+                || !context.liveness.can_replicate_to(self.offer.source.store))
+    }
+
+    /// A new source becomes a neighbor only with its first check message.
+    fn is_source_silent(&self, context: &Context) -> bool {
+        context.now - self.started_at >= context.config.tuning.get_response_timeout()
+            && !context.liveness.can_replicate_to(self.offer.source.store)
     }
 }
 
@@ -147,6 +163,9 @@ struct BlockedOffer {
 struct ChunkRequest {
     id: QueryId,
     sent_at: MonotonicTime,
+    probe_at: MonotonicTime,
+    /// It counts in `in_flight_count`, until its source is silent.
+    is_counted: bool,
 }
 
 #[derive(Default)]
@@ -157,6 +176,8 @@ pub(crate) struct Pulls {
     /// Offers that wait for a vacant range.
     blocked_offers: BTreeMap<RegionId, BlockedOffer>,
     in_flight_count: usize,
+    /// The requests of other stores whose chunks a task may still be reading.
+    exports: BTreeMap<(NodeId, QueryId), Weak<()>>,
     /// The highest commit timestamp that was imported for each region, until its replica reaches it.
     pub import_bounds: BTreeMap<RegionId, Timestamp>,
     /// A request reserves a learner's chunk, and the import settles the difference.
@@ -175,13 +196,34 @@ impl Pulls {
     pub fn is_blocked(&self, region: RegionId) -> bool {
         self.blocked_offers.contains_key(&region)
     }
+
+    /// Ends the request `id` of the region's pull. Returns whether that was outstanding.
+    fn take_request(&mut self, region: RegionId, id: QueryId) -> bool {
+        let pull = self.pulls.get_mut(&region);
+        let request = pull.and_then(|pull| pull.request.take_if(|request| request.id == id));
+        request.inspect(|it| self.in_flight_count -= usize::from(it.is_counted)).is_some()
+    }
+
+    pub fn repeat_lost_request(&mut self, region: RegionId, id: QueryId) {
+        if self.take_request(region, id) {
+            self.get_queue(region).push_front(region);
+        }
+    }
 }
 
 impl Context {
+    pub(crate) fn answer_chunk_probe(&mut self, store: NodeId, id: QueryId, reply: RegionMessage) {
+        if self.pulls.exports.get(&(store, id)).is_none_or(|guard| guard.strong_count() == 0) {
+            self.counters.increment(Counter::RegionMessages);
+            self.send(store, reply);
+        }
+    }
+
     pub(crate) fn abandon_pull(&mut self, region: RegionId) {
         let Some(pull) = self.pulls.pulls.remove(&region) else { return };
         pull.permit.revoke();
-        self.pulls.in_flight_count -= usize::from(pull.request.is_some());
+        self.pulls.in_flight_count -=
+            usize::from(pull.request.as_ref().is_some_and(|it| it.is_counted));
         match pull.since {
             None if !pull.has_received_data() => {
                 self.coverage.remove(&pull.offer.state.descriptor.range)
@@ -263,7 +305,10 @@ impl Replica {
         } else if pull.cursor.is_empty() {
             byte_limit = byte_limit.div_ceil(FIRST_CHUNK_DIVISOR);
         }
-        context.run_task(Job::Export(Export { region, from: self.id, to, pull, byte_limit }));
+        let guard = Arc::new(());
+        context.pulls.exports.insert((to.store, pull.id), Arc::downgrade(&guard));
+        let export = Export { region, from: self.id, to, pull, byte_limit, _guard: guard };
+        context.run_task(Job::Export(export));
     }
 
     /// Raft acknowledges the snapshot only after the log write, which follows those of the data.
@@ -307,11 +352,13 @@ impl Worker {
             return;
         }
         if let Some(pull) = self.context.pulls.pulls.get(&region) {
-            if pull.should_change_source(&offer, liveness) {
+            if pull.should_change_source(&offer, &self.context) {
                 return self.change_source(offer);
             }
             let is_current = pull.since.is_none() || pull.offer.leader_term >= offer.leader_term;
-            if is_current && pull.offer.recipient >= offer.recipient {
+            let is_stalled =
+                pull.offer.source != offer.source && pull.is_source_silent(&self.context);
+            if is_current && !is_stalled && pull.offer.recipient >= offer.recipient {
                 return;
             }
             self.context.abandon_pull(region);
@@ -336,14 +383,13 @@ impl Worker {
         }
     }
 
-    /// Keeps the timeout, so that two slow sources cannot replace each other for ever.
     fn change_source(&mut self, offer: Offer) {
         let region = offer.state.descriptor.id;
         let timeout_doublings = self.context.pulls.pulls[&region].timeout_doublings;
         self.context.abandon_pull(region);
         self.start_creation(offer);
         if let Some(pull) = self.context.pulls.pulls.get_mut(&region) {
-            pull.timeout_doublings = timeout_doublings;
+            pull.timeout_doublings = (timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
         }
     }
 
@@ -444,6 +490,8 @@ impl Worker {
             since,
             cursor: Bytes::new(),
             started_at,
+            source_heard_at: started_at,
+            first_request_at: None,
             request: None,
             import: None,
             permit: ImportPermit::default(),
@@ -460,15 +508,19 @@ impl Worker {
         while let Some(region) = context.take_next_pull() {
             let (id, collection_point) =
                 (context.take_query_id(), context.engine.get_collection_point());
+            let (sent_at, timeout) = (context.now, context.get_rounds(CHUNK_TIMEOUT_ROUNDS));
             let pull = context.pulls.pulls.get_mut(&region).expect("the pull was just found");
+            pull.first_request_at.get_or_insert(sent_at);
             let Pull { offer, since, cursor, request, .. } = pull;
-            *request = Some(ChunkRequest { id, sent_at: context.now });
+            *request =
+                Some(ChunkRequest { id, sent_at, probe_at: sent_at + timeout, is_counted: true });
             context.pulls.in_flight_count += 1;
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
                 applied_index: offer.applied.index,
                 range: offer.state.descriptor.range.clone(),
                 since: since.unwrap_or_default(),
+                until: offer.state.summary.newest_commit_ts,
                 cursor: cursor.clone(),
                 collection_point,
             }));
@@ -488,11 +540,10 @@ impl Worker {
         span_points: Option<SpanPoints>,
     ) {
         let context = &mut self.context;
-        let Some(pull) = context.pulls.pulls.get_mut(&region) else { return };
-        if pull.request.take_if(|request| request.id == id).is_none() {
+        if !context.pulls.take_request(region, id) {
             return;
         }
-        context.pulls.in_flight_count -= 1;
+        let pull = context.pulls.pulls.get_mut(&region).expect("the request was just found");
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(&pull.offer.state.descriptor.range));
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
         // The sender may have collected a deletion, and this replica may hold the deleted version.
@@ -504,9 +555,13 @@ impl Worker {
         }
         pull.import = Some(id);
         context.pulls.in_flight_count += 1;
-        let permit = pull.permit.clone();
-        context.raise_import_bound(region, &chunk);
-        let import = Import { region, id, chunk, collection_point, span_points, permit };
+        let (permit, mut complete_ts) = (pull.permit.clone(), pull.offer.state.get_complete_ts());
+        // The collection point has passed an idle region's last commit, and rises during a slow transfer.
+        if context.raise_import_bound(region, &chunk) <= complete_ts {
+            complete_ts = Timestamp::MAX;
+        }
+        let import =
+            Import { region, id, chunk, collection_point, span_points, complete_ts, permit };
         context.run_task(Job::Import(import));
     }
 
@@ -530,7 +585,6 @@ impl Worker {
         context.log.encoded_items.extend(log_items);
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
-            pull.timeout_doublings = pull.timeout_doublings.saturating_sub(1);
             context.pulls.get_queue(region).push_front(region);
         } else if let Some(pull) = context.pulls.pulls.remove(&region) {
             self.finish_pull(pull);
@@ -566,29 +620,46 @@ impl Worker {
         self.create_replica(record, Some(source), false);
     }
 
-    /// Once a round: repeats lost requests, and gives up on silent sources.
+    /// Once a round: probes for late chunks, and gives up on silent sources.
     pub(crate) fn check_pulls(&mut self) {
         let context = &mut self.context;
-        let (tuning, pulls) = (&context.config.tuning, &mut context.pulls);
-        let mut abandoned = Vec::new();
-        for (&region, pull) in &mut pulls.pulls {
-            let timeout = (CHUNK_TIMEOUT_ROUNDS << pull.timeout_doublings) * tuning.round_interval;
-            let is_late = |request: &mut ChunkRequest| context.now - request.sent_at >= timeout;
-            if pull.request.take_if(is_late).is_some() {
-                pull.timeout_doublings = (pull.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
-                pulls.in_flight_count -= 1;
-                pulls.queues[usize::from(!pull.offer.is_for_voter())].push_back(region);
+        let (now, min_interval) = (context.now, context.get_rounds(PROBE_INTERVAL_ROUNDS));
+        let (pulls, mut probes) = (&mut context.pulls, Vec::new());
+        pulls.exports.retain(|_, guard| guard.strong_count() > 0);
+        for (&region, Pull { offer, request, source_heard_at, .. }) in &mut pulls.pulls {
+            let is_answering = context.liveness.can_replicate_to(offer.source.store);
+            if is_answering {
+                *source_heard_at = now;
             }
-            // A new source becomes a neighbor only with its first check message.
-            if context.now - pull.started_at >= tuning.get_response_timeout()
-                && !context.liveness.can_replicate_to(pull.offer.source.store)
-            {
-                abandoned.push(region);
+            let Some(request) = request.as_mut().filter(|it| it.probe_at <= now) else { continue };
+            if is_answering {
+                request.probe_at =
+                    now + min_interval.max((now - request.sent_at) / 8).min(MAX_PROBE_INTERVAL);
+                let (from, to) = (offer.recipient, offer.source.replica);
+                let body = RegionBody::ChunkProbe { id: request.id };
+                probes.push((offer.source.store, RegionMessage { region, from, to, body }));
+            } else {
+                pulls.in_flight_count -= usize::from(std::mem::take(&mut request.is_counted));
             }
         }
-        for region in abandoned {
+        for (store, probe) in probes {
+            context.counters.increment(Counter::RegionMessages);
+            // It must not overtake its request.
+            context.send_after_sync(store, probe);
+        }
+        self.abandon_silent_pulls(SILENT_SOURCE_TIMEOUT);
+        self.retry_blocked_offers();
+    }
+
+    /// Keeps those that have received data for `timeout`, since a transfer can delay the checks.
+    pub(super) fn abandon_silent_pulls(&mut self, timeout: Duration) {
+        let context = &self.context;
+        let abandoned = context.pulls.pulls.iter().filter(|(_, pull)| {
+            pull.is_source_silent(context)
+                && (!pull.has_received_data() || context.now - pull.source_heard_at >= timeout)
+        });
+        for region in Vec::from_iter(abandoned.map(|(region, _)| *region)) {
             self.context.abandon_pull(region);
         }
-        self.retry_blocked_offers();
     }
 }

@@ -1,5 +1,7 @@
 //! Frees a range for a snapshot that waits for it.
 
+use std::time::Duration;
+
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, codec};
 
@@ -64,6 +66,7 @@ impl Worker {
         if !request.is_needed {
             return;
         }
+        self.abandon_silent_pulls(Duration::ZERO);
         for (region, epoch, range) in &request.urgent_regions {
             for holder in self.list_outdated_holders(*region, *epoch, range) {
                 let replica = &self.replicas[&holder];

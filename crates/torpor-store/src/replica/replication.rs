@@ -255,7 +255,7 @@ impl Replica {
                 Some(_) if !has_progress => {
                     context.counters.increment(Counter::Retransmissions);
                     context.doubts.add(self.state.descriptor.id, context.now);
-                    awake.group.retransmit(follower);
+                    awake.group.retransmit_if_lost(follower);
                     awake.touch(self.state.descriptor.id, context);
                 }
                 _ => {}

@@ -84,6 +84,14 @@ impl Worker {
             RegionBody::SnapshotChunk { id, chunk, collection_point, span_points } => {
                 self.handle_snapshot_chunk(region, id, chunk, collection_point, span_points);
             }
+            RegionBody::ChunkProbe { id } => {
+                let body = RegionBody::ChunkProbeReply { id };
+                let reply = RegionMessage { region, from: message.to, to: message.from, body };
+                self.context.answer_chunk_probe(from_store, id, reply);
+            }
+            RegionBody::ChunkProbeReply { id } => {
+                self.context.pulls.repeat_lost_request(region, id)
+            }
             _ => self.handle_message_without_replica(from, message),
         }
     }
@@ -198,7 +206,10 @@ impl Replica {
             }
             RegionBody::ChangeNotice { epoch } => self.handle_change_notice(epoch, context),
             RegionBody::Unfreeze { epoch } => self.unfreeze(epoch, context),
-            RegionBody::SnapshotOffer { .. } | RegionBody::SnapshotChunk { .. } => {
+            RegionBody::SnapshotOffer { .. }
+            | RegionBody::SnapshotChunk { .. }
+            | RegionBody::ChunkProbe { .. }
+            | RegionBody::ChunkProbeReply { .. } => {
                 unreachable!("the worker handles snapshot data, which can create a replica")
             }
         }

@@ -1,0 +1,84 @@
+//! A store returns over a slow link, and must receive little more than it has missed.
+
+use std::time::Duration;
+
+use torpor_proto::RegionId;
+use torpor_sim::{ClusterConfig, Fault, Links, get_key};
+
+use crate::fixture::*;
+
+const REGION_COUNT: usize = 24;
+const MISSED_WRITE_COUNT: usize = 500;
+const MISSED_VALUE_BYTES: usize = 100_000;
+const LIVE_VALUE_BYTES: usize = 20_000;
+/// Two senders at this rate give 20 Mbit/s.
+const BYTES_PER_SECOND: u32 = 1_250_000;
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(90);
+const MAX_OVERHEAD_PERCENT: usize = 10;
+
+/// A follower misses 50 MB in `written_region_count` regions, and the writes continue.
+fn check_catch_up(config: ClusterConfig, written_region_count: usize, idle_duration: Duration) {
+    let get_region = move |index: usize| RegionId(1 + (index % written_region_count) as u64);
+    let get_written_key = move |index: usize| get_key(get_region(index), index % 97);
+    run_script_with_config(config, |script| {
+        let (follower, stores) = (script.followers[0], script.get_stores());
+        let client = script.get_clients()[1];
+        let cut = script.cut_links(follower, stores);
+        script.advance(MAX_LAG);
+        for index in 0..MISSED_WRITE_COUNT {
+            let (key, value) = (get_written_key(index), create_value(index, MISSED_VALUE_BYTES));
+            script.execute(client, async |session| session.put(key, value).await).unwrap();
+        }
+        script.advance(idle_duration);
+        let links = Links::one_way(stores, follower);
+        script.inject(Fault::LimitBandwidth { links, bytes_per_second: BYTES_PER_SECOND });
+        script.repair(cut);
+        let start_time = script.get_time();
+        let writer = script.start_loop(client, async move |session, index| {
+            session.put(get_written_key(index), create_value(index, LIVE_VALUE_BYTES)).await.is_ok()
+        });
+
+        let is_current = |script: &Script| {
+            let mut regions = (0..written_region_count).map(get_region);
+            regions.all(|it| script.get_age(script.get_status(it, follower).resolved_ts) < SECOND)
+        };
+        while !is_current(script) && script.get_time() < start_time + CATCH_UP_TIMEOUT {
+            script.advance(100 * MILLISECOND);
+        }
+        let written_bytes =
+            MISSED_WRITE_COUNT * MISSED_VALUE_BYTES + writer.success_count.get() * LIVE_VALUE_BYTES;
+        let (sent_bytes, elapsed) =
+            (script.get_limited_byte_count(), script.get_time() - start_time);
+        println!("{sent_bytes} bytes were sent in {elapsed:?}, for {written_bytes} written bytes");
+        assert!(is_current(script));
+        assert!(100 * sent_bytes <= (100 + MAX_OVERHEAD_PERCENT) * written_bytes);
+    });
+}
+
+fn create_value(index: usize, byte_count: usize) -> Vec<u8> {
+    let mut value = index.to_string().into_bytes();
+    value.resize(byte_count, b' ');
+    value
+}
+
+#[test]
+fn snapshots_over_a_slow_link_send_each_chunk_once() {
+    check_catch_up(create_config(3, REGION_COUNT as u64), REGION_COUNT, 3 * SECOND);
+}
+
+#[test]
+fn log_over_a_slow_link_sends_each_entry_once() {
+    check_catch_up(create_config(3, REGION_COUNT as u64), REGION_COUNT, Duration::ZERO);
+}
+
+#[test]
+fn snapshot_omits_the_writes_that_follow_its_offer() {
+    check_catch_up(create_config(3, 3), 3, 3 * SECOND);
+}
+
+#[test]
+fn snapshots_converge_although_the_leader_keeps_no_log() {
+    let mut config = create_config(3, REGION_COUNT as u64);
+    config.store_tuning.max_log_tail_bytes = 1;
+    check_catch_up(config, REGION_COUNT, Duration::ZERO);
+}
