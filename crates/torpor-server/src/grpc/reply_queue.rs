@@ -46,6 +46,10 @@ impl ReplyQueue {
         &self.caller
     }
 
+    pub fn count_unanswered(&self) -> usize {
+        self.unanswered_count.load(Ordering::Relaxed)
+    }
+
     /// Must precede the replies to these requests.
     pub fn expect_replies(&self, request_count: usize) {
         self.unanswered_count.fetch_add(request_count, Ordering::Relaxed);

@@ -106,7 +106,7 @@ impl StoreCore {
                 let (region, received_at) = (request.region, dispatch.received_at);
                 return dispatch.add_item(
                     region,
-                    WorkerItem::Request { target, request, received_at },
+                    WorkerItem::from_request(target, request, received_at, encoded_bytes),
                     encoded_bytes,
                 );
             }

@@ -93,7 +93,7 @@ impl Host for StoreHost {
             RegionOperation::Lock(lock) => lock.part.count_bytes(),
             _ => 0,
         };
-        let create_item = |target| WorkerItem::Request { target, request, received_at: self.now() };
+        let create_item = |target| WorkerItem::from_request(target, request, self.now(), bytes);
         self.submit_item(worker_index, bytes, create_item).await
     }
 

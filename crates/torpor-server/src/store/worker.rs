@@ -30,19 +30,33 @@ const MAX_INLINE_ITEMS: usize = 2;
 const MESSAGE_QUEUE: usize = 0;
 const CONTROL_QUEUE: usize = 1;
 const REQUEST_QUEUE: usize = 2;
-pub const QUEUE_COUNT: usize = 3;
+/// The windows are fair only to requests that reach them, so those that could fill a queue have their own.
+const BULK_REQUEST_QUEUE: usize = 3;
+pub const QUEUE_COUNT: usize = 4;
+const MIN_BULK_REQUEST_BYTES: usize = 100_000;
+/// Every request of a connection with this many unanswered ones counts as bulk.
+const MIN_BULK_UNANSWERED_COUNT: usize = 512;
 /// So a round or a feed poll waits for one batch of a few milliseconds, whatever the backlog.
 const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
     Backlog { item_count: 1536, bytes: 2 << 20 },
     Backlog::MAX,
+    Backlog { item_count: 512, ..Backlog::MAX },
     Backlog { item_count: 512, ..Backlog::MAX },
 ];
 /// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
 const CONGESTION_BYTES: usize = 12 << 20;
 
 pub enum WorkerItem {
-    Request { target: ReplyTarget, request: RegionRequest, received_at: MonotonicTime },
-    PollFeed { target: ReplyTarget, poll: Box<FeedPoll> },
+    Request {
+        target: ReplyTarget,
+        request: RegionRequest,
+        received_at: MonotonicTime,
+        is_bulk: bool,
+    },
+    PollFeed {
+        target: ReplyTarget,
+        poll: Box<FeedPoll>,
+    },
     Input(WorkerInput),
     Query(Box<dyn FnOnce(&Worker) + Send>),
 }
@@ -50,16 +64,28 @@ pub enum WorkerItem {
 impl InboxItem for WorkerItem {
     fn get_queue_index(&self) -> usize {
         match self {
-            Self::Request { request, .. } if !request.operation.is_internal() => REQUEST_QUEUE,
             Self::Request { request, .. } if request.operation.has_commit_ts() => CONTROL_QUEUE,
-            Self::Query(_) => REQUEST_QUEUE,
-            Self::Request { .. } | Self::Input(WorkerInput::Message { .. }) => MESSAGE_QUEUE,
+            Self::Request { request, .. } if request.operation.is_internal() => MESSAGE_QUEUE,
+            Self::Request { is_bulk: true, .. } => BULK_REQUEST_QUEUE,
+            Self::Request { .. } | Self::Query(_) => REQUEST_QUEUE,
+            Self::Input(WorkerInput::Message { .. }) => MESSAGE_QUEUE,
             _ => CONTROL_QUEUE,
         }
     }
 }
 
 impl WorkerItem {
+    pub fn from_request(
+        target: ReplyTarget,
+        request: RegionRequest,
+        received_at: MonotonicTime,
+        bytes: usize,
+    ) -> Self {
+        let is_bulk = bytes >= MIN_BULK_REQUEST_BYTES
+            || matches!(&target, ReplyTarget::Client { queue, .. } if queue.count_unanswered() >= MIN_BULK_UNANSWERED_COUNT);
+        Self::Request { target, request, received_at, is_bulk }
+    }
+
     /// Returns the region that the item is for, and how much of its replica it uses.
     fn get_region_use(&self) -> Option<(RegionId, PrefetchDepth)> {
         let (region, is_read) = match self {
@@ -246,7 +272,7 @@ impl WorkerDriver {
 
     fn handle_item(&mut self, handle: &WorkerHandle, now: MonotonicTime, item: WorkerItem) {
         let input = match item {
-            WorkerItem::Request { target, request, received_at } => {
+            WorkerItem::Request { target, request, received_at, .. } => {
                 let arrival =
                     RequestKind::from_operation(&request.operation).zip(Some(received_at));
                 WorkerInput::Request { token: handle.create_token(target, arrival), request }
