@@ -34,6 +34,11 @@ impl Cost {
         Self::of_bytes(bytes / 4)
     }
 
+    /// For the deleted keys that a scan passes. They cost little, since read threads run in parallel.
+    pub const fn of_skipped_keys(count: usize) -> Self {
+        Self(count as u64 / 16)
+    }
+
     pub const fn of_gets(count: u64) -> Self {
         Self(count * (REQUEST_COST + KEY_COST))
     }

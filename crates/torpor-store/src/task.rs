@@ -122,9 +122,10 @@ impl Task {
 
         let result = match self.job {
             Job::Read { token, lookup } => {
-                let reply = lookup.run(engine).map(Response::Read);
+                let (result, skipped_count) = lookup.run(engine);
+                let reply = result.map(Response::Read);
                 if let Some(work) = &self.work {
-                    work.record_reply(&reply);
+                    work.record_reply(&reply, skipped_count);
                 }
                 return TaskOutput::Reply { token, reply };
             }

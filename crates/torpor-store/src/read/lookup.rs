@@ -108,18 +108,19 @@ impl Lookup {
         }
     }
 
-    pub fn run(&self, engine: &dyn Engine) -> Result<ReadResponse, Error> {
-        let response = match &self.target {
+    /// Also returns the number of keys that a scan has visited without returning them.
+    pub fn run(&self, engine: &dyn Engine) -> (Result<ReadResponse, Error>, usize) {
+        let (response, skipped_count) = match &self.target {
             ReadTarget::Keys(keys) => {
                 let get = |key: &Key| Ok::<_, Infallible>(engine.get(key, self.get_upper_ts()));
                 let Ok(response) = self.read_keys(keys, get);
-                response
+                (response, 0)
             }
             ReadTarget::Scan { range, is_reverse, row_limit, .. } => {
                 self.scan(engine, range, *is_reverse, *row_limit as usize)
             }
         };
-        self.check_response(response, engine)
+        (self.check_response(response, engine), skipped_count)
     }
 
     fn check_response(
@@ -165,7 +166,7 @@ impl Lookup {
         range: &KeyRange,
         is_reverse: bool,
         row_limit: usize,
-    ) -> ReadResponse {
+    ) -> (ReadResponse, usize) {
         let mut page = self.start_page(row_limit.min(MAX_READ_KEYS));
         // The next key of the overlay is last.
         let mut overlay = Vec::from_iter(self.overlay.clone());
@@ -197,6 +198,7 @@ impl Lookup {
         {
             page.add(key, Some(version));
         }
-        page.response
+        let skipped_count = page.visited_count - page.response.rows.len();
+        (page.response, skipped_count)
     }
 }

@@ -31,12 +31,13 @@ pub(crate) struct AdmittedWork {
 }
 
 impl AdmittedWork {
-    /// Returns the cost of the rows in `reply`, and makes later reads expect it.
-    pub fn record_reply(&self, reply: &Reply) -> Cost {
+    /// Returns the cost of the rows in `reply` and of the skipped keys, and makes later reads expect it.
+    pub fn record_reply(&self, reply: &Reply, skipped_count: usize) -> Cost {
         let (Some(estimator), Ok(Response::Read(response))) = (&self.estimator, reply) else {
             return Cost(0);
         };
-        let cost = Cost::of_response_bytes(measure_response(response).unwrap_or(0));
+        let row_cost = Cost::of_response_bytes(measure_response(response).unwrap_or(0));
+        let cost = Cost(row_cost.0 + Cost::of_skipped_keys(skipped_count).0);
         estimator.record_cost(self.client, cost);
         cost
     }
@@ -104,7 +105,8 @@ impl AdmissionControl {
     }
 
     pub fn finish_work(&mut self, token: Token, reply: &Reply) {
-        let work = self.take_work(token).filter(|work| work.record_reply(reply) > Cost::of_gets(1));
+        let work =
+            self.take_work(token).filter(|work| work.record_reply(reply, 0) > Cost::of_gets(1));
         self.batch_permits.extend(work.map(|work| work.permit));
     }
 
