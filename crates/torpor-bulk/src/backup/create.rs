@@ -147,8 +147,17 @@ pub async fn create_backup(
     })
 }
 
+/// Unlocks explicitly, because a child that another thread forks shares the file until its exec.
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 /// Creates `directory` if necessary. Refuses one with other files, or with a backup in progress.
-fn lock_directory(directory: &Path) -> Result<File> {
+fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     let name = directory.display();
     torpor_files::create_directory(directory).with_context(|| format!("cannot create {name}"))?;
     let mut entries = std::fs::read_dir(directory)?.filter_map(Result::ok);
@@ -169,7 +178,9 @@ fn lock_directory(directory: &Path) -> Result<File> {
         Err(TryLockError::WouldBlock) => {
             Err(invalid_argument(format!("another backup is writing to {name}")))
         }
-        result => result.map(|()| lock).with_context(|| format!("cannot lock {name}")),
+        result => {
+            result.map(|()| DirectoryLock(lock)).with_context(|| format!("cannot lock {name}"))
+        }
     }
 }
 
@@ -259,7 +270,7 @@ async fn copy_changes(
 struct LayerWriter {
     directory: Arc<Path>,
     /// Each blocking task shares it, since such a task outlives a dropped writer.
-    lock: Arc<File>,
+    lock: Arc<DirectoryLock>,
     manifest: Manifest,
     next_number: u64,
     /// Each with the layer's cursor after that chunk.
@@ -268,7 +279,7 @@ struct LayerWriter {
 }
 
 impl LayerWriter {
-    fn new(directory: &Path, manifest: Manifest, lock: File) -> Self {
+    fn new(directory: &Path, manifest: Manifest, lock: DirectoryLock) -> Self {
         Self {
             directory: directory.into(),
             lock: Arc::new(lock),
