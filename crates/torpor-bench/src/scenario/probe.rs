@@ -22,12 +22,15 @@ pub struct Latencies {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_error: Option<String>,
 }
 
 struct Sample {
     scheduled_time: Instant,
     /// From `scheduled_time`. `None` unless the request has succeeded.
     latency: Option<Duration>,
+    error: Option<Box<Error>>,
 }
 
 /// It has its own thread and client, and ends when it is dropped.
@@ -53,12 +56,13 @@ impl Probe {
             for index in 0.. {
                 scheduled_time += interval;
                 timer.sleep_until(scheduled_time).await?;
-                shared_samples.lock().push(Sample { scheduled_time, latency: None });
+                shared_samples.lock().push(Sample { scheduled_time, latency: None, error: None });
                 let (client, samples) = (client.clone(), shared_samples.clone());
                 let send_request = send_request.clone();
                 spawn_local(async move {
-                    if send_request(&client, index).await.is_ok() {
-                        samples.lock()[index].latency = Some(scheduled_time.elapsed());
+                    match send_request(&client, index).await {
+                        Ok(()) => samples.lock()[index].latency = Some(scheduled_time.elapsed()),
+                        Err(error) => samples.lock()[index].error = Some(error.into()),
                     }
                 });
             }
@@ -74,6 +78,7 @@ impl Probe {
         let selected = (samples.iter())
             .filter(|sample| periods.iter().any(|period| period.contains(&sample.scheduled_time)));
         let request_count = selected.clone().count();
+        let first_error = selected.clone().find_map(|sample| sample.error.as_ref());
         let mut latencies: Vec<_> = selected.filter_map(|sample| sample.latency).collect();
         latencies.sort_unstable();
         let get_percentile_ms = |percent: usize| {
@@ -86,6 +91,7 @@ impl Probe {
             p50_ms: get_percentile_ms(50),
             p99_ms: get_percentile_ms(99),
             max_ms: get_percentile_ms(100),
+            first_error: first_error.map(ToString::to_string),
         }
     }
 }

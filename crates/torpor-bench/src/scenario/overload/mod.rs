@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use serde::Serialize;
 use tempfile::TempDir;
-use torpor_client::{Client, ClientConfig, FeedEvent, FeedOptions, Timestamp};
+use torpor_client::{
+    Client, ClientConfig, FeedEvent, FeedOptions, KeyRange, ScanOptions, Timestamp,
+};
 use torpor_local::Role;
 
 pub use self::loads::{LoadGenerator, OutcomeCounts, OverloadCase};
@@ -133,7 +135,14 @@ async fn run_case(
             OverloadCase::Restore => client.delete(key.clone()).await?,
             _ => client.put(key.clone(), "value").await?,
         };
-        client.get(key).await.map(drop)
+        // The probe's read shares a window with the load's.
+        match case {
+            OverloadCase::ScanBurst | OverloadCase::QueueHead => {
+                let options = ScanOptions { limit: Some(1), ..Default::default() };
+                client.scan(KeyRange::from_prefix(&key), options).await.map(drop)
+            }
+            _ => client.get(key).await.map(drop),
+        }
     };
     let probe = Probe::start(config, PROBE_RATE, send_probe).await?;
     // The first period connects and loads routes.
