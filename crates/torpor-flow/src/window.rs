@@ -22,6 +22,10 @@ pub struct Permit {
 }
 
 impl Permit {
+    pub fn get_cost(&self) -> Cost {
+        self.cost
+    }
+
     pub fn add_cost(&mut self, cost: Cost) {
         self.admitted_cost.fetch_add(cost.0, Relaxed);
         self.cost.0 += cost.0;

@@ -38,7 +38,7 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
-use torpor_store::engine::{CacheMiss, ChangePage, Engine, Version, WriteBatch};
+use torpor_store::engine::{CacheMiss, ChangePage, Engine, FlushBacklog, Version, WriteBatch};
 
 use crate::background::BackgroundThread;
 pub use crate::background::lower_thread_priority;
@@ -144,17 +144,17 @@ impl Engine for RocksEngine {
         is_written
     }
 
-    fn is_write_buffer_full(&self) -> bool {
-        // The rest of the buffer takes the writes that have already been admitted, here and elsewhere.
-        self.storage.get_bytes_behind_flush() >= self.budget.buffer_bytes / 3 * 2
-    }
-
-    fn is_flush_behind(&self) -> bool {
+    fn get_flush_backlog(&self) -> FlushBacklog {
         /// What a follower has queued, and receives until its leaders have seen its next check.
         const INBOUND_BYTES: usize = 80 << 20;
-        let limit_bytes = self.budget.max_buffer_bytes.saturating_sub(INBOUND_BYTES);
-        self.storage.get_bytes_behind_flush() >= limit_bytes.max(self.budget.buffer_bytes / 8)
-            || self.is_write_buffer_full()
+        let MemoryBudget { buffer_bytes, max_buffer_bytes, .. } = self.budget;
+        let moderate_bytes = max_buffer_bytes.saturating_sub(INBOUND_BYTES).max(buffer_bytes / 8);
+        match self.storage.get_bytes_behind_flush() {
+            bytes if bytes >= buffer_bytes / 8 * 9 => FlushBacklog::Critical,
+            bytes if bytes >= buffer_bytes / 3 * 2 => FlushBacklog::Large,
+            bytes if bytes >= moderate_bytes => FlushBacklog::Moderate,
+            _ => FlushBacklog::Small,
+        }
     }
 
     fn wait_for_capacity(&self) {

@@ -56,6 +56,18 @@ pub struct ChangePage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheMiss;
 
+/// How much has been written behind a running flush.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlushBacklog {
+    Small,
+    /// The rest of the buffer takes the bulk writes that other stores admit before they learn of this.
+    Moderate,
+    /// The rest takes the small writes that have already been admitted, here and elsewhere.
+    Large,
+    /// [`Engine::write`] will soon block.
+    Critical,
+}
+
 /// No method returns an error: an implementation that meets corrupt data or a failed write stops
 /// the process, with a message that names the file.
 pub trait Engine: Send + Sync {
@@ -71,14 +83,9 @@ pub trait Engine: Send + Sync {
     /// so that the remaining space keeps the workers' writes from blocking.
     fn wait_for_capacity(&self) {}
 
-    /// Warns earlier than [`Self::is_write_buffer_full`], in time for other stores' bulk writes to stop.
-    fn is_flush_behind(&self) -> bool {
-        self.is_write_buffer_full()
-    }
-
-    /// Returns whether flushes are behind, so that [`Self::write`] will soon block. It is cheap.
-    fn is_write_buffer_full(&self) -> bool {
-        false
+    /// It is cheap.
+    fn get_flush_backlog(&self) -> FlushBacklog {
+        FlushBacklog::Small
     }
 
     /// Blocks until every earlier write is durable.

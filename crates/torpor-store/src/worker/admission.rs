@@ -12,6 +12,7 @@ use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
 use torpor_proto::{Error, MonotonicTime};
 
 use super::Worker;
+use crate::engine::FlushBacklog;
 use crate::io::Token;
 use crate::{Counter, Tuning};
 
@@ -19,6 +20,18 @@ use crate::{Counter, Tuning};
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Requests that end at once free their room at once. This bounds the time that one flush takes.
 const MAX_STARTS_PER_FLUSH: usize = 1024;
+/// About 2,000 small writes a second.
+const THROTTLED_DELAY_PER_COST: Duration = Duration::from_micros(20);
+/// Longer than a busy worker's batch, which would otherwise start only one request.
+const MAX_THROTTLED_BURST: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ClassState {
+    Open,
+    /// Open at a low rate, so that light clients still get their turns.
+    Throttled,
+    Closed,
+}
 
 /// Accompanies a request from its admission to its reply.
 pub(crate) struct AdmittedWork {
@@ -55,6 +68,8 @@ pub(crate) struct AdmissionControl {
     windows: [Window<PendingRequest>; WorkClass::ALL.len()],
     /// The commits that have met a lock. One release can start all of them, so they need a bound too.
     lock_waits: Window<()>,
+    /// For each class, the time up to which its throttled requests have used the rate.
+    throttle_times: [MonotonicTime; WorkClass::ALL.len()],
     admitted: FxHashMap<Token, AdmittedWork>,
     /// For `Read` and `BulkRead`, by their index.
     estimators: [Arc<ResponseCostEstimator>; 2],
@@ -78,6 +93,7 @@ impl AdmissionControl {
         Self {
             windows: WorkClass::ALL.map(create_window),
             lock_waits: Window::new(Cost(4 * tuning.admission_window.0), Cost(0), Duration::ZERO),
+            throttle_times: Default::default(),
             admitted: FxHashMap::default(),
             estimators: Default::default(),
             batch_permits: Vec::new(),
@@ -120,13 +136,15 @@ impl Worker {
         let Some((class, cost)) = classify_operation(&pending.request.operation) else {
             return self.start_request(pending);
         };
-        let (is_open, now) = (self.is_class_open(class), self.context.now);
+        let (state, now) = (self.get_class_state(class), self.context.now);
         let (client, deadline) = (pending.request.client, pending.deadline);
         let estimator = self.context.admission.estimators.get(class as usize);
         let response_cost = estimator.map_or(Cost(0), |it| it.get_client_estimate(client));
         let window = &mut self.context.admission.windows[class as usize];
-        if is_open && let Some(permit) = window.try_admit(Cost(cost.0 + response_cost.0)) {
-            return self.start_admitted_request(pending, class, permit);
+        if state != ClassState::Closed
+            && let Some(permit) = window.try_admit(Cost(cost.0 + response_cost.0))
+        {
+            return self.start_admitted_request(pending, class, state, permit);
         }
         if let Err(pending) =
             window.enqueue_with_response(pending, client, cost, response_cost, deadline, now)
@@ -137,15 +155,17 @@ impl Worker {
 
     pub(super) fn start_waiting_requests(&mut self) {
         for class in WorkClass::ALL {
-            if !self.context.admission.windows[class as usize].has_waiters()
-                || !self.is_class_open(class)
-            {
+            if !self.context.admission.windows[class as usize].has_waiters() {
                 continue;
             }
             for _ in 0..MAX_STARTS_PER_FLUSH {
+                let state = self.get_class_state(class);
+                if state == ClassState::Closed {
+                    break;
+                }
                 match self.context.admission.windows[class as usize].poll_waiter(self.context.now) {
                     Some(Admission::Granted(pending, permit)) => {
-                        self.start_admitted_request(pending, class, permit)
+                        self.start_admitted_request(pending, class, state, permit)
                     }
                     Some(Admission::Expired(pending)) => self.refuse_request(pending),
                     None => break,
@@ -165,18 +185,29 @@ impl Worker {
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.context.admission.has_backlog || self.context.engine.is_flush_behind()
+        self.context.admission.has_backlog
+            || self.context.engine.get_flush_backlog() != FlushBacklog::Small
     }
 
     /// A window follows only the fastest majority, and the engine's flush is on no request's path.
     /// Without this rule, writes would fill a slower follower's queues, or block a worker in its engine.
-    fn is_class_open(&self, class: WorkClass) -> bool {
+    fn get_class_state(&self, class: WorkClass) -> ClassState {
+        let context = &self.context;
+        let throttle_delay = context.admission.throttle_times[class as usize] - context.now;
         match class {
-            WorkClass::Read | WorkClass::BulkRead => true,
-            WorkClass::Write | WorkClass::Lock => !self.context.engine.is_write_buffer_full(),
-            WorkClass::BulkWrite => {
-                !self.is_congested() && !self.context.liveness.has_congested_neighbor()
+            WorkClass::Write | WorkClass::Lock => match context.engine.get_flush_backlog() {
+                FlushBacklog::Small | FlushBacklog::Moderate => ClassState::Open,
+                FlushBacklog::Large if throttle_delay < MAX_THROTTLED_BURST => {
+                    ClassState::Throttled
+                }
+                FlushBacklog::Large | FlushBacklog::Critical => ClassState::Closed,
+            },
+            WorkClass::BulkWrite
+                if self.is_congested() || context.liveness.has_congested_neighbor() =>
+            {
+                ClassState::Closed
             }
+            WorkClass::Read | WorkClass::BulkRead | WorkClass::BulkWrite => ClassState::Open,
         }
     }
 
@@ -184,8 +215,14 @@ impl Worker {
         &mut self,
         pending: PendingRequest,
         class: WorkClass,
+        state: ClassState,
         mut permit: Permit,
     ) {
+        if state == ClassState::Throttled {
+            let time = &mut self.context.admission.throttle_times[class as usize];
+            *time =
+                self.context.now.max(*time) + THROTTLED_DELAY_PER_COST * permit.get_cost().0 as u32;
+        }
         let estimator = self.context.admission.estimators.get(class as usize).cloned();
         let client = pending.request.client;
         if let Some(estimator) = &estimator {
