@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use torpor_proto::MonotonicTime;
 
+use crate::Cost;
+
 /// Each refusal by the store stands for this many that the client makes itself.
 const SHED_COUNT_PER_REFUSAL: u64 = 4;
 /// Shorter than the queue that the store holds when it refuses, so that the store never runs idle.
@@ -36,6 +38,8 @@ impl Shedder {
 const RETRY_COST_US: u64 = 50_000;
 const SUCCESSES_PER_RETRY: u64 = 10;
 const MAX_RETRY_BURST: u64 = 64;
+/// A store must receive a request to refuse it, so this much of a large one counts as another retry.
+const COST_PER_RETRY: Cost = Cost::of_bytes(500_000);
 
 /// Limits a client's retries after refusals, so that they add little to an overload.
 #[derive(Default)]
@@ -52,9 +56,10 @@ impl RetryBudget {
         _ = self.refill_time.fetch_update(Relaxed, Relaxed, restore);
     }
 
-    pub fn try_spend(&self, now: MonotonicTime) -> bool {
+    pub fn try_spend(&self, cost: Cost, now: MonotonicTime) -> bool {
+        let retry_count = 1 + cost.0 / COST_PER_RETRY.0;
         let spend = |time: u64| {
-            Some(time.max(now.0) + RETRY_COST_US)
+            Some(time.max(now.0) + retry_count * RETRY_COST_US)
                 .filter(|time| time - now.0 <= MAX_RETRY_BURST * RETRY_COST_US)
         };
         self.refill_time.fetch_update(Relaxed, Relaxed, spend).is_ok()
@@ -78,10 +83,17 @@ mod tests {
     #[test]
     fn retries_follow_successes_and_time() {
         let (budget, now) = (RetryBudget::default(), MonotonicTime(1));
-        let count_retries = |time| (0..1000).filter(|_| budget.try_spend(time)).count();
+        let count_retries =
+            |time| (0..1000).filter(|_| budget.try_spend(Cost::of_gets(1), time)).count();
         assert_eq!(count_retries(now), 64);
         (0..100).for_each(|_| budget.record_success(now));
         assert_eq!(count_retries(now), 10);
         assert_eq!(count_retries(now + Duration::from_secs(1)), 20);
+    }
+
+    #[test]
+    fn large_requests_use_the_budget_by_their_size() {
+        let (budget, cost) = (RetryBudget::default(), Cost::of_bytes(8_000_000));
+        assert_eq!((0..100).filter(|_| budget.try_spend(cost, MonotonicTime(1))).count(), 3);
     }
 }

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
+use torpor_flow::Cost;
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
@@ -55,7 +56,10 @@ impl<N: Network> Router<N> {
         loop {
             let Some((path, now)) = self.choose_replica(route, target, retry)? else {
                 if retry.is_refusable
-                    && !self.shared.retry_budget.try_spend(self.get_network().now())
+                    && !self
+                        .shared
+                        .retry_budget
+                        .try_spend(Cost::default(), self.get_network().now())
                 {
                     retry.extend_backoff(target == Target::Nearest);
                 }
@@ -71,9 +75,9 @@ impl<N: Network> Router<N> {
             let request = build_request();
             // A read has no effect, whatever became of its earlier tries.
             retry.may_have_effect &= matches!(target, Target::Leader | Target::Coordinator);
-            let shedder = self.shared.nodes.get_health(path.node).get_shedder(&request);
+            let (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
             if retry.is_refusable && retry.is_first_try() && shedder.should_shed(now) {
-                if self.shared.retry_budget.try_spend(now) {
+                if self.shared.retry_budget.try_spend(cost, now) {
                     self.back_off(retry).await?;
                     continue;
                 }
@@ -121,7 +125,7 @@ impl<N: Network> Router<N> {
                     // After a try with an unknown outcome, only another try can tell the caller what happened.
                     if retry.is_refusable
                         && !retry.may_have_effect
-                        && !self.shared.retry_budget.try_spend(now)
+                        && !self.shared.retry_budget.try_spend(cost, now)
                     {
                         return Err(error);
                     }

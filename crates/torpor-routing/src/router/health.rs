@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use torpor_flow::{Shedder, WorkClass, classify_operation};
+use torpor_flow::{Cost, Shedder, WorkClass, classify_operation, estimate_coordination_cost};
 use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId};
 
@@ -103,12 +103,17 @@ impl NodeHealth {
         if path.proxy.is_some() { &self.forwarded } else { &self.direct }
     }
 
-    pub fn get_shedder(&self, request: &Request) -> &Shedder {
-        let class = match request {
-            Request::Region(request) => classify_operation(&request.operation),
-            _ => None,
+    /// Also returns the cost of `request`.
+    pub fn get_shedder(&self, request: &Request) -> (&Shedder, Cost) {
+        let (class, cost) = match request {
+            Request::Region(request) => classify_operation(&request.operation).unzip(),
+            Request::Coordinate(request) => {
+                (None, Some(estimate_coordination_cost(&request.txn, 0)))
+            }
+            _ => (None, None),
         };
-        &self.shedders[class.map_or(WorkClass::ALL.len(), |(class, _)| class as usize)]
+        let index = class.map_or(WorkClass::ALL.len(), |class| class as usize);
+        (&self.shedders[index], cost.unwrap_or_default())
     }
 
     pub fn get_proxy(&self) -> Option<NodeId> {
