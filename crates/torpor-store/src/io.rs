@@ -40,6 +40,8 @@ pub enum WorkerInput {
     FromControl(ToWorker),
     /// Whether the driver's queues hold much data for this worker, or for the log.
     SetBacklog(bool),
+    /// The log is writing several megabytes at once, of any worker. It is repeated until that ends.
+    LargeSyncRunning,
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
     LogSynced {
         sequence: u64,

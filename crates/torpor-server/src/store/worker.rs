@@ -2,7 +2,7 @@
 //! for the log, one for the control and one for each destination.
 
 use std::sync::Arc;
-
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -236,6 +236,9 @@ impl WorkerDriver {
                 clock::get_time(),
                 WorkerInput::SetBacklog(backlog_bytes >= CONGESTION_BYTES),
             );
+            if store.node.is_large_sync_running.load(Relaxed) {
+                driver.worker.handle_input(clock::get_time(), WorkerInput::LargeSyncRunning);
+            }
             driver.run_batch(handle, &mut items);
             driver.pacer.finish_batch();
             let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);

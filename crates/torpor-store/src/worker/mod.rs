@@ -89,6 +89,7 @@ impl Worker {
                     self.admit_request(pending);
                 }
             }
+            WorkerInput::LargeSyncRunning => self.context.log.record_large_sync(),
             WorkerInput::SetBacklog(has_backlog) => {
                 self.context.admission.has_backlog = has_backlog
             }
