@@ -17,6 +17,9 @@ const MAX_PREWRITE_BYTES: usize = 256 << 10;
 /// Larger batches need larger steps, which gain little on average and delay their sync by over 8 ms.
 const MAX_PREWRITTEN_BATCH_BYTES: usize = 32 << 10;
 const PAGE_BYTES: u64 = 4 << 10;
+/// A batch of this size leaves the page cache after its sync, so that the next one reuses its pages.
+/// In a virtual machine, a page that the host has not mapped costs several times its copy.
+const MIN_EVICTED_BATCH_BYTES: u64 = 1 << 20;
 
 /// A write-ahead log. After any error, every further operation fails: the content of the file is
 /// unknown, and a repeated sync can report success for data that the kernel has discarded.
@@ -79,8 +82,12 @@ impl<D: Disk> Log<D> {
 
     /// Makes every appended record durable.
     pub fn sync(&mut self) -> Result<SyncPosition, LogError> {
+        let start_offset = self.end.offset;
         self.write_batch()?;
         self.run_operation(Self::sync_written_batch)?;
+        if let batch_bytes @ MIN_EVICTED_BATCH_BYTES.. = self.end.offset - start_offset {
+            self.file.evict_cached_bytes(start_offset, batch_bytes);
+        }
         Ok(self.synced_position)
     }
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -14,6 +15,9 @@ use crate::LogError;
 /// A removed file is freed in steps of this size, at up to 200 MiB/s.
 const MAX_FREED_BYTES: u64 = 1 << 20;
 const SHRINK_INTERVAL: Duration = Duration::from_millis(5);
+/// A larger write makes the kernel allocate large folios, which a virtual machine's host must often
+/// map first. That costs 7 to 20 times the CPU time (`journal/overload-edge.md`).
+const MAX_WRITE_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct FileDisk {
@@ -110,10 +114,20 @@ impl DiskFile for File {
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        let mut chunks = bytes.chunks(MAX_WRITE_BYTES).zip((offset..).step_by(MAX_WRITE_BYTES));
+        chunks.try_for_each(|(chunk, offset)| self.write_all_at(chunk, offset))
     }
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn evict_cached_bytes(&self, offset: u64, length: u64) {
+        _ = rustix::fs::fadvise(
+            self,
+            offset,
+            NonZeroU64::new(length),
+            rustix::fs::Advice::DontNeed,
+        );
     }
 }

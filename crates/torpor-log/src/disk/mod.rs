@@ -38,4 +38,6 @@ pub trait DiskFile {
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Advises that these synced bytes will not be read soon.
+    fn evict_cached_bytes(&self, _offset: u64, _length: u64) {}
 }
