@@ -13,5 +13,5 @@ pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
 pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};
 pub use response_cost::ResponseCostEstimator;
-pub use shedding::{RetryBudget, Shedder};
+pub use shedding::{InFlightGuard, RetryBudget, Shedder};
 pub use window::{Admission, Permit, Window};

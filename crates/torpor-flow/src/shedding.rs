@@ -12,23 +12,67 @@ use crate::Cost;
 const SHED_COUNT_PER_REFUSAL: u64 = 4;
 /// Shorter than the queue that the store holds when it refuses, so that the store never runs idle.
 const SHEDDING_DURATION: Duration = Duration::from_millis(100);
+/// After the refusal of a bulk request, the cost in flight may grow by about 16 MB a second.
+const BULK_GROWTH_COST_PER_MS: u64 = 160;
+const BULK_LIMIT_DURATION: Duration = Duration::from_secs(2);
 
 /// Refuses locally what one window of one store would refuse.
 #[derive(Default)]
 pub struct Shedder {
     remaining_count: AtomicU64,
     end_time: AtomicU64,
+    /// Of the unanswered bulk requests.
+    bulk_cost: AtomicU64,
+    /// What the store held of those when it last refused one.
+    accepted_bulk_cost: AtomicU64,
+    bulk_limit_end_time: AtomicU64,
+}
+
+/// Counts a request as unanswered until it is dropped.
+pub struct InFlightGuard<'a> {
+    shedder: &'a Shedder,
+    cost: Cost,
+}
+
+impl Drop for InFlightGuard<'_> {
+    fn drop(&mut self) {
+        self.shedder.bulk_cost.fetch_sub(self.cost.0, Relaxed);
+    }
 }
 
 impl Shedder {
-    pub fn record_refusal(&self, now: MonotonicTime) {
+    /// Only bulk requests are counted, since their refusal is dear.
+    pub fn track_request(&self, cost: Cost) -> Option<InFlightGuard<'_>> {
+        cost.is_bulk().then(|| {
+            self.bulk_cost.fetch_add(cost.0, Relaxed);
+            InFlightGuard { shedder: self, cost }
+        })
+    }
+
+    /// A request always passes if no other is in flight, so the store never runs idle.
+    fn exceeds_bulk_limit(&self, cost: Cost, now: MonotonicTime) -> bool {
+        let remaining = MonotonicTime(self.bulk_limit_end_time.load(Relaxed)) - now;
+        let elapsed_ms = BULK_LIMIT_DURATION.saturating_sub(remaining).as_millis() as u64;
+        let limit = self.accepted_bulk_cost.load(Relaxed) + elapsed_ms * BULK_GROWTH_COST_PER_MS;
+        let bulk_cost = self.bulk_cost.load(Relaxed);
+        !remaining.is_zero() && bulk_cost > 0 && bulk_cost + cost.0 > limit
+    }
+
+    pub fn record_refusal(&self, cost: Cost, now: MonotonicTime) {
+        if cost.is_bulk() {
+            self.accepted_bulk_cost.store(self.bulk_cost.load(Relaxed), Relaxed);
+            self.bulk_limit_end_time.store((now + BULK_LIMIT_DURATION).0, Relaxed);
+        }
         if self.end_time.swap((now + SHEDDING_DURATION).0, Relaxed) <= now.0 {
             self.remaining_count.store(0, Relaxed);
         }
         self.remaining_count.fetch_add(SHED_COUNT_PER_REFUSAL, Relaxed);
     }
 
-    pub fn should_shed(&self, now: MonotonicTime) -> bool {
+    pub fn should_shed(&self, cost: Cost, now: MonotonicTime) -> bool {
+        if cost.is_bulk() && self.exceeds_bulk_limit(cost, now) {
+            return true;
+        }
         now.0 < self.end_time.load(Relaxed)
             && self.remaining_count.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
     }
@@ -73,11 +117,23 @@ mod tests {
     #[test]
     fn refusals_shed_a_few_requests_for_a_short_time() {
         let (shedder, now) = (Shedder::default(), MonotonicTime(1));
-        let count_shed = |time| (0..100).filter(|_| shedder.should_shed(time)).count();
-        (0..2).for_each(|_| shedder.record_refusal(now));
+        let count_shed = |time| (0..100).filter(|_| shedder.should_shed(Cost(1), time)).count();
+        (0..2).for_each(|_| shedder.record_refusal(Cost(1), now));
         assert_eq!(count_shed(now), 8);
-        shedder.record_refusal(now);
+        shedder.record_refusal(Cost(1), now);
         assert_eq!(count_shed(now + SHEDDING_DURATION), 0);
+    }
+
+    #[test]
+    fn after_a_refusal_a_bulk_request_needs_an_answer_or_time() {
+        let (shedder, cost) = (Shedder::default(), Cost::of_bytes(8_000_000));
+        let is_shed_at = |time_ms: u64| shedder.should_shed(cost, MonotonicTime(time_ms * 1000));
+        let [first_request, _second_request] = [(); 2].map(|()| shedder.track_request(cost));
+        assert!(!is_shed_at(0));
+        shedder.record_refusal(cost, MonotonicTime(0));
+        assert_eq!([is_shed_at(200), is_shed_at(500)], [true, false]);
+        drop(first_request);
+        assert!(!is_shed_at(200));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, select};
 use torpor_flow::Cost;
 use torpor_proto::request::{Reply, Request, Response};
@@ -76,7 +77,7 @@ impl<N: Network> Router<N> {
             // A read has no effect, whatever became of its earlier tries.
             retry.may_have_effect &= matches!(target, Target::Leader | Target::Coordinator);
             let (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
-            if retry.is_refusable && retry.is_first_try() && shedder.should_shed(now) {
+            if retry.is_refusable && retry.is_first_try() && shedder.should_shed(cost, now) {
                 if self.shared.retry_budget.try_spend(cost, now) {
                     self.back_off(retry).await?;
                     continue;
@@ -87,7 +88,9 @@ impl<N: Network> Router<N> {
                 );
                 return Err(Error::Overloaded(message));
             }
-            match self.try_path(path, now, request, retry).await {
+            let in_flight_guard = shedder.track_request(cost);
+            let call = self.try_path(path, now, request, retry);
+            match call.inspect(|_| drop(in_flight_guard)).await {
                 TryResult::Final(reply) => {
                     self.shared.retry_budget.record_success(now);
                     if target == Target::Leader && path.node != route.stores[0] {
@@ -117,7 +120,7 @@ impl<N: Network> Router<N> {
                 }
                 TryResult::Refused(error @ Error::Overloaded(_)) => {
                     let now = self.get_network().now();
-                    shedder.record_refusal(now);
+                    shedder.record_refusal(cost, now);
                     if waits_for_capacity {
                         retry.deadline = self.extend_deadline(retry.deadline);
                         retry.extend_backoff(target == Target::Nearest);
