@@ -19,11 +19,11 @@ use torpor_local::Role;
 
 pub use self::loads::{LoadGenerator, OutcomeCounts, OverloadCase};
 use self::loads::{REGION_COUNT, prepare_backup};
+use super::ClusterShape;
 use super::corners::format_key;
 use super::probe::{Latencies, Probe};
 use super::process_usage::read_peak_resident_bytes;
 use super::temporary_cluster::TemporaryCluster;
-use super::{ClusterShape, EventCounts};
 use crate::local_thread::LocalThread;
 use crate::session::{Progress, ProgressCallback};
 
@@ -53,7 +53,10 @@ pub struct OverloadResult {
     pub load_ms: u128,
     pub served_per_s: f64,
     pub max_lag_ms: u64,
+    /// Includes one for each of `leader_transfers`.
     pub elections: u64,
+    pub leader_transfers: u64,
+    pub suspicions: u64,
     pub peak_store_mb: u64,
     pub probe_before: Latencies,
     pub probe_during: Latencies,
@@ -161,6 +164,8 @@ async fn run_case(
     for node in cluster.nodes.get_nodes().iter().filter(|node| node.role == Role::Store) {
         peak_bytes = peak_bytes.max(read_peak_resident_bytes(node.pid)?);
     }
+    let metrics = cluster.scrape_metrics().await;
+    let get_increase = |name| metrics.get_increase_since(&metrics_before, name) as u64;
     Ok(OverloadResult {
         case: case.into(),
         is_pinned,
@@ -170,7 +175,9 @@ async fn run_case(
         outcomes,
         load_ms: (end_time - start_time).as_millis(),
         max_lag_ms,
-        elections: EventCounts::new(&metrics_before, &cluster.scrape_metrics().await).elections,
+        elections: get_increase("torpor_elections_total"),
+        leader_transfers: get_increase("torpor_transfers_total"),
+        suspicions: get_increase("torpor_suspicions_total"),
         peak_store_mb: peak_bytes / 1_000_000,
         probe_before: probe.summarize(&[start_time - PROBE_DURATION..start_time]),
         probe_during: probe.summarize(&[start_time..end_time]),
