@@ -79,9 +79,8 @@ impl Context {
         let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
         subscription.poll_state = PollState::Answered;
         subscription.last_poll_at = self.now;
-        subscription.was_frame_full = subscription.frame.has_more;
         subscription.frame.is_isolated = self.liveness.status.links.is_empty();
-        let frame = Box::new(mem::take(&mut subscription.frame));
+        let frame = Box::new(subscription.take_frame());
         self.counters.increment(Counter::FeedFrames);
         self.reply(token, Ok(Response::Feed(frame)));
     }

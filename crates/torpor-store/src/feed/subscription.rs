@@ -26,6 +26,8 @@ use crate::worker::Replicas;
 /// So the frames of a live feed grow up to this factor, while they are full and the next poll is prompt.
 const MAX_FRAME_FACTOR: usize = 8;
 const MAX_PROMPT_POLL_DELAY: Duration = Duration::from_millis(250);
+/// A large frame's transfer adds to that delay, at 16 MB/s.
+const TRANSFER_BYTES_PER_US: usize = 16;
 /// A feed that is further behind reads history, which yields to other work.
 const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
 
@@ -66,7 +68,8 @@ pub(super) struct Subscription {
     pub poll_state: PollState,
     /// The frame under construction.
     pub frame: FeedFrame,
-    pub was_frame_full: bool,
+    /// The bytes of the last frame's writes, if it was full.
+    full_frame_bytes: Option<usize>,
     frame_factor: usize,
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
@@ -84,7 +87,7 @@ impl Subscription {
             last_poll_at: now,
             poll_state: PollState::Answered,
             frame: FeedFrame::default(),
-            was_frame_full: false,
+            full_frame_bytes: None,
             frame_factor: 1,
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
@@ -94,9 +97,19 @@ impl Subscription {
         }
     }
 
+    pub fn take_frame(&mut self) -> FeedFrame {
+        let writes = self.frame.batches.iter().flat_map(|batch| &batch.writes);
+        self.full_frame_bytes =
+            self.frame.has_more.then(|| writes.map(|write| write.count_bytes()).sum());
+        std::mem::take(&mut self.frame)
+    }
+
     pub fn record_poll(&mut self, now: MonotonicTime) {
-        let is_prompt = now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY;
-        self.frame_factor = match self.was_frame_full && is_prompt {
+        let is_prompt = |frame_bytes| {
+            let transfer_time = Duration::from_micros((frame_bytes / TRANSFER_BYTES_PER_US) as u64);
+            now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY + transfer_time
+        };
+        self.frame_factor = match self.full_frame_bytes.is_some_and(is_prompt) {
             true => MAX_FRAME_FACTOR.min(2 * self.frame_factor),
             false => self.frame_factor.div_ceil(2),
         };
