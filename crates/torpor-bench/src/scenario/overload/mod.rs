@@ -133,11 +133,10 @@ async fn run_case(
         consumer.spawn(async move |client| follow_feed(&client, &consumer_lag).await).await;
     let send_probe = async move |client: &Client, index: usize| {
         let key = format_key(index % REGION_COUNT, "probe");
-        match case {
-            // A restore needs an empty cluster.
-            OverloadCase::Restore => client.delete(key.clone()).await?,
-            _ => client.put(key.clone(), "value").await?,
-        };
+        // A restore allows no other writer.
+        if case != OverloadCase::Restore {
+            client.put(key.clone(), "value").await?;
+        }
         // The probe's read shares a window with the load's.
         match case {
             OverloadCase::ScanBurst | OverloadCase::QueueHead => {
