@@ -53,6 +53,8 @@ pub struct OverloadResult {
     pub load_ms: u128,
     pub served_per_s: f64,
     pub max_lag_ms: u64,
+    /// From the first request.
+    pub max_lag_at_ms: u128,
     /// Includes one for each of `leader_transfers`.
     pub elections: u64,
     pub leader_transfers: u64,
@@ -68,6 +70,7 @@ pub struct OverloadResult {
 struct Lag {
     resolved_ts: Option<Timestamp>,
     max_ms: u64,
+    max_time: Option<Instant>,
 }
 
 impl Lag {
@@ -75,7 +78,9 @@ impl Lag {
     fn update_max_ms(&mut self) -> u64 {
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let age_ms = self.resolved_ts.map_or(0, |ts| now_ms.saturating_sub(ts.physical_ms()));
-        self.max_ms = self.max_ms.max(age_ms);
+        if age_ms > self.max_ms {
+            (self.max_ms, self.max_time) = (age_ms, Some(Instant::now()));
+        }
         self.max_ms
     }
 }
@@ -159,6 +164,7 @@ async fn run_case(
     cluster.check_nodes()?;
     feed_result.try_recv().unwrap_or(Ok(()))?;
     let max_lag_ms = lag.lock().update_max_ms();
+    let max_lag_at_ms = lag.lock().max_time.map_or(0, |time| (time - start_time).as_millis());
     let mut peak_bytes = 0;
     for node in cluster.nodes.get_nodes().iter().filter(|node| node.role == Role::Store) {
         peak_bytes = peak_bytes.max(read_peak_resident_bytes(node.pid)?);
@@ -174,6 +180,7 @@ async fn run_case(
         outcomes,
         load_ms: (end_time - start_time).as_millis(),
         max_lag_ms,
+        max_lag_at_ms,
         elections: get_increase("torpor_elections_total"),
         leader_transfers: get_increase("torpor_transfers_total"),
         suspicions: get_increase("torpor_suspicions_total"),
