@@ -50,10 +50,18 @@ pub struct CheckMessage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
     pub health: Health,
-    /// The store has recently started, been isolated or unhealthy, or had a leader that could not commit.
-    pub is_on_probation: bool,
+    pub probation: Option<Probation>,
     /// The neighbors that answer and can store entries, in ascending order.
     pub links: Vec<(NodeId, LinkState)>,
+}
+
+/// A recent reason to prefer other leaders, the weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Probation {
+    /// The store has started, or was paused, isolated or unhealthy.
+    AfterAbsence,
+    /// One of its leaders could not commit, for a reason that the checks do not show.
+    AfterStall,
 }
 
 impl StoreStatus {

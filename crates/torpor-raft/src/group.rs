@@ -50,6 +50,7 @@ impl RaftGroup {
             entry_bytes: state.entries.iter().map(|entry| entry.data.len()).sum(),
             entries: state.entries.into(),
             applied: state.applied,
+            catch_up_limit: Default::default(),
         };
         let config = raft::Config {
             id: id.0.into(),
@@ -298,6 +299,16 @@ impl RaftGroup {
                 _ => {}
             }
         }
+    }
+
+    /// Until the next call, the leader sends about `bytes` of the entries up to `index`.
+    pub fn limit_catch_up(&mut self, index: LogIndex, bytes: usize) {
+        self.raft.mut_store().catch_up_limit = (index, (bytes as u64).into());
+    }
+
+    /// On the leader, sends what [`Self::limit_catch_up`] has held back from `follower`.
+    pub fn continue_catch_up(&mut self, follower: ReplicaId) {
+        self.raft.send_append(follower.0.into());
     }
 
     /// On the leader, stops sending to `follower` until it responds or [`Self::retransmit`] runs.

@@ -1,5 +1,6 @@
 //! The end of a group's log, in memory. The log on disk is read only by recovery.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use raft::eraftpb::{self, Snapshot};
@@ -92,6 +93,8 @@ pub(crate) struct LogTail {
     pub base: LogPosition,
     pub entries: VecDeque<Entry>,
     pub entry_bytes: usize,
+    /// Appends that start at or below this index take their bytes from this budget.
+    pub catch_up_limit: (LogIndex, Cell<u64>),
     /// At least `base`.
     pub applied: LogPosition,
 }
@@ -157,12 +160,20 @@ impl raft::Storage for LogTail {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _context: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low <= self.base.index.0 {
             return Err(StorageError::Compacted.into());
         }
         let mut remaining_bytes = max_size.into().unwrap_or(u64::MAX);
+        let (paced_index, budget) = &self.catch_up_limit;
+        let is_paced = context.can_async() && low <= paced_index.0;
+        if is_paced && budget.get() == 0 {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        } else if is_paced {
+            remaining_bytes = remaining_bytes.min(budget.get());
+            budget.set(budget.get() - remaining_bytes);
+        }
         let mut entries = Vec::new();
         for index in low..high {
             let entry = &self.entries[self.get_offset(LogIndex(index))];

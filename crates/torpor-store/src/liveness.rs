@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use torpor_proto::check::{Health, LinkState, StoreStatus};
+use torpor_proto::check::{Health, LinkState, Probation, StoreStatus};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, NodeId};
 
@@ -87,8 +87,8 @@ impl Liveness {
         matches!(self.status.find_link(store), None | Some(LinkState::Unhealthy))
     }
 
-    pub fn is_on_probation(&self, store: NodeId) -> bool {
-        self.find_status(store).is_some_and(|status| status.is_on_probation)
+    pub fn find_probation(&self, store: NodeId) -> Option<Probation> {
+        self.find_status(store)?.probation
     }
 
     /// Returns whether the neighbor `observer` says that it cannot replicate to `store`.

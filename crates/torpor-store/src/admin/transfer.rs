@@ -36,7 +36,7 @@ impl Replica {
         candidates
             .filter(|voter| voter.replica != self.id && self.can_succeed(*voter, context))
             .min_by_key(|voter| {
-                (Some(*voter) == failed_successor, context.liveness.is_on_probation(voter.store))
+                (Some(*voter) == failed_successor, context.liveness.find_probation(voter.store))
             })
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_flow::SlownessDetector;
-use torpor_proto::check::{CheckMessage, Health, LinkState, Probe, StoreStatus};
+use torpor_proto::check::{CheckMessage, Health, LinkState, Probation, Probe, StoreStatus};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::liveness::{Liveness, NeighborLiveness};
@@ -66,6 +66,7 @@ pub(super) struct FailureDetector {
     sync_wait: Duration,
     /// Since when neither timestamps nor log syncs have been late.
     stable_since: Duration,
+    probation: Option<Probation>,
     probation_end: Duration,
     pub is_disk_full: bool,
     pub holding_feed: Option<Box<str>>,
@@ -85,6 +86,7 @@ impl FailureDetector {
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
             stable_since: Duration::ZERO,
+            probation: None,
             probation_end: Duration::ZERO,
             is_disk_full: false,
             holding_feed: None,
@@ -98,7 +100,7 @@ impl FailureDetector {
         self.running_time += elapsed.min(self.tuning.get_heartbeat_interval());
         if elapsed > self.tuning.leader_timeout || self.get_health() != Health::Healthy {
             self.stable_since = self.running_time;
-            self.start_probation();
+            self.start_probation(Probation::AfterAbsence);
         }
     }
 
@@ -195,7 +197,7 @@ impl FailureDetector {
             self.stable_since = self.running_time;
         }
         if self.is_isolated() {
-            self.start_probation();
+            self.start_probation(Probation::AfterAbsence);
         }
     }
 
@@ -203,8 +205,13 @@ impl FailureDetector {
         (self.round_started_at, self.sync_wait) = (None, sync_wait);
     }
 
-    pub fn start_probation(&mut self) {
+    pub fn start_probation(&mut self, probation: Probation) {
+        self.probation = self.find_probation().max(Some(probation));
         self.probation_end = self.running_time + self.tuning.leader_return_delay;
+    }
+
+    fn find_probation(&self) -> Option<Probation> {
+        self.probation.filter(|_| self.running_time < self.probation_end)
     }
 
     fn is_isolated(&self) -> bool {
@@ -258,7 +265,7 @@ impl FailureDetector {
         };
         StoreStatus {
             health: self.get_health(),
-            is_on_probation: self.running_time < self.probation_end,
+            probation: self.find_probation(),
             links: self.neighbors.iter().filter_map(get_link).collect(),
         }
     }

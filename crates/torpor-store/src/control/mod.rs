@@ -17,7 +17,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::check::{CheckMessage, Health, SessionNonce};
+use torpor_proto::check::{CheckMessage, Health, Probation, SessionNonce};
 use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
@@ -120,7 +120,7 @@ impl Control {
     ) -> Self {
         let mut detector = FailureDetector::new(&config, now);
         if creation_grace.is_none() {
-            detector.start_probation();
+            detector.start_probation(Probation::AfterAbsence);
         }
         let mut sessions = BTreeMap::new();
         let first_nonce = SessionNonce { incarnation: config.incarnation, reset_count: 0 };
@@ -495,7 +495,7 @@ impl Control {
         }
         self.vacancy_request.merge(report.vacancy_request);
         if report.has_stalled_leader {
-            self.detector.start_probation();
+            self.detector.start_probation(Probation::AfterStall);
         }
         running.is_congested |= report.is_congested;
         running.neighbors.extend(report.neighbors);

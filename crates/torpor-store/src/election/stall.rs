@@ -1,5 +1,7 @@
 //! A leader that cannot commit steps down, and its store goes on probation.
 
+use torpor_proto::check::Probation;
+
 use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -19,8 +21,8 @@ impl Replica {
         let has_uncommitted_entry = commit_index < awake.group.get_last_index();
         // A frozen source waits for a message, which a store on probation may never get. Its target's
         // leader may already have used up most of the time.
-        let is_frozen_on_probation =
-            self.state.is_frozen() && context.liveness.status.is_on_probation;
+        let is_frozen_on_probation = self.state.is_frozen()
+            && context.liveness.status.probation == Some(Probation::AfterStall);
         let is_waiting = may_step_down && (has_uncommitted_entry || is_frozen_on_probation);
         if !is_waiting || awake.commit_progress.0 != commit_index {
             awake.commit_progress = (commit_index, context.running_time);
@@ -33,6 +35,7 @@ impl Replica {
         if context.running_time - awake.commit_progress.1 > timeout {
             context.counters.increment(Counter::StalledLeaders);
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
+            context.needs_extra_round = true;
             self.update_group(context, |group| group.step_down());
             self.postpone_campaign(context.config.tuning.get_response_timeout(), context);
         }

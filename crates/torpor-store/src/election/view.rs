@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 use torpor_proto::NodeId;
-use torpor_proto::check::{Health, LinkState};
+use torpor_proto::check::{Health, LinkState, Probation};
 use torpor_proto::region::RegionDescriptor;
 
 use crate::liveness::Liveness;
@@ -41,9 +41,9 @@ impl VoterSet {
             _ if is_cut_off => Fitness::Down,
             Some(status) if !status.health.can_follow() => Fitness::Down,
             Some(status) if status.health != Health::Healthy || is_slow => Fitness::Unfit,
-            Some(status) if status.is_on_probation => Fitness::OnProbation,
+            Some(status) => status.probation.map_or(Fitness::Fit, Fitness::OnProbation),
             None if links().any(|link| link == Some(LinkState::Unhealthy)) => Fitness::Unfit,
-            _ => Fitness::Fit,
+            None => Fitness::Fit,
         }
     }
 }
@@ -53,7 +53,7 @@ impl VoterSet {
 pub(crate) enum Fitness {
     Fit,
     /// It keeps its leaderships, but is handed none back.
-    OnProbation,
+    OnProbation(Probation),
     /// It lacks timestamps, is stopping, or has slower links than the other voters.
     Unfit,
     /// It is part of no working majority.
@@ -242,7 +242,7 @@ mod tests {
         };
         let get_status = |store| StoreStatus {
             health: get_health(store),
-            is_on_probation: has_fact("probation", store),
+            probation: has_fact("probation", store).then_some(Probation::AfterAbsence),
             links: STORES.into_iter().filter_map(|to| get_link(store, to)).collect(),
         };
         let get_neighbor = |store| NeighborLiveness {

@@ -57,6 +57,15 @@ impl Replica {
         context.send(to.store, self.address_message(to, body));
     }
 
+    /// Returns whether a follower's reads would be refused anyway, after a request to the leader.
+    fn is_far_behind(&self, context: &Context) -> bool {
+        let claimed_index = self.get_claim().and_then(|claim| claim.get_last_index());
+        claimed_index
+            .is_some_and(|index| index.0 > self.get_applied().index.0 + MAX_MISSING_ENTRIES)
+            && self.resolved_ts
+                < context.round_ts.saturating_sub(context.config.tuning.get_stall_timeout())
+    }
+
     /// Runs after the read began, and after its timestamp was issued.
     pub(super) fn request_read_index(&self, id: ReadId, context: &mut Context) {
         let Some(read) = context.reads.reads.get_mut(&id) else { return };
@@ -75,7 +84,7 @@ impl Replica {
                 }
                 None => context.refuse_read(id, "no follower answers"),
             }
-        } else if context.pulls.contains(self.get_region_id()) {
+        } else if context.pulls.contains(self.get_region_id()) || self.is_far_behind(context) {
             context.refuse_read(id, "the replica is catching up");
         } else if let Some(leader) = self.find_leader().filter(is_answering) {
             let body = RegionBody::ReadIndexRequest { id, term: self.get_term(), scope };

@@ -103,6 +103,7 @@ impl Replica {
             previous_round_applied_index: applied_index,
             commit_progress: (applied_index, context.running_time),
             deferred_transfer: None,
+            catch_up: None,
             empty_entry_count: self.get_empty_entry_count(),
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),

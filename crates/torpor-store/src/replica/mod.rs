@@ -1,6 +1,7 @@
 //! One replica of a region. Each module of the crate adds the methods for its own topic.
 
 mod apply;
+mod catch_up;
 mod hibernation;
 mod replication;
 mod status;
@@ -15,6 +16,7 @@ use torpor_proto::region::{MovePhase, Peer, RegionDescriptor};
 use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::{Configuration, HardState, RaftGroup};
 
+use self::catch_up::CatchUp;
 use crate::election::ListPhase;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
@@ -44,6 +46,15 @@ pub(crate) enum Role {
     Leader {
         links: Box<[FollowerLink]>,
     },
+}
+
+impl Role {
+    fn get_links(&self) -> &[FollowerLink] {
+        match self {
+            Self::Leader { links } => links,
+            Self::Follower { .. } => &[],
+        }
+    }
 }
 
 /// Its term is never below the replica's.
@@ -135,6 +146,7 @@ pub(crate) struct Awake {
     pub commit_progress: (LogIndex, Duration),
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
+    pub catch_up: Option<CatchUp>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,
     pub barriers: Barriers,
@@ -180,10 +192,7 @@ impl Replica {
 
     /// Returns a leader's links, or none for a follower.
     pub fn get_links(&self) -> &[FollowerLink] {
-        match &self.role {
-            Role::Leader { links } => links,
-            Role::Follower { .. } => &[],
-        }
+        self.role.get_links()
     }
 
     /// Returns a leader's link to the preferred leader, unless it is that itself.

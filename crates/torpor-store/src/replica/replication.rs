@@ -263,5 +263,6 @@ impl Replica {
             link.retransmit_at = Some(next_retransmit_at);
         }
         awake.group.discard_entries_through(discard_index);
+        self.pace_catch_up(context);
     }
 }

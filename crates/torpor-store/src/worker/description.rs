@@ -30,7 +30,7 @@ impl Worker {
     pub fn describe_liveness(&self) -> String {
         let liveness = &self.context.liveness;
         let describe_status = |status: &StoreStatus| {
-            let probation = if status.is_on_probation { ",probation" } else { "" };
+            let probation = status.probation.map_or(String::new(), |it| format!(",{it:?}"));
             let links = status.links.iter().map(|(store, link)| format!("{store}{link:?}"));
             format!("{:?}{probation}[{}]", status.health, Vec::from_iter(links).join(","))
         };
