@@ -11,7 +11,7 @@ use crate::workload::Workload;
 const MIN_DEFAULT_RANGE_COUNT: u64 = 1000;
 const MAX_THREAD_COUNT: usize = 1024;
 const MAX_CLIENT_COUNT: usize = 10_000;
-const DEFAULT_RATE_PER_THREAD: f64 = 60_000.0;
+const DEFAULT_RATE_PER_THREAD: f64 = 20_000.0;
 
 #[derive(Clone, Debug)]
 pub struct RunOptions {
@@ -103,7 +103,7 @@ pub fn choose_thread_count(load: Option<Load>) -> usize {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     match load {
         Some(Load::Open { rate }) => {
-            ((rate / DEFAULT_RATE_PER_THREAD).ceil() as usize).clamp(1, core_count)
+            ((rate / DEFAULT_RATE_PER_THREAD).ceil() as usize).clamp(1, core_count.div_ceil(2))
         }
         Some(Load::Closed { concurrency }) => {
             concurrency.div_ceil(64).clamp(1, core_count.div_ceil(4))
