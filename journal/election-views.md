@@ -1,0 +1,70 @@
+# Elections from views, and in lists
+
+## The problem
+
+A frozen store at 40,000 operations a second cost 1.6 to 2.5 s of lag at commit 79211f5, against 0.9 s at the baseline, and
+caused up to four times the necessary elections. There were about 42 rules and 19 time constants, most added for one
+failing seed. A check left only when every worker had finished its round, so rounds of 300 ms made a busy store look dead.
+A failover woke each idle region twice, and the return woke it five times more.
+
+## What was considered
+
+| Option | Verdict |
+| --- | --- |
+| An epoch for each voter set, raised by two stores to exclude the third | Not built. A view that is a pure function of the latest statuses needs no agreement and no state |
+| Nominations as standing session state, instead of pre-votes and timers | Not built. A nominee can lack its replica or lose messages of one kind, so a timer and a second choice remain |
+| Probation that each observer keeps | Rejected on paper. Observers disagree after a restart. If each ranks itself first, every region has a split vote. A store now declares its own |
+| Probation only for a store's own start | Rejected on paper. In a restart of all stores each would rank itself last, and all would campaign together |
+| A stalled leader makes its whole store unfit | Rejected. One region would move thousands of leaderships. It steps down, and the store only ranks last |
+| Election lists inside the checks | Rejected. Each of four steps would wait for two rounds |
+| Lists as messages of their own, without a pre-vote | Built. The view is the pre-vote, and a replica may use that once for each applied term |
+| Counting a verdict's applied index as matched | Rejected. It may not be durable, and `raft-rs` ignores a rejection at or below the matched index for good |
+
+There was no separate model. The view has a table test, and the simulator ran the real code from the first build.
+
+These rules went: the withheld pre-vote, the postponement for a pre-vote, the zero rank, yielding and its exception, the
+adaptive window, unknown suspects, cleared opinions, the hand-kept list of affected neighbors, the remembered stall
+penalty, the priority for waiting requests and the shorter hibernation delay. These stayed, because a script needs them or
+their seed's cause still applies: unestablished sessions, the starved leader, the asymmetric backoff, the replica query,
+the pause while catching up, and the step-down without a commit.
+
+## The simulator
+
+Seeds 0 to 999, before the checks were made stricter:
+
+| Build | Failed | Seeds with a stall above 1.5 s | Above 2 s |
+| --- | --- | --- | --- |
+| The old rules | 2 | 57 | 6 |
+| Views, first build | 1 | 67 | 7 |
+
+What the first builds got wrong:
+
+- Workers learned of a new status only in a round, which waits for a timestamp. A candidate's pre-vote could overtake that,
+  and was ignored. A change of liveness now reaches the workers before it is sent to anyone.
+- Heartbeats after 150 ms exceeded the budget of checks under overload. After 200 ms, one only replaces a missed round.
+- Probation began in a round. So a store that resumed from a pause or from a stuck worker sometimes had none. In the
+  rehearsal, one such store took back 1,700 leaderships a second while it was still catching up.
+- With all three stores on probation, a leader that could not commit was elected again (seed 1546). A stall now ranks
+  below an absence.
+
+Two failing seeds were not about elections. In 941, resolves overtook timestamps in a worker's queues, so 600 writes
+requested new ones for seconds. In 2877, writes that waited for a lock had left the admission window, and one release
+started all of them.
+
+## The rehearsal
+
+Single runs with default settings. The worst lag of any consumer, in seconds:
+
+| Build | Zone frozen | Its return | Wake-ups a second at the return |
+| --- | --- | --- | --- |
+| Flow control only | 2.0 to 2.2 | 1.2 to 5.1 | Not recorded |
+| Views; by mistake the stores froze at several times, 5 s apart | 1.8 | 3.6 | Up to 67,000 |
+| Lists, two runs | 1.28, 1.57 | 1.46, 1.85 | 5,000 |
+| A paced catch-up, and local refusal of reads while far behind | 1.28 | 1.38 | 4,200 |
+
+Without pacing, the leader of the hottest region sent 17 to 24 MB/s instead of 8, on a machine that was already 93% busy.
+Read p99 reached 5 s in one run. With it, 1.5 s. The last row is one run, so that gain is not established.
+
+In the first run with lists, one load machine completed almost nothing for 20 s, with 91% CPU use, a third of its usual
+packets, and refused connections that timed out. Its feed stayed current. A profile of the next run showed nothing, and the
+cause is unknown.
