@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::future::try_join;
 use rustc_hash::FxHashMap;
 use torpor_proto::named_feed::FeedDefinition;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
@@ -14,6 +17,9 @@ use torpor_routing::{
 
 use super::Session;
 use crate::history::{FeedRecord, Recorder, SubscriptionRecord};
+
+/// Of up to this many waiting checkpoints, a consumer acknowledges only the newest.
+const MAX_SKIPPED_CHECKPOINTS: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub struct ConsumerOptions {
@@ -75,7 +81,7 @@ impl<N: Network> Session<N> {
                 ranges,
                 is_ordered,
                 is_named: feed_name.is_some(),
-                is_eager: processing_duration.is_zero() && feed_name.is_none(),
+                is_eager: processing_duration.is_zero(),
                 started: self.recorder.now.get(),
                 ended: None,
                 start_ts,
@@ -83,20 +89,36 @@ impl<N: Network> Session<N> {
                 error: None,
             },
         );
-        while progress.get_resolved_ts() < Some(end_ts) {
-            let events =
-                feed.read_events().await.inspect_err(|error| subscription.record_error(error))?;
-            events.into_iter().for_each(|event| subscription.record_event(event));
-            let checkpoint = feed.get_checkpoint(feed.get_resolved_ts());
-            if let Some(name) = feed_name {
+        // Acknowledgements need the placement service, so reading does not wait for them.
+        let (checkpoint_sender, checkpoints) = mpsc::unbounded();
+        let read_feed = async {
+            let checkpoint_sender = checkpoint_sender;
+            while feed.get_resolved_ts() < end_ts {
+                let events = feed
+                    .read_events()
+                    .await
+                    .inspect_err(|error| subscription.record_error(error))?;
+                events.into_iter().for_each(|event| subscription.record_event(event));
+                let checkpoint = feed.get_checkpoint(feed.get_resolved_ts());
+                match feed_name {
+                    Some(name) => _ = checkpoint_sender.unbounded_send((name, checkpoint)),
+                    None => progress.0.set(Some(checkpoint.timestamp)),
+                }
+                if !processing_duration.is_zero() {
+                    self.sleep(processing_duration).await;
+                }
+            }
+            Ok(())
+        };
+        let acknowledge_checkpoints = async {
+            let mut batches = checkpoints.ready_chunks(MAX_SKIPPED_CHECKPOINTS);
+            while let Some((name, checkpoint)) = batches.next().await.and_then(|mut it| it.pop()) {
                 self.router.acknowledge_feed(name, &checkpoint, self.timeout).await?;
+                progress.0.set(Some(checkpoint.timestamp));
             }
-            progress.0.set(Some(checkpoint.timestamp));
-            if !processing_duration.is_zero() {
-                self.sleep(processing_duration).await;
-            }
-        }
-        Ok(())
+            Ok(())
+        };
+        try_join(read_feed, acknowledge_checkpoints).await.map(drop)
     }
 
     async fn open_feed(&self, options: &ConsumerOptions) -> Result<Feed<N>, Error> {
