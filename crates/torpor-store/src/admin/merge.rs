@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use torpor_proto::message::{RegionBody, SourceStatus};
-use torpor_proto::region::RegionDescriptor;
+use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{Epoch, RegionId, ReplicaId};
 
 use crate::Counter;
@@ -108,11 +108,7 @@ impl Replica {
         if query.is_rolled_back {
             match self.find_leader().filter(|_| !self.is_leader()) {
                 Some(leader) => {
-                    context.counters.increment(Counter::RegionMessages);
-                    context.send(
-                        leader.store,
-                        self.address_message(leader, RegionBody::Unfreeze { epoch }),
-                    );
+                    self.relay_to_leader(leader, RegionBody::Unfreeze { epoch }, context)
                 }
                 None => self.unfreeze(epoch, context),
             }
@@ -149,8 +145,15 @@ impl Replica {
         if self.is_leader() {
             self.handle_merge_report(self.id, (source, source_epoch), status, context);
         } else if let Some(leader) = self.find_leader() {
-            context.counters.increment(Counter::RegionMessages);
             let body = RegionBody::MergeReport { source, source_epoch, status };
+            self.relay_to_leader(leader, body, context);
+        }
+    }
+
+    /// A replica that is cut from its leader misses the merge's end, and would relay in every round.
+    fn relay_to_leader(&self, leader: Peer, body: RegionBody, context: &mut Context) {
+        if context.liveness.is_answering(leader.store) {
+            context.counters.increment(Counter::RegionMessages);
             context.send(leader.store, self.address_message(leader, body));
         }
     }
