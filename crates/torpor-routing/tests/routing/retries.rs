@@ -186,6 +186,26 @@ fn overloaded_store_gets_few_of_the_excess_requests_and_a_lone_one_is_retried() 
 }
 
 #[test]
+fn each_commit_of_a_small_burst_outlasts_a_brief_overload_and_succeeds_once() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let commit = |_| cluster.measure(router.commit(make_commit(&[0], "v"), TIMEOUT));
+        let overload_duration = SECOND / 5;
+        let end_overload = async {
+            cluster.sleep(overload_duration).await;
+            cluster.lock().model.overloaded_store = None;
+        };
+        let (results, ()) = futures::join!(join_all((0..8).map(commit)), end_overload);
+        for (result, duration) in results {
+            assert!(matches!(result, Ok(Outcome::Committed(_))), "{result:?} after {duration:?}");
+            assert!(duration >= overload_duration);
+        }
+        assert_eq!(cluster.lock().model.writes.len(), 8);
+    });
+}
+
+#[test]
 fn bulk_calls_outlast_an_overload_that_is_longer_than_their_timeout() {
     run_test(0, 1, async |cluster| {
         let router = cluster.create_router("a").with_overload_wait(SECOND);
