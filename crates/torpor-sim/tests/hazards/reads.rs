@@ -103,10 +103,27 @@ fn snapshot_read_is_repeatable_although_it_first_went_to_the_old_leader() {
         assert_eq!(script.read_value(leader, At(read_ts)), None);
 
         let reads = followers.map(|store| script.start_read(store, At(read_ts)));
+        // A get waits only for the writes of its key, and a scan for the barrier.
+        let (client, range) = (
+            script.consumer,
+            torpor_proto::KeyRange::new(script.key.clone(), torpor_sim::get_key(REGION, 1)),
+        );
+        let scan = script.spawn(client, async move |session| {
+            let options =
+                torpor_routing::ReadOptions { freshness: At(read_ts), store: Some(followers[0]) };
+            session
+                .scan_page(
+                    torpor_routing::Scan { range, is_reverse: false, row_limit: 10 },
+                    options,
+                )
+                .await
+        });
         script.advance(50 * MILLISECOND);
+        assert!(!scan.has_ended());
         assert!(!put.has_ended() && reads.iter().all(|read| !read.has_ended()));
         script.repair(acceptances);
         assert_eq!(reads.map(|read| script.wait_for_read(read).unwrap()), ["in flight"; 2]);
+        script.wait_for_task(scan).unwrap().unwrap();
         assert!(script.wait_for_commit(put) < read_ts);
         assert_eq!(script.read_value(followers[0], At(read_ts)).unwrap(), "in flight");
     });
@@ -248,6 +265,10 @@ fn replaced_majority_that_reaches_the_survivor_confirms_no_read() {
     let (leader, [follower, survivor]) = script.get_roles();
     let (majority, members) = ([leader, follower], script.get_members());
     assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
+    let put = script.start_put("old");
+    let mut appends = std::iter::from_fn(|| script.capture_message(filters::APPENDS, SECOND));
+    let (_, append) = appends.find(|(sent, _)| sent.to == survivor).unwrap();
+    script.wait_for_commit(put);
     script.cut_links(majority, members);
     let pauses = majority.map(|store| script.inject(Fault::PauseProcess(store)));
     script.advance(15 * SECOND);
@@ -268,6 +289,8 @@ fn replaced_majority_that_reaches_the_survivor_confirms_no_read() {
     let recovered_term = script.get_status(REGION, survivor).term;
 
     pauses.into_iter().for_each(|pause| script.repair(pause));
+    // An answer to this delayed duplicate would tell the former leader of the new term.
+    script.deliver_message(leader, survivor, append);
     for store in majority.repeat(5) {
         script.advance(SECOND);
         assert_eq!(script.read_value(store, Fresh), None);

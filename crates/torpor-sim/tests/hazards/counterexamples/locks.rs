@@ -60,6 +60,22 @@ fn assert_tries_commit_once(script: &mut Script, tries: Pending<Vec<WriteResult>
 }
 
 #[test]
+fn retry_is_not_answered_from_an_entry_that_never_commits() {
+    run_script(|script| {
+        let (leader, followers) = script.get_roles();
+        script.cut_links(leader, followers);
+        let (client, draft) =
+            (script.consumer, create_draft(std::slice::from_ref(&script.key), "new"));
+        let tries = script.spawn(client, async |session| {
+            session.commit_repeatedly(draft, &[Duration::ZERO, 30 * MILLISECOND]).await
+        });
+        script.wait_for_count("retries_deduplicated", 100 * MILLISECOND);
+        script.wait_for_new_leader(FAILOVER_TIMEOUT);
+        assert_tries_commit_once(script, tries);
+    });
+}
+
+#[test]
 fn two_attempts_of_a_transaction_without_writes_have_one_outcome() {
     run_script(|script| {
         let (store, keys) = (script.followers[0], [script.key.clone(), get_key(NEXT_REGION, 0)]);
@@ -115,6 +131,19 @@ fn child_of_a_split_blocks_writes_to_a_span_that_a_lock_has_read() {
 
         script.repair(decision);
         assert!(script.wait_for_commit(reader) < script.wait_for_commit(put));
+    });
+}
+
+#[test]
+fn follower_read_finds_a_lock_that_is_older_than_the_hibernation_delay() {
+    let mut config = torpor_sim::ClusterConfig::default();
+    config.store_tuning.hibernation_delay = 50 * MILLISECOND;
+    run_script_with_config(config, |script| {
+        let follower = script.leader;
+        commit_without_resolving(script);
+        script.advance(400 * MILLISECOND);
+        assert_eq!(script.read_value(follower, torpor_routing::Freshness::Fresh).unwrap(), "both");
+        assert_eq!(script.get_status(NEXT_REGION, follower).lock_count, 1);
     });
 }
 

@@ -1,6 +1,6 @@
 //! Timestamps that are used although they are stale, or have not been issued.
 
-use torpor_proto::txn::ReadSet;
+use torpor_proto::txn::{Condition, Expected, ReadSet};
 use torpor_proto::{KeyRange, NodeId, RegionId};
 use torpor_routing::Freshness::{At, FreshSnapshot};
 use torpor_sim::{Fault, NodeSet, TxnDraft, filters, get_key};
@@ -120,31 +120,49 @@ fn read_at_a_future_timestamp_is_refused() {
 }
 
 #[test]
-fn write_commits_above_a_read_lock_that_was_released_while_its_timestamp_was_in_transit() {
+fn write_commits_above_a_later_lock_that_has_met_its_condition() {
     run_script(|script| {
-        let (leader, _) = script.get_next_region_roles();
-        script.key = get_key(NEXT_REGION, 0);
-        script.put_value("old");
-        let read_ts = script.fetch_timestamp();
-        assert_eq!(script.read_value(leader, At(read_ts)).unwrap(), "old");
-        // The lock queues behind a first write, so the second one finds no lock and requests a timestamp.
-        let first_timestamps = hold_next_timestamps(script, leader);
-        script.start_commit(&[get_key(NEXT_REGION, 1)], "first");
+        let ((leader, _), key) = (script.get_next_region_roles(), get_key(NEXT_REGION, 1));
+        script.put(&key, "old").unwrap();
+        let condition =
+            Condition { key: get_key(NEXT_REGION, 5), expected: Expected::Value("both".into()) };
+        let draft = TxnDraft { conditions: vec![condition], ..create_draft(&[key], "conditional") };
+        let timestamps = hold_next_timestamps(script, leader);
+        let client = script.get_clients()[0];
+        let put = script.spawn(client, async |session| session.commit(draft).await);
         script.advance(10 * MILLISECOND);
+        // The lock overtakes the write, whose timestamp is in transit.
+        let commit = script.start_cross_region_commit();
+        let lock_commit_ts = script.wait_for_commit(commit);
+        script.wait_until(SECOND, |it| it.get_status(NEXT_REGION, leader).lock_count == 0);
+
+        script.repair(timestamps);
+        assert!(script.wait_for_commit(put) > lock_commit_ts);
+        assert_eq!(script.get_count("timestamps_discarded"), 1);
+    });
+}
+
+#[test]
+fn write_that_arrives_during_a_read_lock_commits_above_the_reader() {
+    run_script(|script| {
+        let (leader, follower) = script.get_next_region_roles();
+        script.key = get_key(NEXT_REGION, 0);
+        let read_ts = script.put_value("old");
         let read_set = ReadSet { read_ts, spans: vec![KeyRange::from_key(&script.key)] };
         let draft = TxnDraft { read_set, ..create_draft(&[get_key(REGION, 1)], "reader") };
+        let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
         let client = script.consumer;
         let reader = script.spawn(client, async |session| session.commit(draft).await);
-        script.advance(20 * MILLISECOND);
-        let put = script.start_put("second");
+        assert_ne!(script.expect_message(filters::COMMIT_DECISION_REQUESTS).from, leader);
+        script.wait_until(SECOND, |it| it.get_status(NEXT_REGION, follower).lock_count == 1);
+        let timestamps = hold_next_timestamps(script, leader);
+        let put = script.start_put("new");
         script.advance(10 * MILLISECOND);
-
-        script.repair(first_timestamps);
-        let timestamps = script.hold_messages(NodeSet::MEMBERS, leader, filters::TIMESTAMP_REPLIES);
+        script.repair(decisions);
         let reader_ts = script.wait_for_commit(reader);
-        script.advance(20 * MILLISECOND);
+        script.wait_until(SECOND, |it| it.get_status(NEXT_REGION, leader).lock_count == 0);
+
         script.repair(timestamps);
         assert!(script.wait_for_commit(put) > reader_ts);
-        assert_eq!(script.get_count("timestamps_discarded"), 1);
     });
 }
