@@ -269,6 +269,7 @@ fn replaced_majority_that_reaches_the_survivor_confirms_no_read() {
     let mut appends = std::iter::from_fn(|| script.capture_message(filters::APPENDS, SECOND));
     let (_, append) = appends.find(|(sent, _)| sent.to == survivor).unwrap();
     script.wait_for_commit(put);
+    script.advance(SECOND);
     script.cut_links(majority, members);
     let pauses = majority.map(|store| script.inject(Fault::PauseProcess(store)));
     script.advance(15 * SECOND);
