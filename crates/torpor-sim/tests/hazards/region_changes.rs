@@ -173,6 +173,20 @@ fn follower_in_an_older_epoch_still_confirms_the_leader() {
     });
 }
 
+#[test]
+fn replica_that_is_cut_from_its_leader_during_a_merge_becomes_silent() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        script.start_merge();
+        while script.expect_message(filters::MERGE_REPORTS).from != follower {}
+        script.cut_links(leader, follower);
+        script.advance(3 * SECOND);
+        let start_time = script.get_time();
+        script.advance(3 * SECOND);
+        assert_eq!(script.count_raft_messages(REGION, start_time), 0);
+    });
+}
+
 /// A source with a lock does not freeze, and a merge needs all three stores. So both attempts roll back.
 #[test]
 fn merge_of_a_locked_region_or_with_an_absent_store_rolls_back_and_stalls_nothing() {
