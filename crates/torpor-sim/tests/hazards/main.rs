@@ -8,6 +8,7 @@ mod feed;
 mod fixture;
 mod hibernation;
 mod impaired_links;
+mod known_gaps;
 mod listed_elections;
 mod lock_waits;
 mod malformed_snapshots;

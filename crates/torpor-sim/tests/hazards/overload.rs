@@ -5,28 +5,40 @@ use std::rc::Rc;
 
 use torpor_proto::operator::OperatorRequest;
 use torpor_routing::Network;
-use torpor_sim::{ClusterConfig, LoadKind, get_key};
+use torpor_sim::{ClusterConfig, ConsumerOptions, LoadKind, get_key};
 
 use crate::fixture::*;
 
-fn create_overload_config() -> ClusterConfig {
+pub fn create_overload_config() -> ClusterConfig {
     ClusterConfig { worker_counts: vec![1; 3], ..ClusterConfig::with_scaled_limits() }
 }
 
 fn assert_excess_is_refused(kinds: &[LoadKind]) {
-    run_script_with_config(create_overload_config(), |script| {
+    run_overload_script(create_overload_config(), kinds, 2);
+}
+
+/// The consumers read from one follower, and none may lag by more than 1 s.
+pub fn run_overload_script(config: ClusterConfig, kinds: &[LoadKind], consumer_count: usize) {
+    run_script_with_config(config, |script| {
         let max_lag_ms = Rc::new(Cell::new(0));
-        let (progress, shared_lag_ms) = (script.progress.clone(), max_lag_ms.clone());
-        let client = script.consumer;
+        let (client, mut progresses) = (script.consumer, vec![script.progress.clone()]);
+        for _ in 1..consumer_count {
+            let options = ConsumerOptions::default();
+            progresses.push(options.progress.clone());
+            script.start_consumer(client, options);
+        }
+        script.advance(SECOND);
+        let shared_lag_ms = max_lag_ms.clone();
         script.start_loop(client, async move |session, _| {
             let unix_ms = session.get_router().get_network().get_unix_ms();
-            let lag_ms = unix_ms - progress.get_resolved_ts().unwrap().physical_ms();
+            let resolved_ts = progresses.iter().map(|it| it.get_resolved_ts().unwrap()).min();
+            let lag_ms = unix_ms - resolved_ts.unwrap().physical_ms();
             shared_lag_ms.update(|max_lag_ms| lag_ms.max(max_lag_ms));
             true
         });
         script.run_overload(kinds, 10 * SECOND);
         println!("{kinds:?}: lag {} ms", max_lag_ms.get());
-        assert!(max_lag_ms.get() <= 1000);
+        assert!(max_lag_ms.get() <= 1000, "a consumer lags by more than 1 s");
         assert_eq!(script.get_count("elections"), 0);
         for kind in kinds {
             let [served_count, refused_count] = ["overload_served", "overload_refused"]
@@ -48,9 +60,10 @@ fn overload_of_small_puts_ends_with_its_cause() {
     assert_excess_is_refused(&[LoadKind::Put]);
 }
 
+/// With two consumers this is one of the [`known_gaps`](crate::known_gaps).
 #[test]
 fn overload_of_large_puts_ends_with_its_cause() {
-    assert_excess_is_refused(&[LoadKind::LargePut]);
+    run_overload_script(create_overload_config(), &[LoadKind::LargePut], 1);
 }
 
 #[test]
