@@ -11,8 +11,10 @@ use crate::time::VirtualTime;
 
 /// A node whose disk is slower than this does not count as running.
 const MAX_HEALTHY_DISK_LATENCY: Duration = Duration::from_millis(50);
-/// A link that adds more delay than this does not count as connecting its ends.
-const MAX_HEALTHY_LINK_DELAY: Duration = Duration::from_millis(20);
+/// A link that exceeds one of these does not count as connecting its ends.
+const MAX_MILD_DELAY: Duration = Duration::from_millis(20);
+const MAX_MILD_REORDERING_DELAY: Duration = Duration::ZERO;
+const MAX_MILD_LOSS_PERCENT: u32 = 0;
 
 /// Facts that hold at one instant, or throughout an interval.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,51 +23,73 @@ pub(crate) struct Connectivity {
     pub running: NodeSet,
     /// Nodes that are down, paused or cut from every other node in both directions.
     pub absent: NodeSet,
-    /// Nodes that are connected to every member that is not absent, as those are to each other.
-    pub unimpaired: NodeSet,
+    /// Nodes that keep their messages for later: a thread is paused, or waits for the disk.
+    pub stalled: NodeSet,
+    pub full_disks: NodeSet,
     pub correct_clocks: NodeSet,
     /// Every node that is a placement member at some instant.
     pub members: Members,
     /// No fault is active, not even one that is mild enough to leave the other facts true.
     pub is_faultless: bool,
-    /// For each sender, the nodes that receive all of its messages promptly and in order.
+    /// For each sender, the nodes that receive its messages with at most mild loss and delay.
     receivers: [NodeSet; NODE_ID_LIMIT],
+    /// For each sender, the nodes that receive none of its messages.
+    cut_receivers: [NodeSet; NODE_ID_LIMIT],
+    /// For each sender, the nodes whose link loses, delays or holds messages, however mildly.
+    degraded_receivers: [NodeSet; NODE_ID_LIMIT],
 }
 
 impl Connectivity {
     pub fn new<'a>(
         serving: NodeSet,
         members: Members,
-        faults: impl Iterator<Item = &'a Fault>,
+        faults: impl Iterator<Item = &'a Fault> + Clone,
     ) -> Self {
         let mut connectivity = Self {
             running: serving,
             absent: NodeSet::ALL - serving,
-            unimpaired: NodeSet::EMPTY,
+            stalled: NodeSet::EMPTY,
+            full_disks: NodeSet::EMPTY,
             correct_clocks: NodeSet::ALL,
             members,
             is_faultless: true,
             receivers: [NodeSet::ALL; NODE_ID_LIMIT],
+            cut_receivers: Default::default(),
+            degraded_receivers: Default::default(),
         };
-        faults.for_each(|fault| connectivity.apply_fault(fault));
-        let present_members = members.get_nodes() - connectivity.absent;
-        connectivity.unimpaired =
-            serving.iter().filter(|node| connectivity.is_clique(present_members | *node)).collect();
+        faults.clone().for_each(|fault| connectivity.apply_fault(fault));
+        for (index, sender) in NodeSet::ALL.iter().enumerate() {
+            let degraded = connectivity.degraded_receivers[index].iter();
+            let severe: NodeSet =
+                degraded.filter(|it| !is_link_mild(faults.clone(), sender, *it)).collect();
+            connectivity.receivers[index] = connectivity.receivers[index] - severe;
+        }
         connectivity
     }
 
     fn apply_fault(&mut self, fault: &Fault) {
         self.is_faultless = false;
+        if let Some(links) = fault.get_links() {
+            let faulty_receivers = match fault {
+                Fault::CutLinks(_) => &mut self.cut_receivers,
+                _ => &mut self.degraded_receivers,
+            };
+            for (sender, receivers) in NodeSet::ALL.iter().zip(faulty_receivers) {
+                *receivers = *receivers | links.get_receivers(sender);
+            }
+        }
+        if let Fault::PauseProcess(node)
+        | Fault::PauseWorker { store: node, .. }
+        | Fault::SlowDisk { node, .. }
+        | Fault::HangDisk(node) = *fault
+        {
+            self.stalled = self.stalled | node;
+        }
         match *fault {
-            Fault::DegradeLinks { loss_percent: 0, is_reordering: false, max_delay, .. }
-                if max_delay <= MAX_HEALTHY_LINK_DELAY => {}
             Fault::SlowDisk { max_latency, .. } if max_latency <= MAX_HEALTHY_DISK_LATENCY => {}
-            Fault::FillDisk(_) => {}
-            Fault::CutLinks(links)
-            | Fault::LimitBandwidth { links, .. }
-            | Fault::HoldMessages(links, _)
-            | Fault::DelayLinks(links, _)
-            | Fault::DegradeLinks { links, .. } => {
+            Fault::DelayLinks(..) | Fault::DegradeLinks { .. } | Fault::LimitBandwidth { .. } => {}
+            Fault::FillDisk(node) => self.full_disks = self.full_disks | node,
+            Fault::CutLinks(links) | Fault::HoldMessages(links, _) => {
                 for node in NodeSet::ALL.iter() {
                     let receivers = &mut self.receivers[node.0 as usize];
                     *receivers = *receivers - links.get_receivers(node);
@@ -95,6 +119,28 @@ impl Connectivity {
         self.is_clique([left, right].into())
     }
 
+    /// Returns whether the two nodes get no answer from each other. Nodes that are neither separated nor
+    /// connected have an impaired link or disk.
+    pub fn are_separated(&self, left: NodeId, right: NodeId) -> bool {
+        [(left, right), (right, left)].into_iter().any(|(from, to)| {
+            self.absent.contains(from) || self.cut_receivers[from.0 as usize].contains(to)
+        })
+    }
+
+    /// In an interval, returns whether either direction is degraded at some instant.
+    pub fn is_link_degraded(&self, left: NodeId, right: NodeId) -> bool {
+        self.degraded_receivers[left.0 as usize].contains(right)
+            || self.degraded_receivers[right.0 as usize].contains(left)
+    }
+
+    /// Returns whether a message between two of `nodes` can be handled late.
+    pub fn may_delay_messages(&self, nodes: NodeSet) -> bool {
+        let list_late_receivers = |sender: NodeId| {
+            self.degraded_receivers[sender.0 as usize] - self.receivers[sender.0 as usize]
+        };
+        nodes.iter().any(|it| !((self.stalled | list_late_receivers(it)) & nodes).is_empty())
+    }
+
     /// Returns the majorities of the three `voters` whose two nodes are connected.
     pub fn find_majorities(&self, voters: NodeSet) -> impl Iterator<Item = NodeSet> {
         voters.iter().map(move |excluded| voters - excluded).filter(|pair| self.is_clique(*pair))
@@ -121,18 +167,58 @@ impl Connectivity {
             .any(|majority| majority.iter().any(|member| self.are_connected(node, member)))
     }
 
+    /// Is [`Self::reaches_timestamp_service`] if every impaired link and disk happens to work.
+    pub fn may_reach_timestamp_service(&self, node: NodeId) -> bool {
+        let members = self.members.get_nodes();
+        members.iter().any(|member| {
+            !self.are_separated(node, member)
+                && (members - member).iter().any(|peer| !self.are_separated(member, peer))
+        })
+    }
+
     fn intersect(mut self, other: &Self) -> Self {
         self.running = self.running & other.running;
         self.absent = self.absent & other.absent;
         self.members = self.members.join(other.members);
         self.is_faultless &= other.is_faultless;
-        self.unimpaired = self.unimpaired & other.unimpaired;
+        self.stalled = self.stalled | other.stalled;
+        self.full_disks = self.full_disks | other.full_disks;
         self.correct_clocks = self.correct_clocks & other.correct_clocks;
-        for (receivers, other_receivers) in self.receivers.iter_mut().zip(other.receivers) {
-            *receivers = *receivers & other_receivers;
+        for index in 0..NODE_ID_LIMIT {
+            self.receivers[index] = self.receivers[index] & other.receivers[index];
+            self.cut_receivers[index] = self.cut_receivers[index] & other.cut_receivers[index];
+            self.degraded_receivers[index] =
+                self.degraded_receivers[index] | other.degraded_receivers[index];
         }
         self
     }
+}
+
+/// Returns whether the sum of the losses and delays of `faults` from `sender` to `receiver` is mild.
+fn is_link_mild<'a>(
+    faults: impl Iterator<Item = &'a Fault>,
+    sender: NodeId,
+    receiver: NodeId,
+) -> bool {
+    let (mut total_loss_percent, mut total_delay, mut delay_limit) =
+        (0, Duration::ZERO, MAX_MILD_DELAY);
+    for fault in faults.filter(|it| it.get_links().is_some_and(|it| it.contains(sender, receiver)))
+    {
+        match *fault {
+            // Its delay depends on the queue.
+            Fault::LimitBandwidth { .. } => return false,
+            Fault::DelayLinks(_, delay) => total_delay += delay,
+            Fault::DegradeLinks { loss_percent, max_delay, is_reordering, .. } => {
+                total_loss_percent += loss_percent;
+                total_delay += max_delay;
+                if is_reordering {
+                    delay_limit = MAX_MILD_REORDERING_DELAY;
+                }
+            }
+            _ => {}
+        }
+    }
+    total_loss_percent <= MAX_MILD_LOSS_PERCENT && total_delay <= delay_limit
 }
 
 /// Every change of connectivity in a run.

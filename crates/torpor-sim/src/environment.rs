@@ -135,6 +135,16 @@ impl Environment {
         self.recorder.history.borrow_mut().traffic.push(record);
     }
 
+    pub fn observe_arrival(&self, packet: &Packet) {
+        if let Some(NodeMessage::FromPlacement(FromPlacement::Commands(commands))) =
+            packet.get_message()
+        {
+            for region in commands.iter().flat_map(list_commanded_regions) {
+                self.record_traffic(region, packet.to, TrafficKind::Change);
+            }
+        }
+    }
+
     pub fn record_descriptor(&mut self, store: NodeId, descriptor: &RegionDescriptor) {
         self.recorder.history.borrow_mut().regions.record_application(self.now, store, descriptor);
         if self.recorder.history.borrow_mut().regions.record_descriptor(self.now, descriptor) {
@@ -154,14 +164,12 @@ impl Environment {
             NodeMessage::Region(message) => {
                 self.record_traffic(message.region, from, classify_message(&message.body));
             }
-            NodeMessage::FromPlacement(FromPlacement::Commands(commands)) => {
-                for region in commands.iter().flat_map(list_commanded_regions) {
-                    self.record_traffic(region, to, TrafficKind::Change);
-                }
-            }
             NodeMessage::Elections(list) => {
                 for item in &list.items {
                     let kind = match list.step {
+                        ElectionStep::HandOver | ElectionStep::RequestVote { .. } => {
+                            TrafficKind::ElectionRequest
+                        }
                         ElectionStep::Append => TrafficKind::LeaderMessage(item.term),
                         _ => TrafficKind::OtherMessage,
                     };
@@ -200,13 +208,20 @@ fn list_commanded_regions(command: &RegionCommand) -> impl Iterator<Item = Regio
 
 fn classify_message(body: &RegionBody) -> TrafficKind {
     match body {
-        RegionBody::Raft(message) if matches!(message.body, RaftBody::Append { .. }) => {
-            TrafficKind::LeaderMessage(message.term)
-        }
+        RegionBody::Raft(message) => match message.body {
+            RaftBody::Append { .. } => TrafficKind::LeaderMessage(message.term),
+            RaftBody::TimeoutNow
+            | RaftBody::PreVoteRequest { .. }
+            | RaftBody::VoteRequest { .. } => TrafficKind::ElectionRequest,
+            _ => TrafficKind::OtherMessage,
+        },
         RegionBody::ReadIndexRequest { .. }
         | RegionBody::ReadIndexReply { .. }
         | RegionBody::TermRequest { .. }
         | RegionBody::TermReply { .. } => TrafficKind::ReadMessage,
+        RegionBody::SnapshotPull(_) | RegionBody::SnapshotChunk { .. } => {
+            TrafficKind::SnapshotMessage
+        }
         _ => TrafficKind::OtherMessage,
     }
 }

@@ -213,12 +213,16 @@ pub(crate) enum TrafficKind {
     LockRequest,
     /// It wakes the region for a write, and reads the reserved keys.
     ReserveRequest,
-    /// The placement service has commanded a change, or a replica has applied one.
+    /// A command for a change has arrived, or a replica has applied a change.
     Change,
     /// A message that serves a read.
     ReadMessage,
     /// A message that only the leader of this term sends.
     LeaderMessage(Term),
+    /// A handover, or a request for a pre-vote or a vote.
+    ElectionRequest,
+    /// A pull or a chunk.
+    SnapshotMessage,
     OtherMessage,
 }
 

@@ -1,12 +1,26 @@
 //! Random scenarios with fixed seeds.
 
-use torpor_sim::{RunOptions, TraceFilter, run_seed};
+use torpor_sim::{RunOptions, RunReport, TraceFilter, run_seed};
 
 #[test]
 fn fixed_seeds_keep_every_property() {
-    for seed in 0..40 {
-        let violations = run_seed(seed, &RunOptions::default()).violations;
+    let reports = Vec::from_iter((0..40).map(|seed| run_seed(seed, &RunOptions::default())));
+    for (seed, RunReport { violations, .. }) in reports.iter().enumerate() {
         assert!(violations.is_empty(), "torpor-sim replay --seed {seed}: {violations:#?}");
+    }
+    assert_silence_checker_rejects_made_up_messages(&reports);
+}
+
+/// An election request is accepted more often, because leadership is often due to return.
+fn assert_silence_checker_rejects_made_up_messages(reports: &[RunReport]) {
+    let sum_counts =
+        |branch| reports.iter().map(|it| it.coverage.get_count("silence", branch)).sum::<u64>();
+    let probe_count = sum_counts("probes");
+    assert!(probe_count >= 2000, "only {probe_count} probes");
+    for (branch, max_percent) in [("accepted_append_probes", 8), ("accepted_election_probes", 25)] {
+        let count = sum_counts(branch);
+        println!("{branch}: {count} of {probe_count}");
+        assert!(100 * count <= max_percent * probe_count, "{branch} exceeds {max_percent}%");
     }
 }
 

@@ -114,7 +114,7 @@ pub(crate) fn check_history(
             audit.time,
             coverage,
         ),
-        silence::check_silence(history, config),
+        silence::check_silence(history, config, coverage),
         serializability::check_serializability(history, audit, &model),
         feed::check_feeds(config, history, &model),
         overload::check_overloads(history),

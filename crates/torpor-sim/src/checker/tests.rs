@@ -40,6 +40,7 @@ fn find_violated_properties_after(
     corrupt(&mut history, &mut audit);
     let violations =
         check_history(&cluster.environment.config, &history, &audit, &mut Coverage::default());
+    violations.iter().for_each(|violation| println!("{violation}"));
     violations.into_iter().map(|violation| violation.property).collect()
 }
 
@@ -71,7 +72,17 @@ fn record_leader_message(
     voter_index: usize,
     term: Term,
 ) -> NodeId {
-    let (time, region, kind) = (get_time(time_ms), RegionId(2), TrafficKind::LeaderMessage(term));
+    record_traffic(history, time_ms, voter_index, TrafficKind::LeaderMessage(term))
+}
+
+/// Records a message or a request of the voter at `voter_index` in region 2, and returns its store.
+fn record_traffic(
+    history: &mut History,
+    time_ms: u64,
+    voter_index: usize,
+    kind: TrafficKind,
+) -> NodeId {
+    let (time, region) = (get_time(time_ms), RegionId(2));
     let store = history.regions.get_newest(region).voters[voter_index].store;
     let index = history.traffic.partition_point(|record| record.time <= time);
     history.traffic.insert(index, TrafficRecord { time, region, store, kind });
@@ -203,6 +214,81 @@ fn message_of_an_idle_region_violates_silence() {
     }
 }
 
+/// Returns whether the leader of region 2 may send an append at each of `times_ms`, if `list_faults` of its
+/// voters begin at 4.5 s, and `request` arrives at 5 s.
+fn are_appends_allowed(
+    list_faults: impl FnOnce([NodeId; 3]) -> Vec<Fault>,
+    request: TrafficKind,
+    times_ms: impl IntoIterator<Item = u64>,
+) -> bool {
+    let violated = find_violated_properties(|history, _| {
+        let voters = &history.regions.get_newest(RegionId(2)).voters;
+        let faults = list_faults([0, 1, 2].map(|index| voters[index].store));
+        record_faults(history, 4500, NodeSet::EMPTY, &faults);
+        record_traffic(history, 5000, 0, request);
+        for time_ms in times_ms {
+            record_leader_message(history, time_ms, 0, Term(1));
+        }
+    });
+    !violated.contains(&Property::Silence)
+}
+
+#[test]
+fn write_pays_for_a_bounded_number_of_messages_and_none_of_them_extends_its_time() {
+    let is_allowed = |times_ms: &[u64]| {
+        are_appends_allowed(|_| Vec::new(), TrafficKind::WriteRequest, times_ms.to_vec())
+    };
+    assert!(is_allowed(&[6900; 24]));
+    assert!(!is_allowed(&[5100; 25]));
+    assert!(!is_allowed(&[5100, 6100, 6900, 7100]));
+}
+
+#[test]
+fn idle_region_stays_silent_during_faults_that_leave_its_leader_fit() {
+    let cases: [fn([NodeId; 3]) -> Vec<Links>; 4] = [
+        |_| vec![Links::between(NodeId(1), NodeId(2))],
+        |_| vec![Links::between(NodeSet::MEMBERS, NodeSet::MEMBERS)],
+        |voters| vec![Links::around(NodeSet::MEMBERS), Links::between(voters[0], voters[1])],
+        |voters| vec![Links::one_way(voters[1], voters[0])],
+    ];
+    for list_links in cases {
+        let list_faults = |voters| list_links(voters).into_iter().map(Fault::CutLinks).collect();
+        assert!(!are_appends_allowed(list_faults, TrafficKind::ReadRequest, [6000]));
+    }
+}
+
+#[test]
+fn follower_that_is_down_keeps_no_budget_open() {
+    let crash = |voters: [_; 3]| vec![Fault::Crash { node: voters[2], is_power_loss: true }];
+    for request in [TrafficKind::WriteRequest, TrafficKind::LockRequest, TrafficKind::Change] {
+        assert!(are_appends_allowed(crash, request, [6000]));
+        assert!(!are_appends_allowed(crash, request, [9100]));
+    }
+}
+
+#[test]
+fn impaired_follower_allows_retries_at_a_bounded_rate_and_only_after_a_write() {
+    let hang = |voters: [_; 3]| vec![Fault::HangDisk(voters[2])];
+    assert!(are_appends_allowed(hang, TrafficKind::WriteRequest, (5000..11_000).step_by(20)));
+    assert!(!are_appends_allowed(hang, TrafficKind::WriteRequest, (5000..11_000).step_by(15)));
+    assert!(!are_appends_allowed(hang, TrafficKind::ReadRequest, [6000]));
+}
+
+#[test]
+fn leadership_may_try_to_return_twice_and_not_indefinitely() {
+    for (times_ms, is_allowed) in
+        [(&[5000, 8000][..], true), (&[5000, 8000, 11_000], false), (&[15_000], false)]
+    {
+        let violated = find_violated_properties(|history, _| {
+            record_leader_message(history, 1000, 1, Term(2));
+            for time_ms in times_ms {
+                record_traffic(history, *time_ms, 1, TrafficKind::ElectionRequest);
+            }
+        });
+        assert_eq!(violated.is_empty(), is_allowed, "{times_ms:?} gave {violated:?}");
+    }
+}
+
 #[test]
 fn unrepaired_partition_violates_recovery() {
     let mut cluster = Cluster::new(ClusterConfig::default());
@@ -256,7 +342,8 @@ fn isolated_store_may_send_only_what_was_due_and_only_for_300_ms() {
             for &(voter_index, time_ms) in [(LEADER, 1000)].iter().chain(messages) {
                 let (time, store) = (get_time(time_ms), voters[voter_index].store);
                 let kind = match voter_index {
-                    LEADER => TrafficKind::LeaderMessage(Term(2)),
+                    LEADER if time_ms == 1000 => TrafficKind::LeaderMessage(Term(2)),
+                    LEADER => TrafficKind::ElectionRequest,
                     _ => TrafficKind::OtherMessage,
                 };
                 let index = history.traffic.partition_point(|record| record.time <= time);
@@ -271,7 +358,7 @@ fn isolated_store_may_send_only_what_was_due_and_only_for_300_ms() {
 
 #[test]
 fn leadership_may_return_only_after_a_second_without_a_noticeable_absence() {
-    // The preferred leader restarts, and is then paused. The leader sends a message at 11 s.
+    // The preferred leader restarts, and is then paused. The leader hands over at 11 s.
     for (restart_ms, pause_ms, resume_ms, is_allowed) in [
         (9900, 10_100, 10_840, true),
         (9900, 10_100, 10_860, false),
@@ -281,9 +368,9 @@ fn leadership_may_return_only_after_a_second_without_a_noticeable_absence() {
         let violated = find_violated_properties(|history, _| {
             let node = history.regions.get_newest(RegionId(2)).voters[0].store;
             record_leader_message(history, 1000, 1, Term(2));
-            record_leader_message(history, 11_000, 1, Term(2));
+            record_traffic(history, 11_000, 1, TrafficKind::ElectionRequest);
             let crash = Fault::Crash { node, is_power_loss: false };
-            record_faults(history, 5100, NodeSet::EMPTY, &[crash]);
+            record_faults(history, 7900, NodeSet::EMPTY, &[crash]);
             record_faults(history, restart_ms, NodeSet::EMPTY, &[]);
             record_faults(history, pause_ms, NodeSet::EMPTY, &[Fault::PauseProcess(node)]);
             record_faults(history, resume_ms, NodeSet::EMPTY, &[]);
@@ -303,6 +390,7 @@ fn return_of_leadership_excuses_extra_checks_only_at_its_voters_and_only_across_
     ] {
         let violated = find_violated_properties(|history, _| {
             record_leader_message(history, 1000, 1, Term(2));
+            record_traffic(history, 10_980, 1, TrafficKind::ElectionRequest);
             let voter = record_leader_message(history, 11_000, 0, Term(3));
             let sender = if is_voter { voter } else { NodeId(JOINED_STORE.0 + 1) };
             let mut times_ms = extra_times_ms.repeat(6);

@@ -130,7 +130,10 @@ impl Cluster {
             Event::Arrival(packet) if !self.environment.network.is_connection_intact(packet) => {
                 return;
             }
-            Event::Arrival(packet) => packet.to,
+            Event::Arrival(packet) => {
+                self.environment.observe_arrival(packet);
+                packet.to
+            }
             Event::Local { node, .. } => *node,
         };
         self.event_count += 1;
@@ -202,8 +205,15 @@ impl Cluster {
     pub fn count_raft_messages(&self, region: RegionId, start: VirtualTime) -> usize {
         let history = self.environment.recorder.history.borrow();
         let recent = history.traffic.iter().rev().take_while(|record| record.time >= start);
-        let is_raft =
-            |kind| matches!(kind, TrafficKind::LeaderMessage(_) | TrafficKind::OtherMessage);
+        let is_raft = |kind| {
+            matches!(
+                kind,
+                TrafficKind::LeaderMessage(_)
+                    | TrafficKind::ElectionRequest
+                    | TrafficKind::SnapshotMessage
+                    | TrafficKind::OtherMessage
+            )
+        };
         recent.filter(|record| record.region == region && is_raft(record.kind)).count()
     }
 
