@@ -11,10 +11,14 @@ use crate::time::VirtualTime;
 
 /// A node whose disk is slower than this does not count as running.
 const MAX_HEALTHY_DISK_LATENCY: Duration = Duration::from_millis(50);
-/// A link that exceeds one of these does not count as connecting its ends.
-const MAX_MILD_DELAY: Duration = Duration::from_millis(20);
-const MAX_MILD_REORDERING_DELAY: Duration = Duration::ZERO;
-const MAX_MILD_LOSS_PERCENT: u32 = 0;
+/// A link connects its ends if it adds at most this in each direction. A failover takes a second to
+/// begin and about five round trips, which is all that the 3 s of P4 leave at this delay.
+const MAX_MILD_DELAY: Duration = Duration::from_millis(200);
+/// The same for a link that reorders. At half a round, no check overtakes the previous round's.
+const MAX_MILD_REORDERING_DELAY: Duration = Duration::from_millis(50);
+/// The same for the loss of whole messages. A failover's ten messages then all arrive in four of five
+/// tries, and P4 leaves time for several. At 20% they would in one of nine.
+const MAX_MILD_LOSS_PERCENT: u32 = 2;
 
 /// Facts that hold at one instant, or throughout an interval.
 #[derive(Clone, Debug, PartialEq, Eq)]

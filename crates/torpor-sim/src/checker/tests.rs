@@ -474,3 +474,32 @@ fn joint_configuration_excuses_a_stall_only_while_no_connected_voter_knows_of_it
         assert_eq!(violated.is_empty(), is_allowed, "{case:?} gave {violated:?}");
     }
 }
+
+#[test]
+fn mild_loss_and_delay_excuse_neither_a_stall_nor_an_append() {
+    // Each case lists the loss in percent, the delay and the reordering of overlapping faults.
+    let cases: [(&[_], _); 6] = [
+        (&[(2, 200, false)], true),
+        (&[(0, 50, true)], true),
+        (&[(3, 0, false)], false),
+        (&[(0, 201, false)], false),
+        (&[(0, 51, true)], false),
+        (&[(0, 150, false), (0, 150, false)], false),
+    ];
+    for (degradations, is_mild) in cases {
+        let faults =
+            Vec::from_iter(degradations.iter().map(|&(loss_percent, delay_ms, is_reordering)| {
+                let (links, max_delay) =
+                    (Links::between(NodeSet::ALL, NodeSet::ALL), Duration::from_millis(delay_ms));
+                Fault::DegradeLinks { links, loss_percent, max_delay, is_reordering }
+            }));
+        let violated = find_violated_properties(|history, _| {
+            record_faults(history, 1500, NodeSet::EMPTY, &faults);
+            stall_last_region(history, 6000);
+            record_leader_message(history, 9000, 0, Term(1));
+        });
+        let expected =
+            if is_mild { &[Property::ResolvedFreshness, Property::Silence][..] } else { &[] };
+        assert_eq!(violated, expected, "{degradations:?}");
+    }
+}

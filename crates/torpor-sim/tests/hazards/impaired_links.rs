@@ -1,7 +1,7 @@
 //! Elections and replication over links that reset, delay or hold some of their messages.
 
 use torpor_proto::region::RegionAction;
-use torpor_sim::{ClusterConfig, Fault, NodeSet, filters};
+use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters};
 
 use crate::fixture::*;
 
@@ -102,4 +102,19 @@ fn pre_candidate_accepts_a_transfer() {
         script.repair(transfer);
         assert_eq!(script.wait_for_new_leader(SECOND), successor);
     });
+}
+
+#[test]
+fn failover_over_a_slow_link_keeps_the_lag_bound() {
+    for delay_ms in [50, 100, 150, 200] {
+        run_script(|script| {
+            let (leader, [first, second]) = script.get_roles();
+            script.inject(Fault::DelayLinks(Links::between(first, second), delay_ms * MILLISECOND));
+            script.advance(3 * SECOND);
+            script.put_value("new");
+            script.cut_power(leader);
+            let lag = script.measure_max_lag(2 * MAX_LAG);
+            assert!(lag < MAX_LAG, "the lag is {lag:?} with delay_ms {delay_ms}");
+        });
+    }
 }
