@@ -17,7 +17,7 @@ A failover woke each idle region twice, and the return woke it five times more.
 | Probation only for a store's own start | Rejected on paper. In a restart of all stores each would rank itself last, and all would campaign together |
 | A stalled leader makes its whole store unfit | Rejected. One region would move thousands of leaderships. It steps down, and the store only ranks last |
 | Election lists inside the checks | Rejected. Each of four steps would wait for two rounds |
-| Lists as messages of their own, without a pre-vote | Built. The view is the pre-vote, and a replica may use that once for each applied term |
+| Lists as messages of their own, without a pre-vote | Built first (7c06ec8). A replica that had missed a move judged by the replaced voter, raised its term, and deposed a healthy leader. Lists now have a pre-vote, for one more round trip |
 | Counting a verdict's applied index as matched | Rejected. It may not be durable, and `raft-rs` ignores a rejection at or below the matched index for good |
 
 There was no separate model. The view has a table test, and the simulator ran the real code from the first build.

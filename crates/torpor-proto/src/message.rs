@@ -104,6 +104,8 @@ pub enum RegionBody {
     },
     /// The addressed replica does not exist yet. It needs a snapshot, or its store's split.
     ReplicaMissing,
+    /// Answers a pre-vote. The sender has been removed, or has a longer log and a leader.
+    CandidateOutdated,
     /// The sender has just been created.
     ReplicaCreated,
     /// A replica of a merge's target tells its leader about the source replica on its own store.

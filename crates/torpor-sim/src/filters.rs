@@ -50,7 +50,7 @@ define_filter!(
 );
 define_filter!(
     CAMPAIGN_STARTS,
-    raft_body!(RaftBody::PreVoteRequest { .. }) | election_step!(ElectionStep::RequestVote { .. })
+    raft_body!(RaftBody::PreVoteRequest { .. }) | election_step!(ElectionStep::RequestPreVote)
 );
 define_filter!(PRE_VOTE_REQUESTS, raft_body!(RaftBody::PreVoteRequest { .. }));
 define_filter!(

@@ -72,14 +72,23 @@ pub fn run_script(steps: impl Fn(&mut Script)) {
 }
 
 /// The environment variable `TORPOR_SCRIPT_SEED` draws other delays, as a change of the protocol does.
+/// With `TORPOR_SCRIPT_TRACE`, a failure prints the trace of `REGION`.
 pub fn run_script_with_config(mut config: ClusterConfig, steps: impl Fn(&mut Script)) {
     if let Ok(seed) = std::env::var("TORPOR_SCRIPT_SEED") {
         config.seed = seed.parse().expect("TORPOR_SCRIPT_SEED is an integer");
+    }
+    let is_traced = std::env::var_os("TORPOR_SCRIPT_TRACE").is_some();
+    if is_traced {
+        config.trace_filter =
+            Some(torpor_sim::TraceFilter { region: Some(REGION), ..Default::default() });
     }
     for rotation in 0..2 {
         let mut script = Script::new(config.clone());
         script.followers.rotate_left(rotation);
         let result = catch_unwind(AssertUnwindSafe(|| steps(&mut script)));
+        if is_traced && result.is_err() {
+            println!("{}", script.take_trace());
+        }
         // The checkers also run after a failed step, because they name the broken promise.
         script.stop_loops();
         script.cluster.verify();

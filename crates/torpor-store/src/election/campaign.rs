@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use torpor_proto::NodeId;
+use torpor_proto::message::RegionBody;
 use torpor_proto::raft::LogPosition;
+use torpor_proto::region::Peer;
 
 use super::view::{Step, Trigger, View};
 use crate::Counter;
@@ -99,9 +101,28 @@ impl Replica {
         if is_catching_up {
             context.elections.timers.schedule(region, context.now + retry_delay);
         } else {
-            context.elections.timers.start_campaign(region, context.now + retry_delay);
+            context.elections.timers.start_campaign(
+                region,
+                context.now + retry_delay,
+                Trigger::Timeout,
+            );
             context.counters.increment(Counter::Campaigns);
+            self.wake(context).objecting_voter = None;
             self.update_group(context, |group| group.campaign());
+        }
+    }
+
+    /// Ends the campaign once no reachable voter could grant it. This replica has missed a move, and cannot
+    /// see the leader. If that one fails, a current voter campaigns.
+    pub(crate) fn handle_outdated_candidacy(&mut self, from: Peer, context: &mut Context) {
+        if !self.get_awake().is_some_and(|awake| awake.group.is_pre_candidate()) {
+            return;
+        }
+        let objectors = [Some(from), self.wake(context).objecting_voter.replace(from)];
+        let mut others =
+            self.state.descriptor.list_peers().filter(|it| !objectors.contains(&Some(*it)));
+        if !others.any(|peer| context.liveness.can_replicate_to(peer.store)) {
+            context.elections.timers.cancel(self.get_region_id());
         }
     }
 
@@ -124,20 +145,28 @@ impl Replica {
     /// Returns whether Raft should see a pre-vote request from `candidate`, whose log ends at `last`.
     pub(crate) fn admit_pre_vote(
         &mut self,
-        candidate: NodeId,
+        candidate: Peer,
         last: LogPosition,
         context: &mut Context,
     ) -> bool {
         // The vote itself needs a sync, so a stalled store's pre-vote would only start a hopeless term.
         if self.has_trusted_leader(last, context) || !context.liveness.status.health.can_follow() {
             context.counters.increment(Counter::PreVotesIgnored);
+            if last.index < self.get_applied().index && context.liveness.status.health.can_follow()
+            {
+                context.counters.increment(Counter::RegionMessages);
+                context.send(
+                    candidate.store,
+                    self.address_message(candidate, RegionBody::CandidateOutdated),
+                );
+            }
             return false;
         }
         let group = &self.wake(context).group;
         if !group.is_log_up_to_date(last) && !group.is_candidate() && self.may_campaign() {
             // The candidate cannot win this vote, and this may be the only replica that can win.
             context.counters.increment(Counter::ForcedCampaigns);
-            let deadline = context.now + self.get_rank_delay(Some(candidate), context);
+            let deadline = context.now + self.get_rank_delay(Some(candidate.store), context);
             context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }
         true

@@ -16,6 +16,7 @@ use torpor_proto::region::Peer;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, Term};
 use torpor_raft::{HardState, LogAppend};
 
+use super::view::Trigger;
 use crate::Counter;
 use crate::internal::ControlEvent;
 use crate::region::LogItem;
@@ -54,7 +55,13 @@ impl Context {
     pub(crate) fn send_election_lists(&mut self) {
         for ((to, step), items) in mem::take(&mut self.elections.lists.outgoing) {
             let list = ElectionList { step, items };
-            self.send_to_control_after_sync(ControlEvent::SendElections { to, list });
+            let event = ControlEvent::SendElections { to, list };
+            match step {
+                ElectionStep::RequestPreVote | ElectionStep::GrantPreVote => {
+                    self.send_to_control(event)
+                }
+                _ => self.send_to_control_after_sync(event),
+            }
         }
     }
 
@@ -66,8 +73,9 @@ impl Context {
 
 impl Worker {
     pub(crate) fn handle_election_list(&mut self, store: NodeId, list: &ElectionList) {
-        let is_vote_request = matches!(list.step, ElectionStep::RequestVote { .. });
-        if list.step == (ElectionStep::RequestVote { is_transfer: false }) {
+        let is_vote_request =
+            matches!(list.step, ElectionStep::RequestPreVote | ElectionStep::RequestVote { .. });
+        if list.step == ElectionStep::RequestPreVote {
             let context = &mut self.context;
             context.elections.lists.neighbor_busy_until =
                 context.now + context.config.tuning.election_duration;
@@ -121,8 +129,7 @@ impl Replica {
             && !context.pulls.contains(descriptor.id)
     }
 
-    /// The view replaces the pre-vote. So only a replica that has seen neither a later term nor a later
-    /// entry may campaign, which raises its term at most once without a majority's consent.
+    /// A replica that has seen a later term or entry would probably be refused.
     pub(super) fn can_campaign_in_list(&self, context: &Context) -> bool {
         let applied = self.get_applied();
         self.can_use_lists(context)
@@ -138,15 +145,21 @@ impl Replica {
         }
         let voter =
             self.state.descriptor.find_peer(voter).expect("the view has the region's voters");
-        self.campaign_in_list(voter, false, context);
+        self.start_list_timer(context);
+        context.counters.increment(Counter::Campaigns);
+        self.send_election_item(voter, ElectionStep::RequestPreVote, context);
+    }
+
+    /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
+    fn start_list_timer(&self, context: &mut Context) {
+        let deadline = context.now + context.config.tuning.get_response_timeout();
+        context.elections.timers.start_campaign(self.get_region_id(), deadline, Trigger::Required);
     }
 
     fn campaign_in_list(&mut self, voter: Peer, is_transfer: bool, context: &mut Context) {
-        context.counters.increment(Counter::Campaigns);
         let hard_state = HardState { term: Term(self.get_term().0 + 1), vote: Some(self.id) };
         self.enter_list_phase(ListPhase::Candidate, hard_state, context);
-        let deadline = context.now + context.config.tuning.get_response_timeout();
-        context.elections.timers.start_campaign(self.get_region_id(), deadline);
+        self.start_list_timer(context);
         self.send_election_item(voter, ElectionStep::RequestVote { is_transfer }, context);
     }
 
@@ -188,11 +201,24 @@ impl Replica {
             return None;
         }
         let phase = (term == self.get_term()).then_some(self.get_list_phase());
+        let is_campaigning = phase.is_some() && context.elections.timers.contains(item.region);
         let vote = HardState { term, vote: Some(from.replica) };
         let timeout = context.config.tuning.get_response_timeout();
         match step {
             ElectionStep::HandOver if phase.is_some() && self.can_campaign_in_list(context) => {
                 self.campaign_in_list(from, true, context);
+            }
+            ElectionStep::RequestPreVote
+                if term >= self.get_newest_term() && !self.has_trusted_leader(last, context) =>
+            {
+                return Some(ElectionStep::GrantPreVote);
+            }
+            ElectionStep::GrantPreVote
+                if is_campaigning
+                    && self.can_campaign_in_list(context)
+                    && !self.has_trusted_leader(last, context) =>
+            {
+                self.campaign_in_list(from, false, context);
             }
             ElectionStep::RequestVote { is_transfer }
                 if term > self.get_newest_term()
@@ -202,8 +228,8 @@ impl Replica {
                 self.postpone_campaign(timeout, context);
                 return Some(ElectionStep::GrantVote);
             }
-            ElectionStep::RefuseVote if phase == Some(ListPhase::Candidate) => {
-                context.elections.timers.schedule(self.get_region_id(), context.now);
+            ElectionStep::RefuseVote if is_campaigning => {
+                context.elections.timers.require_campaign(self.get_region_id(), context.now);
             }
             ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
                 self.enter_list_phase(ListPhase::Elected, self.get_hard_state(), context);

@@ -43,9 +43,14 @@ impl Timers {
     }
 
     /// The campaign counts as in progress until its timer fires, moves or is cancelled.
-    pub(super) fn start_campaign(&mut self, region: RegionId, deadline: MonotonicTime) {
+    pub(super) fn start_campaign(
+        &mut self,
+        region: RegionId,
+        deadline: MonotonicTime,
+        trigger: Trigger,
+    ) {
         self.cancel(region);
-        self.timers.insert(region, (deadline, Trigger::Timeout));
+        self.timers.insert(region, (deadline, trigger));
         self.campaigning.insert((deadline, region));
     }
 
@@ -79,7 +84,7 @@ mod tests {
     fn expired_campaign_yields_to_the_regions_that_waited() {
         let (mut timers, [start, expiry]) = (Timers::default(), [1, 9].map(MonotonicTime));
         let [first, second] = [1, 2].map(RegionId);
-        timers.start_campaign(first, expiry);
+        timers.start_campaign(first, expiry, Trigger::Timeout);
         timers.require_campaign(second, start);
         assert_eq!(timers.take_due(start, 1), None);
         assert_eq!(timers.poll_timeout(1), Some(expiry));

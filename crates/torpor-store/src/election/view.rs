@@ -78,7 +78,8 @@ pub(crate) enum Trigger {
     Change,
     /// Its turn has come.
     Timeout,
-    /// The view does not suffice: another voter lacks a current replica or log, or the voters are joint.
+    /// The view does not suffice: another voter lacks a current replica or log, a listed election has
+    /// failed, or the voters are joint.
     Required,
 }
 

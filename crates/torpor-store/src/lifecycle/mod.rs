@@ -14,6 +14,7 @@ mod snapshot;
 mod vacancy;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::{KeyRange, RegionId, Timestamp};
 use torpor_raft::DurableState;
@@ -205,6 +206,9 @@ impl Worker {
         let is_removed = self.tombstones.get(&region).is_some_and(|it| it.has_removed(to));
         let body = match body {
             RegionBody::Raft(_) if !is_removed => RegionBody::ReplicaMissing,
+            RegionBody::Raft(RaftMessage { body: RaftBody::PreVoteRequest { .. }, .. }) => {
+                RegionBody::CandidateOutdated
+            }
             RegionBody::ReadIndexRequest { id, .. } => {
                 RegionBody::ReadIndexReply { id, commit: None }
             }

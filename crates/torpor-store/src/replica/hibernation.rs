@@ -91,7 +91,7 @@ impl Replica {
                 links.iter().map(|link| (link.peer.replica, link.matched_index)),
             );
             for link in links.iter_mut().filter(|link| link.matched_index < applied_index) {
-                (link.retransmit_at, link.is_current) = (Some(context.now), false);
+                link.retransmit_at = (!std::mem::take(&mut link.is_current)).then_some(context.now);
             }
             barriers = Barriers::for_woken_leader(context.round_ts, applied_index);
             pipeline = Some(Box::new(Pipeline::new(&self.state, applied_index, context.now)));
@@ -104,6 +104,7 @@ impl Replica {
             commit_progress: (applied_index, context.running_time),
             deferred_transfer: None,
             catch_up: None,
+            objecting_voter: None,
             empty_entry_count: self.get_empty_entry_count(),
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),

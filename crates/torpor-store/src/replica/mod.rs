@@ -146,6 +146,8 @@ pub(crate) struct Awake {
     pub commit_progress: (LogIndex, Duration),
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
+    /// A voter that has called the current campaign outdated.
+    pub objecting_voter: Option<Peer>,
     pub catch_up: Option<CatchUp>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,

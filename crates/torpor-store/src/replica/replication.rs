@@ -33,7 +33,7 @@ impl Awake {
 impl Replica {
     pub fn handle_raft_message(&mut self, from: Peer, message: RaftMessage, context: &mut Context) {
         if let RaftBody::PreVoteRequest { last } = message.body {
-            if !self.admit_pre_vote(from.store, last, context) {
+            if !self.admit_pre_vote(from, last, context) {
                 return;
             }
             // The candidate may not know that the joint configuration has ended. It would then need

@@ -200,6 +200,7 @@ impl Replica {
             RegionBody::TermReply { id, term } => self.handle_term_reply(from, id, term, context),
             RegionBody::SnapshotPull(pull) => self.handle_snapshot_pull(from, *pull, context),
             RegionBody::ReplicaMissing => self.handle_replica_missing(from, context),
+            RegionBody::CandidateOutdated => self.handle_outdated_candidacy(from, context),
             RegionBody::ReplicaCreated => self.handle_replica_created(from, context),
             RegionBody::MergeReport { source, source_epoch, status } => {
                 self.handle_merge_report(from.replica, (source, source_epoch), status, context);

@@ -102,9 +102,14 @@ impl Worker {
             && let Some(region) = context.sessions.take_displaced_region()
         {
             unused_budget -= LISTED_RETURN_COST;
-            if let Some(replica) = self.replicas.get_mut(&region).filter(|it| it.is_leader())
-                && !replica.hand_over_in_list(context)
-            {
+            // The preferred leader may have changed since the region was listed.
+            let Some(replica) = self.replicas.get_mut(&region) else { continue };
+            let Some(store) = replica.find_preferred_link().map(|link| link.peer.store) else {
+                continue;
+            };
+            if !context.sessions.is_trusted(store) {
+                context.sessions.add_displaced_region(store, region);
+            } else if !replica.hand_over_in_list(context) {
                 unused_budget -= 1.0 - LISTED_RETURN_COST;
                 replica.wake(context);
             }
