@@ -40,7 +40,9 @@ struct SessionView {
 impl SessionView {
     /// A store that has just been isolated does not suspect anyone yet, and should wake no region.
     fn is_trusted(&self) -> bool {
-        self.is_fit && self.return_delay.is_zero() && self.silence <= MAX_TRUSTED_SILENCE
+        self.is_fit
+            && self.return_delay.max(self.catch_up_delay).is_zero()
+            && self.silence <= MAX_TRUSTED_SILENCE
     }
 }
 
@@ -108,7 +110,7 @@ impl SessionViews {
     /// A worker without leaders, as after a restart, is synchronized at once.
     pub(super) fn open(&mut self, neighbor: NodeId, has_claims: bool) {
         let view = self.0.entry(neighbor).or_default();
-        view.is_open = true;
+        (view.is_open, view.catch_up_delay) = (true, CATCH_UP_DELAY);
         view.first_unsent_region = view.shared_regions.first().copied().filter(|_| has_claims);
     }
 
