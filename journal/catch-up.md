@@ -23,3 +23,56 @@ waits 10 s, unless another source offers or a snapshot needs a range. That chang
 
 Rejected: a timeout that adapts to the measured rate. It needs an estimate for each source, shared by the workers, and
 still cannot tell a lost chunk from a slow one.
+
+## A majority that needs the receiver
+
+A leader failed while one follower pulled, and the region stalled for the whole transfer. The simulator's chunks had been
+enlarged to hide that.
+
+| Option | Verdict |
+| --- | --- |
+| Advance the resolved timestamp without commits | One uncommitted write or lock stops it |
+| Take the state first, apply the log, and fill in the older data | The replica collects a deletion that only it and the leader have. If the leader's disk is lost, the third voter's data brings the key back |
+| Take the state first, and keep the log unapplied | Chosen. The engine sees the same order as before, chunks and then entries, so every rule for deleted keys stands. It costs memory |
+
+It is used only when the offer is urgent, so an ordinary catch-up is unchanged.
+
+### Why it is safe
+
+Call the log-only replica W, its leader L, the third voter X, and the position of W's state its base.
+
+- **Votes.** W has an ordinary log and hard state. It drops its old log only for a committed base that this log lacks.
+- **Durability.** W lacked the base, so L and X committed it, and hold everything up to there. Each later entry that W
+  acknowledges stays in its log. After the loss of L, X's data and W's log give the whole state.
+- **X must keep its data.** A replica that is behind may be dropped, "because the two others have everything". That is now
+  false, and X cannot know it: it was absent. Only L sees W's acknowledgements, so they have their own message, L logs the
+  fact before it counts one, and its offers carry it. This also allows at most one log-only voter. A later leader is complete
+  and has all of L's commits, so the record need not be replicated.
+- **Deleted keys.** W applies nothing, so no chunk can follow a deletion from its log. If it missed a collected deletion,
+  it drops its data and keeps its log.
+- **Changes.** W accepts no split, no commit of a merge and no change of the voters. So no child inherits its gap, and a
+  holder that is dropped for a split still leaves two complete copies. It reports nothing for a merge, which rolls back.
+- **Restart.** The state is a new variant of the log item and of the engine's record. Recovery applies none of its entries,
+  and defers its chunks as for a tombstone, since its state covers no version.
+- **Another source.** Any replica's state from the base on completes W, and the entries after it stay. A pull that began
+  before the base only raises the timestamp of W's data.
+
+### Results
+
+With the small chunks and large bursts restored, seeds 0 to 399 had 2 failures without log-only replicas and none with
+them. Seeds 0 to 2,999 took a state before its data 6,644 times, and violated no safety property. Four failed otherwise, none at a log-only
+replica: two in the final overload, one in an election during a move, and one for the messages of a learner's long pull.
+
+The first version refused every change, and a freeze in flight stalled one of 1,200 seeds. Only three kinds need the data.
+It also took the receiver's own view of the third voter, which is wrong just after a return.
+
+Another seed lost 6 s of a transfer when its source paused. A cursor is valid at every replica that has applied the pulled
+state, so a pull now continues from the next source.
+
+### What remains
+
+- The region stalls for the transfer if W alone reaches the consumer or the timestamp service, or if a split or a move is
+  in flight. A leader begins none while it depends on W.
+- If W fails and X needs a rebuild, X refuses, and the region waits for W. The alternative leaves acknowledged writes on one disk.
+- From reading, and older than this change: a snapshot of a parent releases the child's keys even if this replica
+  acknowledged the split. If the third voter has not finished its own pull of the child, one disk holds that data meanwhile.

@@ -47,6 +47,8 @@ pub fn offer_state(input: &[u8]) {
         leader_term: Some(applied.term),
         applied,
         state: Bytes::copy_from_slice(input),
+        is_urgent: true,
+        is_data_needed: false,
     };
     let message =
         RegionMessage { region: descriptor.id, from: ReplicaId(1), to: peer.replica, body };

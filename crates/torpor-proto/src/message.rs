@@ -7,7 +7,7 @@ use crate::check::CheckMessage;
 use crate::election::ElectionList;
 use crate::limits::{MAX_ORIGIN_BYTES, check_key};
 use crate::placement::{CollectionPoint, FromPlacement, ToPlacement, is_statistics_batch};
-use crate::raft::{LogPosition, RaftMessage};
+use crate::raft::{Entry, LogPosition, RaftMessage};
 use crate::request::{Reply, Request};
 use crate::span_points::SpanPoints;
 use crate::txn::{CommittedWrite, RetryRecord};
@@ -92,6 +92,10 @@ pub enum RegionBody {
         leader_term: Option<Term>,
         applied: LogPosition,
         state: Bytes,
+        /// The sender's resolved timestamp is late, or it does not reach the third voter.
+        is_urgent: bool,
+        /// The third voter may have only the log, so the receiver must keep its data.
+        is_data_needed: bool,
     },
     SnapshotPull(Box<SnapshotPull>),
     /// `chunk` is `None` if the sender cannot serve the pull. The points are the sender's, as of a
@@ -129,6 +133,16 @@ pub enum RegionBody {
     /// Follows that chunk on its lane. So a receiver that still lacks the chunk requests it again.
     ChunkProbeReply {
         id: QueryId,
+    },
+    /// `AppendAccepted` from a voter that has the log, and not yet the data before it.
+    LogOnlyAcceptance {
+        term: Term,
+        index: LogIndex,
+    },
+    /// The entries after `previous`, from such a voter to a candidate whose log ends there.
+    LogSuffix {
+        previous: LogPosition,
+        entries: Vec<Entry>,
     },
 }
 

@@ -7,7 +7,9 @@ use torpor_proto::raft::{Entry, LogPosition, RaftBody, RaftMessage};
 use torpor_proto::{LogIndex, ReplicaId, Term, cpu_cache};
 
 use crate::Configuration;
-use crate::convert::{from_library_entry, from_library_message, to_library_message};
+use crate::convert::{
+    from_library_entry, from_library_message, to_library_entry, to_library_message,
+};
 use crate::log_tail::{DurableState, HardState, LogAppend, LogTail, make_snapshot};
 
 const MAX_APPEND_BYTES: u64 = 1 << 20;
@@ -340,6 +342,48 @@ impl RaftGroup {
         self.raft.mut_store().reset(position);
         self.raft.mut_store().configuration = configuration;
         true
+    }
+
+    pub fn has_entry(&self, position: LogPosition) -> bool {
+        self.raft.raft_log.match_term(position.index.0, position.term.0)
+    }
+
+    /// Becomes a follower that has applied the committed entry at `position`, whose term it must have
+    /// observed. If the log holds that entry, the later ones stay. The host must replace its state, and
+    /// write that with the hard state and [`Self::get_unapplied_append`].
+    pub fn rebase_log(&mut self, position: LogPosition, configuration: Configuration) {
+        self.take_log_append();
+        let mut state = DurableState::new(self.get_hard_state(), position);
+        if self.has_entry(position) {
+            let tail = self.raft.store();
+            state
+                .entries
+                .extend(tail.entries.range(tail.get_offset(position.index.next())..).cloned());
+            state.commit = state.commit.max(self.get_commit().index);
+        }
+        *self = Self::new(ReplicaId(self.raft.id as u32), configuration, state);
+    }
+
+    /// Returns one append's worth of the entries after `previous`, if the log holds that entry.
+    pub fn list_entries_after(&self, previous: LogPosition) -> Vec<Entry> {
+        if !self.has_entry(previous) {
+            return Vec::new();
+        }
+        let context = raft::GetEntriesContext::empty(false);
+        let entries = self.raft.raft_log.entries(previous.index.0 + 1, MAX_APPEND_BYTES, context);
+        entries.iter().flatten().map(from_library_entry).collect()
+    }
+
+    /// Appends another follower's `entries`, if the log ends at `previous`. That overwrites nothing,
+    /// acknowledges nothing, and leaves a prefix of some leader's log.
+    pub fn extend_log(&mut self, previous: LogPosition, entries: Vec<Entry>) {
+        let Some(last) = entries.last() else { return };
+        self.observe_term(last.term);
+        if !self.is_leader() && !self.is_candidate() && self.get_last_position() == previous {
+            let indexed_entries = (previous.index.0 + 1..).zip(entries);
+            let entries = indexed_entries.map(|(index, entry)| to_library_entry(index, entry));
+            self.raft.raft_log.append(&Vec::from_iter(entries));
+        }
     }
 
     /// Returns the entries and hard state that changed since the previous call.

@@ -95,6 +95,8 @@ pub enum Counter {
     SnapshotChunks,
     /// Snapshot offers ignored because another replica, or data to be deleted, holds their range.
     SnapshotsBlocked,
+    /// Times that a replica took a snapshot's state and the log before the data.
+    LogOnlyStarts,
     /// Replicas created by a split or a snapshot.
     ReplicasCreated,
     /// Replicas removed after a move or a merge.

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::time::Duration;
 
-use torpor_proto::message::NodeMessage;
+use torpor_proto::message::{NodeMessage, RegionBody};
 use torpor_proto::region::ReplicaStatus;
 use torpor_proto::txn::{Mutation, Outcome};
 use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp, Value};
@@ -41,6 +41,11 @@ pub const MESSAGES_OF_REGION: MessageFilter = MessageFilter {
 pub const MESSAGES_OF_NEXT_REGION: MessageFilter = MessageFilter {
     name: "MESSAGES_OF_NEXT_REGION",
     matches: |message| matches!(message, NodeMessage::Region(it) if it.region == NEXT_REGION),
+};
+
+pub const SNAPSHOT_PULLS: MessageFilter = MessageFilter {
+    name: "SNAPSHOT_PULLS",
+    matches: |message| matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::SnapshotPull(_))),
 };
 
 pub type ReadResult = Result<Option<Value>, Error>;

@@ -11,6 +11,7 @@ mod impaired_links;
 mod known_gaps;
 mod listed_elections;
 mod lock_waits;
+mod log_only;
 mod malformed_snapshots;
 mod missing_voters;
 mod overload;

@@ -48,14 +48,22 @@ impl Replica {
         }
     }
 
-    /// Returns whether `peer` answers and has nearly all committed entries.
+    /// Returns whether `peer` answers, and has its data and nearly all committed entries.
     pub(super) fn is_caught_up(&self, peer: Peer, context: &Context) -> bool {
         self.get_awake().is_some_and(|awake| {
             let matched_index = awake.group.get_matched_index(peer.replica);
             !context.liveness.is_suspected(peer.store)
+                && self.find_log_only_follower(context) != Some(peer.replica)
                 && matched_index > LogIndex(0)
                 && matched_index.0 + MAX_LEARNER_LAG >= awake.group.get_commit().index.0
         })
+    }
+
+    /// A log-only follower accepts no split, merge or move, so the third voter must.
+    pub(super) fn can_commit_change(&self, context: &Context) -> bool {
+        let mut voters = self.state.descriptor.voters.iter();
+        self.find_log_only_follower(context).is_none()
+            || voters.any(|voter| voter.replica != self.id && self.is_caught_up(*voter, context))
     }
 
     pub(super) fn continue_move(&mut self, context: &mut Context) {

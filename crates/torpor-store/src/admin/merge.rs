@@ -79,6 +79,8 @@ impl Replica {
 
     pub(crate) fn query_merge_source(&mut self, context: &mut Context) {
         let (source, is_rolled_back) = match self.state.merge.as_deref() {
+            // It may yet drop its hold on the source's range.
+            Some(MergeState::Prepared(_)) if self.is_log_only() => return,
             Some(MergeState::Prepared(source)) => (source, false),
             Some(MergeState::RolledBack(source)) => (source, true),
             Some(MergeState::Frozen { .. }) | None => return,
@@ -113,7 +115,7 @@ impl Replica {
                 None => self.unfreeze(epoch, context),
             }
         } else if self.state.is_frozen() {
-            return Some(SourceStatus::Frozen(self.state.summary));
+            return (!self.is_log_only()).then_some(SourceStatus::Frozen(self.state.summary));
         } else if self.is_leader() && self.state.merge.is_none() {
             self.wake(context);
             // A lock could commit at any time, and the frozen log could not take that commit.

@@ -72,7 +72,9 @@ impl Replica {
     /// timestamp is late begins none, or a sequence of changes could stall it for any time.
     fn can_begin_change(&mut self, context: &Context) -> bool {
         let min_ts = context.round_ts.saturating_sub(context.config.tuning.get_response_timeout());
-        self.can_append() && self.get_resolved_ts(&context.sessions) >= min_ts
+        self.can_append()
+            && self.get_resolved_ts(&context.sessions) >= min_ts
+            && self.can_commit_change(context)
     }
 
     /// Returns whether this leader and one voter can confirm a read or a timestamp. They are no

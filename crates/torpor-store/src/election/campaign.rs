@@ -19,7 +19,7 @@ impl Replica {
     }
 
     pub(super) fn may_campaign(&self) -> bool {
-        !self.is_leader() && self.state.descriptor.can_lead(self.id)
+        !self.is_leader() && self.state.descriptor.can_lead(self.id) && !self.is_log_only()
     }
 
     /// Takes the view's step, unless that is a campaign. Returns whether it is.

@@ -99,11 +99,18 @@ impl Worker {
     /// replicas that have been awake since the previous checkpoint.
     fn collect_dirty_records(&mut self) -> Vec<(RegionId, Vec<u8>)> {
         self.log_import_bounds();
+        self.context.log_followers_again();
         let context = &mut self.context;
         let regions = mem::replace(&mut context.dirty_regions, context.awake_regions.clone());
         let encode_record = |region| {
             let stored = match self.replicas.get(&region) {
-                Some(replica) => StoredRegion::Replica(replica.log_unapplied_entries(context)),
+                Some(replica) => {
+                    let record = replica.log_unapplied_entries(context);
+                    match replica.find_held_data() {
+                        Some(data) => StoredRegion::LogOnly(record, data),
+                        None => StoredRegion::Replica(record),
+                    }
+                }
                 None => StoredRegion::Tombstone(self.tombstones[&region]),
             };
             (region, codec::encode(&stored))

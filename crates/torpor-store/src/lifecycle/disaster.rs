@@ -6,7 +6,7 @@ use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Epoch, ReplicaId, Term, Timestamp};
 use torpor_raft::HardState;
 
-use crate::region::RegionRecord;
+use crate::region::{HeldData, RegionRecord};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -14,11 +14,17 @@ use crate::worker::{Context, Worker};
 pub(crate) const RECOVERY_TERM_STEP: u64 = 1 << 32;
 
 impl Replica {
-    pub(crate) fn describe_survivor(&self, context: &Context) -> Survivor {
+    /// Returns `None` for a replica without data.
+    pub(crate) fn describe_survivor(&self, context: &Context) -> Option<Survivor> {
+        let data_ts = match self.find_held_data() {
+            None => self.state.get_complete_ts(),
+            Some(HeldData::Through(data_ts)) => data_ts,
+            Some(HeldData::Nothing) => return None,
+        };
         // A restart resets the resolved timestamp, and the state then gives the better bound.
-        let complete_ts = self.get_resolved_ts(&context.sessions).max(self.state.get_complete_ts());
+        let complete_ts = self.get_resolved_ts(&context.sessions).max(data_ts);
         let descriptor = self.state.descriptor.clone();
-        Survivor { descriptor, complete_ts, is_merging: self.state.merge.is_some() }
+        Some(Survivor { descriptor, complete_ts, is_merging: self.state.merge.is_some() })
     }
 
     /// Returns whether `replica` is older than the region's last recovery, and is no member now. An ID
@@ -58,7 +64,9 @@ impl Worker {
         if replica.state.descriptor.epoch != epoch
             || !descriptor.has_voter(replica.id)
             || replica.state.merge.is_some()
-            || !replica.commit_whole_log(&mut self.context)
+            || replica.find_held_range().is_none()
+            // The entries of a log-only replica are within its gap, and are dropped.
+            || !(replica.is_log_only() || replica.commit_whole_log(&mut self.context))
         {
             return;
         }

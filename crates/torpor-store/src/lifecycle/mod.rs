@@ -9,6 +9,8 @@ mod directory;
 mod disaster;
 mod import;
 mod import_bounds;
+mod log_only;
+mod log_only_followers;
 mod rate_limit;
 mod snapshot;
 mod vacancy;
@@ -24,6 +26,7 @@ pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
 pub(crate) use self::disaster::RECOVERY_TERM_STEP;
 pub(crate) use self::import::{Import, ImportResult};
+pub(crate) use self::log_only::LogOnly;
 pub(crate) use self::rate_limit::RateLimit;
 use self::snapshot::refuse_pull;
 pub(crate) use self::snapshot::{Offer, Pulls};
@@ -127,9 +130,13 @@ impl Worker {
 
     /// Creates a replica whose data the engine holds, and tells `leader` once that is durable.
     fn create_replica(&mut self, record: RegionRecord, leader: Option<Peer>, is_leader: bool) {
+        self.context.log.items.push(LogItem::Snapshot(Box::new(record.clone())));
+        self.add_logged_replica(record, leader, is_leader);
+    }
+
+    fn add_logged_replica(&mut self, record: RegionRecord, leader: Option<Peer>, is_leader: bool) {
         let region = record.state.descriptor.id;
         self.context.counters.increment(Counter::ReplicasCreated);
-        self.context.log.items.push(LogItem::Snapshot(Box::new(record.clone())));
         self.tombstones.remove(&region);
         self.load_replica(record, None, false);
         self.with_replica(region, |replica, context| {
@@ -189,7 +196,9 @@ impl Worker {
         let Some(replica) = self.unload_replica(region) else { return };
         let context = &mut self.context;
         context.log.items.push(LogItem::Tombstone { region, tombstone });
-        context.release(&replica.state.get_covered_range());
+        if let Some(range) = replica.find_held_range() {
+            context.release(&range);
+        }
         self.tombstones.insert(region, tombstone);
     }
 

@@ -4,6 +4,7 @@
 //! own, chunk by chunk, and installs the state last. Versions are committed and immutable, so the
 //! sender keeps nothing between chunks, the receiver deletes nothing, and a crash or a read at any
 //! point finds every key that it found before. A follower that missed only an election pulls nothing.
+//! One that the majority needs meanwhile takes the state first, and is [log-only](super::log_only).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -19,11 +20,13 @@ use torpor_proto::{Epoch, MonotonicTime, NodeId, RegionId, ReplicaId, Term, Time
 use torpor_raft::{HardState, RaftGroup};
 
 use super::import::{Import, ImportPermit, ImportResult, ImportedChunk};
+use super::log_only::LogOnlyReplicas;
+use super::log_only_followers::LogOnlyFollowers;
 use super::rate_limit::{RateLimit, Urgency};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::liveness::Liveness;
-use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
+use crate::region::{HeldData, LogItem, RegionRecord, RegionState, Tombstone};
 use crate::replica::{Activity, Replica, get_configuration};
 use crate::task::{Export, Job};
 use crate::worker::{Context, Worker};
@@ -46,6 +49,8 @@ const SILENT_SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BLOCKED_OFFERS: usize = 256;
 /// After this many rounds, an offer that a majority needs displaces an outdated holder of its range.
 const URGENT_VACANCY_ROUNDS: u32 = 3;
+/// An offer is urgent if its sender's resolved timestamp is this many rounds late.
+const URGENT_LAG_ROUNDS: u32 = 5;
 
 pub(crate) struct Offer {
     pub source: Peer,
@@ -54,6 +59,9 @@ pub(crate) struct Offer {
     pub leader_term: Option<Term>,
     pub applied: LogPosition,
     pub state: RegionState,
+    pub is_urgent: bool,
+    /// The third voter may be log-only.
+    pub is_data_needed: bool,
 }
 
 impl Offer {
@@ -77,7 +85,7 @@ impl Offer {
         !self.state.descriptor.range.is_empty() && !self.state.get_covered_range().is_empty()
     }
 
-    fn is_for_voter(&self) -> bool {
+    pub(super) fn is_for_voter(&self) -> bool {
         self.state.descriptor.has_voter(self.recipient)
     }
 
@@ -182,11 +190,17 @@ pub(crate) struct Pulls {
     pub import_bounds: BTreeMap<RegionId, Timestamp>,
     /// A request reserves a learner's chunk, and the import settles the difference.
     pub rate_limit: RateLimit,
+    pub(super) log_only_replicas: LogOnlyReplicas,
+    pub(super) log_only_followers: LogOnlyFollowers,
 }
 
 impl Pulls {
     pub fn contains(&self, region: RegionId) -> bool {
         self.pulls.contains_key(&region)
+    }
+
+    pub(super) fn find_offer(&self, region: RegionId) -> Option<&Offer> {
+        Some(&self.pulls.get(&region)?.offer)
     }
 
     fn get_queue(&mut self, region: RegionId) -> &mut VecDeque<RegionId> {
@@ -264,10 +278,22 @@ pub(super) fn refuse_pull(pull: &SnapshotPull) -> RegionBody {
 }
 
 impl Replica {
-    pub(crate) fn make_snapshot_offer(&self) -> RegionBody {
+    pub(crate) fn make_snapshot_offer(&self, to: ReplicaId, context: &Context) -> RegionBody {
         let leader_term = self.is_leader().then(|| self.get_term());
         let state = codec::encode(&self.state).into();
-        RegionBody::SnapshotOffer { leader_term, applied: self.get_applied(), state }
+        let min_ts = context.round_ts.saturating_sub(context.get_rounds(URGENT_LAG_ROUNDS));
+        let mut other_voters =
+            self.state.descriptor.voters.iter().filter(|it| ![self.id, to].contains(&it.replica));
+        RegionBody::SnapshotOffer {
+            leader_term,
+            applied: self.get_applied(),
+            state,
+            is_urgent: self.get_resolved_ts(&context.sessions) < min_ts
+                || other_voters.any(|voter| !context.liveness.can_replicate_to(voter.store)),
+            is_data_needed: self
+                .find_log_only_follower(context)
+                .is_some_and(|follower| follower != to),
+        }
     }
 
     /// A replica that does not lead offers too: it may need the missing replica's vote.
@@ -275,9 +301,10 @@ impl Replica {
         if self.state.descriptor.has_voter(from.replica) {
             self.handle_missing_voter(context);
         }
-        if self.state.descriptor.find_store(from.replica).is_some() {
+        if self.state.descriptor.find_store(from.replica).is_some() && !self.is_log_only() {
             context.counters.increment(Counter::RegionMessages);
-            context.send(from.store, self.address_message(from, self.make_snapshot_offer()));
+            let offer = self.make_snapshot_offer(from.replica, context);
+            context.send(from.store, self.address_message(from, offer));
         }
     }
 
@@ -295,6 +322,7 @@ impl Replica {
         // A restart can put this replica behind its offer, and a split can take a part of it away.
         if self.get_applied().index < pull.applied_index
             || !self.state.descriptor.range.contains_range(&pull.range)
+            || self.is_log_only()
         {
             return context.send(to.store, self.address_message(to, refuse_pull(&pull)));
         }
@@ -351,6 +379,7 @@ impl Worker {
         {
             return;
         }
+        self.take_log_if_needed(&offer);
         if let Some(pull) = self.context.pulls.pulls.get(&region) {
             if pull.should_change_source(&offer, &self.context) {
                 return self.change_source(offer);
@@ -366,6 +395,9 @@ impl Worker {
         let Some(replica) = self.replicas.get_mut(&region) else {
             return self.start_creation(offer);
         };
+        if let Some(data) = replica.find_held_data() {
+            return self.pull_for_log_only_replica(offer, data);
+        }
         let Some(term) = offer.leader_term.filter(|term| *term >= replica.get_term()) else {
             return;
         };
@@ -380,6 +412,19 @@ impl Worker {
             self.start_pull(offer, Some(since));
         } else {
             replica.install_snapshot(offer, &mut self.context);
+        }
+    }
+
+    /// The source need not lead, since a state from the log's base on replaces no acknowledged entry.
+    fn pull_for_log_only_replica(&mut self, offer: Offer, data: HeldData) {
+        let Some(replica) = self.replicas.get_mut(&offer.state.descriptor.id) else { return };
+        let has_range =
+            replica.state.descriptor.range.contains_range(&offer.state.descriptor.range);
+        match data {
+            _ if offer.applied.index < replica.get_applied().index => {}
+            HeldData::Nothing => self.start_creation(offer),
+            HeldData::Through(_) if !has_range => self.discard_outdated_replica(&offer),
+            HeldData::Through(since) => self.start_pull(offer, Some(since)),
         }
     }
 
@@ -421,6 +466,7 @@ impl Worker {
         }
         if context.coverage.try_add_exclusive(&descriptor.range) {
             if !context.engine.has_data(&descriptor.range) {
+                self.create_log_only_if_needed(&offer);
                 return self.start_pull(offer, None);
             }
             // A crash interrupted an earlier pull or deletion.
@@ -444,9 +490,11 @@ impl Worker {
         // By then a source that still runs has repeated its offer.
         let lifetime = 2 * self.context.config.tuning.get_response_timeout();
         for (region, blocked) in std::mem::take(&mut self.context.pulls.blocked_offers) {
-            let is_missing =
-                !self.replicas.contains_key(&region) && !self.context.pulls.contains(region);
+            let is_missing = self.replicas.get(&region).is_none_or(|replica| {
+                replica.id == blocked.offer.recipient && replica.find_held_range().is_none()
+            });
             if is_missing
+                && !self.context.pulls.contains(region)
                 && self.context.now - blocked.received_at < lifetime
                 && self.context.liveness.can_replicate_to(blocked.offer.source.store)
             {
@@ -459,6 +507,15 @@ impl Worker {
     fn discard_outdated_replica(&mut self, offer: &Offer) {
         let region = offer.state.descriptor.id;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
+        if replica.is_log_only() {
+            self.context.counters.increment(Counter::ReplicasDiscarded);
+            self.context.vacancy_request.is_needed = true;
+            return replica.set_held_data(HeldData::Nothing, &mut self.context);
+        }
+        // Only this replica and the source may hold the writes that the third voter has skipped.
+        if offer.is_data_needed && offer.is_for_voter() {
+            return;
+        }
         // The log has overtaken the pull, and an older state says nothing about a merge in progress.
         replica.observe_commit(offer.applied, &mut self.context);
         if offer.applied.index <= replica.wake(&mut self.context).group.get_commit().index {
@@ -594,6 +651,13 @@ impl Worker {
     fn finish_pull(&mut self, pull: Pull) {
         let Pull { offer, since, .. } = pull;
         let region = offer.state.descriptor.id;
+        if let Some(replica) = self.replicas.get_mut(&region).filter(|it| it.is_log_only()) {
+            replica.add_pulled_data(&offer, &mut self.context);
+            if since.is_none() {
+                self.context.release(&offer.state.descriptor.range);
+            }
+            return;
+        }
         if since.is_some() {
             return self.with_replica(region, |replica, context| {
                 if replica.state.descriptor.range.contains_range(&offer.state.descriptor.range) {
@@ -601,23 +665,20 @@ impl Worker {
                 }
             });
         }
-        let Offer { source, recipient, applied, state, .. } = offer;
+        self.context.coverage.add(&offer.state.get_covered_range());
+        self.context.coverage.remove(&offer.state.descriptor.range);
+        self.create_replica(self.build_record(&offer), Some(offer.source), false);
+    }
+
+    /// Returns the record of the replica that `offer` creates.
+    pub(super) fn build_record(&self, offer: &Offer) -> RegionRecord {
+        let (replica, applied, state) = (offer.recipient, offer.applied, offer.state.clone());
         let mut hard_state = HardState { term: applied.term, vote: None };
-        if let Some(kept) =
-            self.tombstones.get(&region).and_then(|it| it.find_hard_state(recipient))
-        {
+        let tombstone = self.tombstones.get(&state.descriptor.id);
+        if let Some(kept) = tombstone.and_then(|it| it.find_hard_state(replica)) {
             hard_state = hard_state.max(kept);
         }
-        self.context.coverage.add(&state.get_covered_range());
-        self.context.coverage.remove(&state.descriptor.range);
-        let record = RegionRecord {
-            replica: recipient,
-            hard_state,
-            applied,
-            state,
-            reported_epoch: Epoch(0),
-        };
-        self.create_replica(record, Some(source), false);
+        RegionRecord { replica, hard_state, applied, state, reported_epoch: Epoch(0) }
     }
 
     /// Once a round: probes for late chunks, and gives up on silent sources.
@@ -649,6 +710,8 @@ impl Worker {
         }
         self.abandon_silent_pulls(SILENT_SOURCE_TIMEOUT);
         self.retry_blocked_offers();
+        self.check_log_only_replicas();
+        self.check_log_only_followers();
     }
 
     /// Keeps those that have received data for `timeout`, since a transfer can delay the checks.

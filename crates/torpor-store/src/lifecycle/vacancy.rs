@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use torpor_proto::raft::LogPosition;
-use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, codec};
+use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId};
 
-use crate::region::{Command, Tombstone};
+use crate::region::{AdminCommand, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -43,10 +43,8 @@ impl Replica {
     fn find_unapplied_change(&self) -> Option<LogPosition> {
         let append = self.get_awake()?.group.get_unapplied_append();
         let mut entries = (append.first_index.0..).map(LogIndex).zip(append.entries);
-        let (index, entry) = entries.find(|(_, entry)| {
-            let command = codec::decode_shared::<(Epoch, Command)>(&entry.data);
-            matches!(command, Ok((_, Command::Admin(_))))
-        })?;
+        let (index, entry) =
+            entries.find(|(_, entry)| AdminCommand::from_entry(entry).is_some())?;
         Some(LogPosition { index, term: entry.term })
     }
 

@@ -80,7 +80,7 @@ enum Awaiting {
 impl PendingRead {
     /// Returns the replica that serves this read, if it still holds all of the read's keys.
     fn find_replica<'a>(&self, replicas: &'a Replicas) -> Option<&'a Replica> {
-        let replica = replicas.get(&self.region)?;
+        let replica = replicas.get(&self.region).filter(|replica| !replica.is_log_only())?;
         self.lookup.target.is_within(&replica.state.descriptor.range).then_some(replica)
     }
 }

@@ -19,7 +19,10 @@ impl Recovery {
         point: CollectionPoint,
     ) {
         self.engine.raise_collection_point(point);
-        if let Some(record) = self.records.get(&region) {
+        if self.log_only_replicas.contains_key(&region) {
+            // Its state covers no version. The engine has had the chunk if that record follows it in the log.
+            return self.deferred_chunks.entry(region).or_default().push(chunk);
+        } else if let Some(record) = self.records.get(&region) {
             chunk.writes.retain_mut(|write| {
                 let commit_ts = write.commit_ts;
                 write.mutations.retain(|it| !record.state.covers_version(it.key(), commit_ts));
@@ -52,7 +55,7 @@ mod tests {
     use crate::StoreConfig;
     use crate::engine::{Engine, MemoryEngine};
     use crate::region::{
-        Lock, LockContent, LogItem, RegionRecord, RegionState, StoredRegion, Tombstone,
+        HeldData, Lock, LockContent, LogItem, RegionRecord, RegionState, StoredRegion, Tombstone,
     };
 
     const REGION: RegionId = RegionId(7);
@@ -128,6 +131,15 @@ mod tests {
     fn chunk_of_a_merged_region_is_not_replayed() {
         let removal = LogItem::Tombstone { region: REGION, tombstone: TOMBSTONE };
         assert!(replay_chunk(StoredRegion::Tombstone(TOMBSTONE), Some(removal)).is_empty());
+    }
+
+    #[test]
+    fn chunk_is_replayed_only_if_it_follows_a_log_only_record() {
+        let (mut record, data) = (create_record(), HeldData::Through(Timestamp(1)));
+        record.state.summary.newest_commit_ts = Timestamp(9);
+        let item = LogItem::LogOnly(Box::new(record.clone()), data);
+        assert_eq!(replay_chunk(StoredRegion::LogOnly(record.clone(), data), None), KEYS);
+        assert!(replay_chunk(StoredRegion::LogOnly(record, data), Some(item)).is_empty());
     }
 
     #[test]

@@ -19,7 +19,9 @@ use torpor_raft::{DurableState, LogAppend, LogGap};
 use crate::engine::{Engine, WriteBatch};
 use crate::inventory::add_replica;
 use crate::lifecycle::{Coverage, RateLimit};
-use crate::region::{LogItem, RegionRecord, RegionState, StoredRegion, Tombstone};
+use crate::region::{
+    HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, StoredRegion, Tombstone,
+};
 use crate::{Control, StoreConfig, Worker};
 
 /// In a new cluster, the extra time per local replica that neighbors get to create theirs.
@@ -89,16 +91,24 @@ pub struct Recovery {
     gaps: BTreeMap<RegionId, LogGap>,
     released_ranges: Vec<KeyRange>,
     import_bounds: BTreeMap<RegionId, Timestamp>,
-    /// The chunks of regions with a tombstone, until the log shows whether they precede it.
+    log_only_replicas: BTreeMap<RegionId, HeldData>,
+    log_only_followers: BTreeMap<RegionId, Option<LogOnlyFollower>>,
+    /// The chunks of regions with a tombstone or a log-only record, until the log shows whether they
+    /// precede it.
     deferred_chunks: BTreeMap<RegionId, Vec<DataChunk>>,
 }
 
 impl Recovery {
     pub fn new(engine: Arc<dyn Engine>) -> Result<Self, RecoveryError> {
         let (mut records, mut tombstones, mut error) = (Vec::new(), Vec::new(), None);
+        let mut log_only_replicas = BTreeMap::new();
         engine.visit_region_records(&mut |region, bytes| match codec::decode(bytes) {
             Ok(StoredRegion::Replica(record)) => records.push((region, Box::new(record))),
             Ok(StoredRegion::Tombstone(tombstone)) => tombstones.push((region, tombstone)),
+            Ok(StoredRegion::LogOnly(record, data)) => {
+                records.push((region, Box::new(record)));
+                log_only_replicas.insert(region, data);
+            }
             Err(cause) => error = Some(cause),
         });
         if let Some(cause) = error {
@@ -113,6 +123,8 @@ impl Recovery {
             gaps: BTreeMap::new(),
             released_ranges: Vec::new(),
             import_bounds: BTreeMap::new(),
+            log_only_replicas,
+            log_only_followers: BTreeMap::new(),
             deferred_chunks: BTreeMap::new(),
         })
     }
@@ -137,6 +149,10 @@ impl Recovery {
             inventory.newest_ts = inventory.newest_ts.max(import_bound);
             let replica = inventory.replicas.last_mut().expect("the replica was just added");
             replica.has_unlogged_versions = import_bound > record.state.get_complete_ts();
+            // A rollback must not continue from it.
+            if self.log_only_replicas.contains_key(region) {
+                inventory.replicas.pop();
+            }
         }
         inventory
     }
@@ -151,7 +167,16 @@ impl Recovery {
             match item {
                 LogItem::Append { region, append } => self.replay_append(region, append)?,
                 LogItem::Applied { region, index } => self.apply_through(region, index)?,
-                LogItem::Snapshot(record) => self.replay_snapshot(record),
+                LogItem::Snapshot(record) => self.replay_snapshot(record, None),
+                LogItem::LogOnly(record, data) => self.replay_snapshot(record, Some(data)),
+                LogItem::HeldData { region, base, data } => {
+                    if self.records.get(&region).is_some_and(|it| it.applied.index == base) {
+                        self.log_only_replicas.entry(region).and_modify(|held| *held = data);
+                    }
+                }
+                LogItem::LogOnlyFollower { region, follower } => {
+                    self.log_only_followers.insert(region, follower);
+                }
                 LogItem::Import { region, chunk, collection_point } => {
                     self.replay_import(region, *chunk, collection_point);
                 }
@@ -198,7 +223,7 @@ impl Recovery {
 
     /// Applies the entries that are known to be committed, which includes those up to `index`.
     fn apply_through(&mut self, region: RegionId, index: LogIndex) -> Result<(), RecoveryError> {
-        if self.gaps.contains_key(&region) {
+        if self.gaps.contains_key(&region) || self.log_only_replicas.contains_key(&region) {
             return Ok(());
         }
         let Some((record, log)) = self.find_replica(region)? else { return Ok(()) };
@@ -217,13 +242,14 @@ impl Recovery {
         }
         for child in children {
             if !self.records.contains_key(&child.state.descriptor.id) {
-                self.replay_snapshot(Box::new(child));
+                self.replay_snapshot(Box::new(child), None);
             }
         }
         Ok(())
     }
 
-    fn replay_snapshot(&mut self, snapshot: Box<RegionRecord>) {
+    /// `held_data` is `None` for a complete replica.
+    fn replay_snapshot(&mut self, snapshot: Box<RegionRecord>, held_data: Option<HeldData>) {
         let region = snapshot.state.descriptor.id;
         if self
             .tombstones
@@ -232,17 +258,24 @@ impl Recovery {
         {
             return;
         }
-        self.write_deferred_chunks(region);
         self.gaps.remove(&region);
+        let is_complete = !self.log_only_replicas.contains_key(&region);
         let mut hard_state = snapshot.hard_state;
         if let Ok(Some((record, log))) = self.find_replica(region) {
             // The snapshot replaced the whole log, also if the engine's record is newer than it.
             log.entries.clear();
-            if snapshot.applied.index <= record.applied.index {
+            if (snapshot.applied.index, held_data.is_none()) <= (record.applied.index, is_complete)
+            {
+                self.deferred_chunks.remove(&region);
                 return;
             }
             hard_state = hard_state.max(log.hard_state);
         }
+        self.write_deferred_chunks(region);
+        match held_data {
+            Some(data) => self.log_only_replicas.insert(region, data),
+            None => self.log_only_replicas.remove(&region),
+        };
         self.tombstones.remove(&region);
         self.logs.insert(region, DurableState::new(hard_state, snapshot.applied));
         self.records.insert(region, snapshot);
@@ -257,6 +290,7 @@ impl Recovery {
         }
         let was_present = self.records.remove(&region).is_some();
         self.logs.remove(&region);
+        self.log_only_replicas.remove(&region);
         self.gaps.remove(&region);
         // Without a replica, the engine already holds this tombstone or a later one.
         if was_present || !self.tombstones.contains_key(&region) {
@@ -303,9 +337,15 @@ impl Recovery {
                 return Err(RecoveryError::ForeignRegion { region, store: config.store });
             }
             let is_leader = is_first_start && descriptor.voters[0].replica == record.replica;
-            coverage.add(&record.state.get_covered_range());
+            let held_data = self.log_only_replicas.remove(&region);
+            if held_data != Some(HeldData::Nothing) {
+                coverage.add(&record.state.get_covered_range());
+            }
             let log = self.logs.remove(&region);
-            workers[config.get_worker_index(region)].load_replica(*record, log, is_leader);
+            let worker = &mut workers[config.get_worker_index(region)];
+            worker.load_replica(*record, log, is_leader);
+            let follower = self.log_only_followers.remove(&region).flatten();
+            worker.load_log_only_state(region, held_data, follower);
         }
         for (region, tombstone) in self.tombstones {
             let is_logged = self.logged_tombstones.contains(&region);

@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use torpor_proto::message::DataSummary;
-use torpor_proto::region::{Peer, RegionDescriptor, ReplicaMove};
-use torpor_proto::{Epoch, Key, KeyRange, RegionId};
+use torpor_proto::raft::Entry;
+use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
+use torpor_proto::{Epoch, Key, KeyRange, RegionId, codec};
 
-use super::RegionState;
+use super::{Command, RegionState};
 
 /// A leader appends nothing after one of these until it has applied it. So every entry is applied in
 /// the epoch in which it was proposed.
@@ -32,6 +33,31 @@ pub(crate) enum AdminCommand {
     },
     /// Also raises the epoch of a source that never froze, so that a late request cannot freeze it.
     Unfreeze,
+}
+
+impl AdminCommand {
+    pub fn from_entry(entry: &Entry) -> Option<Self> {
+        match codec::decode_shared::<(Epoch, Command)>(&entry.data) {
+            Ok((_, Command::Admin(command))) => Some(*command),
+            _ => None,
+        }
+    }
+
+    /// Returns whether it changes the range or the voters. Other replicas drop data once that is
+    /// committed, so the majority that commits it must hold all data.
+    pub fn needs_data(&self) -> bool {
+        match self {
+            Self::Split { .. } | Self::CommitMerge(_) => true,
+            Self::SetPeers { replica_move, .. } => {
+                replica_move.as_ref().is_some_and(|it| it.phase != MovePhase::Learning)
+            }
+            Self::PrepareMerge(_)
+            | Self::RollBackMerge
+            | Self::FinishMerge
+            | Self::Freeze { .. }
+            | Self::Unfreeze => false,
+        }
+    }
 }
 
 /// The source's epoch identifies the merge: either outcome ends that epoch.

@@ -9,5 +9,7 @@ pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, Shap
 pub(crate) use self::lock::Lock;
 #[cfg(test)]
 pub(crate) use self::lock::LockContent;
-pub(crate) use self::record::{LogItem, RegionRecord, StoredRegion, Tombstone};
+pub(crate) use self::record::{
+    HeldData, LogItem, LogOnlyFollower, RegionRecord, StoredRegion, Tombstone,
+};
 pub(crate) use self::state::{Command, Effects, Measurement, RegionState};

@@ -15,6 +15,24 @@ use super::RegionState;
 pub(crate) enum StoredRegion {
     Replica(RegionRecord),
     Tombstone(Tombstone),
+    LogOnly(RegionRecord, HeldData),
+}
+
+/// What the engine holds for a log-only replica, which is less than its record's state implies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum HeldData {
+    /// The replica does not hold its range either.
+    Nothing,
+    /// Every version at or below this timestamp.
+    Through(Timestamp),
+}
+
+/// A log-only voter that has acknowledged this replica's entries, up to at least `index` in `term`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LogOnlyFollower {
+    pub replica: ReplicaId,
+    pub term: Term,
+    pub index: LogIndex,
 }
 
 /// A replica as of one applied entry. The engine holds all data up to that entry.
@@ -122,5 +140,17 @@ pub(crate) enum LogItem {
     ImportBound {
         region: RegionId,
         max_commit_ts: Timestamp,
+    },
+    /// Is `Snapshot` without the data. The replica applies nothing until its next `Snapshot`.
+    LogOnly(Box<RegionRecord>, HeldData),
+    /// The log-only replica whose log starts after `base` has gained or dropped data.
+    HeldData {
+        region: RegionId,
+        base: LogIndex,
+        data: HeldData,
+    },
+    LogOnlyFollower {
+        region: RegionId,
+        follower: Option<LogOnlyFollower>,
     },
 }

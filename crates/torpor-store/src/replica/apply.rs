@@ -10,6 +10,9 @@ use crate::worker::Context;
 
 impl Replica {
     pub(super) fn apply_committed(&mut self, context: &mut Context) {
+        if self.is_log_only() {
+            return;
+        }
         let Activity::Awake(awake) = &mut self.activity else { return };
         let region = self.state.descriptor.id;
         // The entries that a waiting read needs can arrive after the leader's reply.

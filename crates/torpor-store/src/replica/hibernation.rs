@@ -111,6 +111,7 @@ impl Replica {
             apply_waiters: Vec::new(),
             pipeline,
             unknown_peer: None,
+            log_only: None,
         }));
         context.awake_regions.insert(self.get_region_id());
         context.dirty_regions.insert(self.get_region_id());
@@ -144,6 +145,7 @@ impl Replica {
             // A hibernated candidate would forget its candidacy, and ignore the votes.
             && !context.elections.timers.contains(self.get_region_id())
             && !awake.is_touched
+            && awake.log_only.is_none()
             && self.state.locks.is_empty()
             && awake.apply_waiters.is_empty()
             && self.state.merge.is_none()

@@ -20,6 +20,7 @@ use self::catch_up::CatchUp;
 use crate::election::ListPhase;
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
+use crate::lifecycle::LogOnly;
 use crate::read::ReadId;
 use crate::region::RegionState;
 use crate::txn::Pipeline;
@@ -159,6 +160,8 @@ pub(crate) struct Awake {
     pub pipeline: Option<Box<Pipeline>>,
     /// The latest sender that the descriptor does not name: a replica added beyond the applied index.
     pub unknown_peer: Option<Peer>,
+    /// Present while the replica has its state and log, and not yet its data.
+    pub log_only: Option<Box<LogOnly>>,
 }
 
 impl FollowerLink {
@@ -279,9 +282,9 @@ impl Replica {
         self.state.descriptor.list_peers().chain(unknown_peer).find(|peer| peer.replica == replica)
     }
 
-    /// A learner, or a replica that is becoming a voter, serves neither reads nor feeds.
+    /// A learner, a replica that is becoming a voter, or a log-only one serves neither reads nor feeds.
     pub fn is_serving(&self) -> bool {
-        self.state.descriptor.has_voter(self.id)
+        self.state.descriptor.has_voter(self.id) && !self.is_log_only()
     }
 
     pub fn address_message(&self, to: Peer, body: RegionBody) -> RegionMessage {

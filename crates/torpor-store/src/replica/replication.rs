@@ -201,9 +201,9 @@ impl Replica {
         for outgoing in SmallVec::<[_; 4]>::from_iter(awake.group.drain_outgoing()) {
             let (to, body, needs_sync) = match outgoing {
                 Outgoing::Message { to, message, needs_sync } => {
-                    (to, RegionBody::Raft(message), needs_sync)
+                    (to, self.wrap_raft_message(message), needs_sync)
                 }
-                Outgoing::Snapshot { to } => (to, self.make_snapshot_offer(), false),
+                Outgoing::Snapshot { to } => (to, self.make_snapshot_offer(to, context), false),
             };
             let Some(peer) = self.find_replica(to) else { continue };
             let message = self.address_message(peer, body);

@@ -38,6 +38,7 @@ impl Replica {
         } else if self.get_resolved_ts(&context.sessions) >= expected_ts {
             None
         } else if context.pulls.contains(self.get_region_id())
+            || self.is_log_only()
             || claimed_index > Some(self.get_applied().index)
         {
             Some(ResolvedBlocker::ApplyLag)

@@ -20,6 +20,7 @@ impl Worker {
         };
         let notes = [
             (self.context.elections.timers.contains(region), " campaign_timer"),
+            (self.replicas.get(&region).is_some_and(|it| it.is_log_only()), " log_only"),
             (self.context.pulls.contains(region), " pulling"),
             (self.context.pulls.is_blocked(region), " blocked_offer"),
         ];

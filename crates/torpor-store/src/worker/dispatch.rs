@@ -38,7 +38,8 @@ impl Worker {
             }
             RegionOperation::DescribeSurvivor => {
                 let survivor = replica.describe_survivor(context);
-                context.reply(token, Ok(Response::Survivor(Box::new(survivor))));
+                let response = survivor.map(Box::new).map(Response::Survivor);
+                context.reply(token, response.ok_or(Error::StaleRoute(request.region)));
             }
             RegionOperation::Commit(txn) => {
                 replica.submit(create_submission(Proposal::Commit(txn)), context)
@@ -74,10 +75,23 @@ impl Worker {
             _ => {}
         }
         match message.body {
-            RegionBody::SnapshotOffer { leader_term, applied, state } => {
+            RegionBody::SnapshotOffer {
+                leader_term,
+                applied,
+                state,
+                is_urgent,
+                is_data_needed,
+            } => {
                 if let Ok(state) = codec::decode(&state) {
-                    let offer =
-                        Offer { source: from, recipient: message.to, leader_term, applied, state };
+                    let offer = Offer {
+                        source: from,
+                        recipient: message.to,
+                        leader_term,
+                        applied,
+                        state,
+                        is_urgent,
+                        is_data_needed,
+                    };
                     self.handle_snapshot_offer(offer);
                 }
             }
@@ -188,7 +202,19 @@ impl Worker {
 impl Replica {
     fn handle_message(&mut self, from: Peer, body: RegionBody, context: &mut Context) {
         match body {
-            RegionBody::Raft(message) => self.handle_raft_message(from, message, context),
+            RegionBody::Raft(mut message) => {
+                self.observe_complete_follower(from, &message, context);
+                if self.filter_raft_message(from, &mut message, context) {
+                    self.handle_raft_message(from, message, context);
+                }
+            }
+            RegionBody::LogOnlyAcceptance { term, index } => {
+                self.handle_log_only_acceptance(from, term, index, context)
+            }
+            RegionBody::LogSuffix { previous, entries } => {
+                self.update_group(context, |group| group.extend_log(previous, entries));
+                self.repeat_pre_vote(context);
+            }
             RegionBody::CommitNotice(commit) => self.handle_commit_notice(commit, context),
             RegionBody::ReadIndexRequest { id, term, scope } => {
                 self.handle_read_index_request(from, id, term, scope, context);

@@ -35,7 +35,7 @@ impl Worker {
             )
             .chain(doubts.by_ref().take(DOUBT_SAMPLE_SIZE))
             .filter_map(|region| self.replicas.get(&region))
-            .filter(|replica| replica.is_serving())
+            .filter(|replica| replica.state.descriptor.has_voter(replica.id))
             .min_by_key(|replica| replica.get_resolved_ts(&context.sessions));
         search.next_doubt = doubts.next().unwrap_or_default();
         search.previous_region = slowest.map(|replica| replica.get_region_id());

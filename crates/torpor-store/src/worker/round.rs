@@ -134,7 +134,9 @@ impl Worker {
                 let replica = replicas.get_mut(&region).expect("an awake region has a replica");
                 replica.observe_claimed_commit(context);
                 replica.check_commit_progress(context);
-                replica.run_barrier(context);
+                if !replica.is_log_only() {
+                    replica.run_barrier(context);
+                }
                 replica.check_pipeline(context);
                 replica.check_changes(context);
                 replica.check_replication(log_use, context);

@@ -14,10 +14,6 @@ use super::transactions::commit_without_resolving;
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 
-const SNAPSHOT_PULLS: MessageFilter = MessageFilter {
-    name: "SNAPSHOT_PULLS",
-    matches: |message| matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::SnapshotPull(_))),
-};
 const ALL_OF_REGION_BUT_PULLS: MessageFilter = MessageFilter {
     name: "ALL_OF_REGION_BUT_PULLS",
     matches: |message| (MESSAGES_OF_REGION.matches)(message) && !(SNAPSHOT_PULLS.matches)(message),

@@ -1,0 +1,298 @@
+//! A voter that its majority needs takes the log before the data of its snapshot.
+
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::{NodeId, RegionId, Timestamp};
+use torpor_routing::Freshness;
+use torpor_sim::{ClusterConfig, FaultId, MessageFilter, NodeSet, filters, get_key};
+
+use crate::fixture::*;
+
+const LOG_SUFFIXES: MessageFilter = MessageFilter {
+    name: "LOG_SUFFIXES",
+    matches: |message| matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::LogSuffix { .. })),
+};
+
+/// Repairing `chunks` completes the first follower, and repairing `absence` brings back the second.
+struct Faults {
+    chunks: FaultId,
+    absence: FaultId,
+}
+
+/// The first follower misses "new", and then forms the majority without receiving a chunk.
+fn start_log_only(script: &mut Script) -> Faults {
+    let [follower, absent] = script.followers;
+    let cut = script.make_snapshot_necessary(follower);
+    let chunks = script.hold_messages(NodeSet::ALL, follower, filters::SNAPSHOT_CHUNKS);
+    let absence = script.cut_links(absent, script.get_stores());
+    script.repair(cut);
+    script.wait_for_count("log_only_starts", MAX_LAG);
+    Faults { chunks, absence }
+}
+
+/// Also commits "logged", which only the leader and the log-only replica hold.
+fn make_follower_log_only(script: &mut Script) -> Faults {
+    let faults = start_log_only(script);
+    script.put(&get_key(REGION, 1), "logged").unwrap();
+    faults
+}
+
+fn assert_has_all_writes(script: &mut Script, store: NodeId) {
+    assert_eq!(script.get(&get_key(REGION, 0), store).unwrap().unwrap(), "new");
+    assert_eq!(script.get(&get_key(REGION, 1), store).unwrap().unwrap(), "logged");
+}
+
+fn deliver_body(
+    script: &mut Script,
+    region: RegionId,
+    sender: NodeId,
+    receiver: NodeId,
+    body: RegionBody,
+) {
+    let descriptor = script.get_descriptor(region);
+    let [from, to] = [sender, receiver].map(|it| descriptor.find_peer(it).unwrap().replica);
+    let message = RegionMessage { region, from, to, body };
+    script.deliver_message(sender, receiver, NodeMessage::Region(message));
+}
+
+fn restart_after_checkpoint(script: &mut Script, store: NodeId) {
+    script.start_checkpoint(store);
+    script.advance(200 * MILLISECOND);
+    script.restart_node(store);
+}
+
+#[test]
+fn leader_fails_while_a_follower_pulls() {
+    run_script(|script| {
+        let follower = script.followers[0];
+        let cut = script.make_snapshot_necessary(follower);
+        script.hold_messages(NodeSet::ALL, follower, filters::SNAPSHOT_CHUNKS);
+        script.repair(cut);
+        script.expect_message(filters::SNAPSHOT_CHUNKS);
+        let writer = script.start_writer(get_key(REGION, 1));
+
+        script.cut_power(script.leader);
+        assert!(script.measure_max_lag(2 * MAX_LAG) < FAILOVER_TIMEOUT);
+        assert!(writer.success_count.get() > 100);
+        assert_eq!(script.get_count("snapshot_chunks"), 0);
+    });
+}
+
+#[test]
+fn log_only_replica_serves_no_read_even_after_restarts() {
+    run_script(|script| {
+        let (follower, faults) = (script.followers[0], make_follower_log_only(script));
+        for restart in [Script::restart_node, restart_after_checkpoint] {
+            restart(script, follower);
+            script.advance(MAX_LAG);
+            assert_eq!(script.read_value(follower, Freshness::Fresh), None);
+        }
+        let inventory = script.copy_disk(follower).take_inventory();
+        assert!(inventory.replicas.iter().all(|replica| replica.descriptor.id != REGION));
+
+        script.repair(faults.chunks);
+        assert_has_all_writes(script, follower);
+    });
+}
+
+/// The log ends at its base, so the replica has applied the leader's read index.
+#[test]
+fn log_only_replica_of_an_idle_region_neither_serves_nor_takes_over() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        start_log_only(script);
+        script.advance(2 * SECOND);
+        assert_eq!(script.read_value(follower, Freshness::Fresh), None);
+        assert!(!script.is_behind(follower));
+
+        let message = RaftMessage {
+            term: script.get_status(REGION, leader).term,
+            body: RaftBody::TimeoutNow,
+        };
+        deliver_body(script, REGION, leader, follower, RegionBody::Raft(message));
+        script.advance(SECOND);
+        assert_eq!(script.find_leader(REGION), Some(leader));
+    });
+}
+
+#[test]
+fn log_only_replica_of_an_idle_region_does_not_campaign() {
+    run_script(|script| {
+        let ([follower, returning], faults) = (script.followers, start_log_only(script));
+        script.hold_messages(returning, follower, filters::PRE_VOTE_REQUESTS);
+        script.cut_power(script.leader);
+        script.repair(faults.absence);
+        script.advance(MAX_LAG);
+        assert_eq!(script.find_leader(REGION), None);
+    });
+}
+
+#[test]
+fn log_only_replica_exports_nothing() {
+    run_script(|script| {
+        let [follower, absent] = script.followers;
+        let faults = make_follower_log_only(script);
+        script.repair(faults.absence);
+        script.restart_node(follower);
+        let (_, message) = script.capture_message(SNAPSHOT_PULLS, MAX_LAG).unwrap();
+        let NodeMessage::Region(RegionMessage { body: RegionBody::SnapshotPull(mut pull), .. }) =
+            message
+        else {
+            panic!("{message:?} is no pull")
+        };
+        script.advance(MAX_LAG);
+        pull.since = Timestamp::ZERO;
+        deliver_body(script, REGION, absent, follower, RegionBody::SnapshotPull(pull));
+
+        let (sent, reply) = script.capture_message(filters::SNAPSHOT_CHUNKS, SECOND).unwrap();
+        let NodeMessage::Region(RegionMessage { body, .. }) = reply else { unreachable!() };
+        assert_eq!(sent.from, follower);
+        assert!(matches!(body, RegionBody::SnapshotChunk { chunk: None, .. }), "{body:?}");
+    });
+}
+
+#[test]
+fn returning_voter_leads_with_the_entries_of_the_log_only_replica() {
+    run_script(|script| {
+        let (returning, faults) = (script.followers[1], make_follower_log_only(script));
+        script.cut_power(script.leader);
+        script.repair(faults.absence);
+
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), returning);
+        assert_has_all_writes(script, returning);
+    });
+}
+
+#[test]
+fn log_only_replica_leads_only_after_a_pull_from_a_follower() {
+    run_script(|script| {
+        let (follower, faults) = (script.followers[0], make_follower_log_only(script));
+        script.hold_all_messages(LOG_SUFFIXES);
+        script.cut_power(script.leader);
+        script.repair(faults.absence);
+        script.advance(MAX_LAG);
+        assert_eq!(script.find_leader(REGION), None);
+
+        script.repair(faults.chunks);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), follower);
+        assert_has_all_writes(script, follower);
+    });
+}
+
+#[test]
+fn entries_of_a_log_only_replica_survive_its_completion_and_a_power_loss() {
+    let config = ClusterConfig { checkpoint_interval: 3600 * SECOND, ..ClusterConfig::default() };
+    run_script_with_config(config, |script| {
+        let (follower, faults) = (script.followers[0], make_follower_log_only(script));
+        script.repair(faults.chunks);
+        script.wait_until(MAX_LAG, |script| !script.is_behind(follower));
+        script.advance(50 * MILLISECOND);
+        script.cut_power(script.leader);
+        script.restart_node(follower);
+
+        script.repair(faults.absence);
+        script.wait_for_new_leader(MAX_LAG);
+        assert_has_all_writes(script, follower);
+    });
+}
+
+#[test]
+fn log_only_replica_commits_no_split() {
+    run_script(|script| {
+        let (leader, [_, other]) = script.get_roles();
+        let faults = make_follower_log_only(script);
+        script.start_split();
+        script.put(&get_key(REGION, 2), "not blocked").unwrap();
+        script.repair(faults.absence);
+        script.advance(MAX_LAG);
+        script.hold_messages(leader, other, filters::APPENDS);
+        script.start_split();
+        script.advance(SECOND / 2);
+        assert_eq!(script.get_count("splits"), 0);
+
+        script.repair(faults.chunks);
+        script.wait_for_count("splits", MAX_LAG);
+    });
+}
+
+/// The follower takes the state in which its replica is frozen, or has prepared the merge.
+#[test]
+fn log_only_replica_reports_no_data_for_a_merge() {
+    for (region, filter) in [(NEXT_REGION, MESSAGES_OF_NEXT_REGION), (REGION, MESSAGES_OF_REGION)] {
+        run_script(|script| {
+            let (_, follower) = script.get_next_region_roles();
+            let leader = script.find_leader(region).unwrap();
+            script.hold_messages(NodeSet::ALL, follower, filter);
+            script.put(&get_key(region, 1), "missed").unwrap();
+            script.start_merge();
+            script.advance(50 * MILLISECOND);
+            deliver_body(script, region, follower, leader, RegionBody::ReplicaMissing);
+            let (_, mut offer) = script.capture_message(filters::SNAPSHOT_OFFERS, SECOND).unwrap();
+            if let NodeMessage::Region(RegionMessage {
+                body: RegionBody::SnapshotOffer { is_urgent, .. },
+                ..
+            }) = &mut offer
+            {
+                *is_urgent = true;
+            }
+            script.deliver_message(leader, follower, offer);
+            script.advance(SECOND);
+
+            assert!(script.get_count("log_only_starts") > 0);
+            assert_eq!((script.get_count("merges"), script.get_count("merge_rollbacks")), (0, 1));
+        });
+    }
+}
+
+/// Only the leader and the returning voter hold "new", so the loss of the leader's disk must not lose it.
+#[test]
+fn voter_keeps_its_data_while_another_is_log_only() {
+    run_script_with_config(create_collection_config(), |script| {
+        let (leader, [follower, returning]) = script.get_roles();
+        let faults = make_follower_log_only(script);
+        script.delete_key(get_key(REGION, 2));
+        script.advance(15 * SECOND);
+        let crash = script.cut_power(follower);
+        restart_after_checkpoint(script, leader);
+        script.repair(faults.absence);
+        script.expect_message(filters::SNAPSHOT_CHUNKS);
+        script.advance(20 * MILLISECOND);
+        let chunks = script.hold_messages(leader, NodeSet::ALL, filters::SNAPSHOT_CHUNKS);
+        script.advance(SECOND);
+        assert_eq!(script.get_count("replicas_discarded"), 0);
+
+        script.cut_power(leader);
+        script.repair(faults.chunks);
+        script.repair(crash);
+        script.wait_for_new_leader(2 * MAX_LAG);
+        script.repair(chunks);
+        for store in [follower, returning] {
+            assert_has_all_writes(script, store);
+            assert_eq!(script.get(&get_key(REGION, 2), store), Ok(None));
+        }
+    });
+}
+
+#[test]
+fn log_only_replica_that_missed_a_collected_deletion_drops_only_its_data() {
+    run_script_with_config(create_collection_config(), |script| {
+        let (follower, deleted_key) = (script.followers[0], get_key(REGION, 9));
+        script.put(&deleted_key, "deleted").unwrap();
+        script.advance(SECOND);
+        let cut = script.cut_links(follower, script.get_stores());
+        script.delete_key(deleted_key.clone());
+        script.advance(15 * SECOND);
+        script.repair(cut);
+        let faults = make_follower_log_only(script);
+        script.repair(faults.chunks);
+        script.wait_for_count("replicas_discarded", MAX_LAG);
+        script.cut_power(script.leader);
+        script.advance(SECOND);
+        script.restart_node(follower);
+
+        script.repair(faults.absence);
+        script.wait_for_new_leader(MAX_LAG);
+        assert_has_all_writes(script, follower);
+        assert_eq!(script.get(&deleted_key, follower), Ok(None));
+    });
+}
