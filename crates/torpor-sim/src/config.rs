@@ -106,7 +106,7 @@ impl ClusterConfig {
         };
         let store_tuning = match random.draw_bool(15) {
             true => scale_store_tuning(),
-            false => draw_store_tuning(random, region_count as usize, latencies),
+            false => draw_store_tuning(random, region_count as usize),
         };
         Self {
             seed: random.draw_u64(),
@@ -141,19 +141,13 @@ fn scale_store_tuning() -> torpor_store::Tuning {
 }
 
 /// Draws each bound as tiny, small or the default. The timeouts stay, since P4 is stated for them.
-fn draw_store_tuning(
-    random: &mut Random,
-    region_count: usize,
-    latencies: Latencies,
-) -> torpor_store::Tuning {
+fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::Tuning {
     let default = torpor_store::Tuning::default();
     // A bound that limits throughput stays in proportion to the work, or P4 would fail for the
-    // setting alone. The defaults take 10 batches to elect a full store, 2 rounds to send its
-    // claims, and 20 chunks to send a full region.
+    // setting alone. The defaults take 10 batches to elect a full store, and 2 rounds to send
+    // its claims.
     let tiny_campaign_count = region_count.div_ceil(10);
     let tiny_claim_count = region_count.div_ceil(8);
-    let chunk_round_trip = 3 * latencies.cross_zone + latencies.disk + latencies.scheduling;
-    let tiny_chunk_bytes = 100 * (1 + chunk_round_trip.as_millis() as usize);
     torpor_store::Tuning {
         hibernation_delay: random.choose(&[Duration::from_millis(50), default.hibernation_delay]),
         max_campaigns: random.choose(&[tiny_campaign_count, default.max_campaigns]),
@@ -165,11 +159,7 @@ fn draw_store_tuning(
         ]),
         max_log_tail_bytes: random.choose(&[1, 1000, default.max_log_tail_bytes]),
         recent_write_bytes: random.choose(&[1, 2000, default.recent_write_bytes]),
-        snapshot_chunk_bytes: random.choose(&[
-            tiny_chunk_bytes,
-            10_000,
-            default.snapshot_chunk_bytes,
-        ]),
+        snapshot_chunk_bytes: random.choose(&[300, 3000, default.snapshot_chunk_bytes]),
         split_bytes: random.choose(&[400, default.split_bytes, default.split_bytes]),
         leader_return_delay: random.choose(&[Duration::from_secs(1), default.leader_return_delay]),
         feed_frame_bytes: random.choose(&[500, 3000, default.feed_frame_bytes]),
