@@ -13,9 +13,14 @@ use crate::history::LoadRecord;
 use crate::random::Random;
 use crate::time::VirtualTime;
 
-/// Large writes would add so much history that a snapshot alone could outlast the bound of P4.
-const BURST_KINDS: [LoadKind; 4] =
-    [LoadKind::Get, LoadKind::Scan, LoadKind::Put, LoadKind::CrossRegionPut];
+const BURST_KINDS: [LoadKind; 6] = [
+    LoadKind::Get,
+    LoadKind::Scan,
+    LoadKind::Put,
+    LoadKind::CrossRegionPut,
+    LoadKind::WidePut,
+    LoadKind::LargePut,
+];
 const BURST_DURATION: Duration = Duration::from_millis(300);
 const SLOWDOWN_DURATION: Duration = Duration::from_secs(2);
 /// Longer than the bound of P4.
