@@ -14,6 +14,12 @@ use super::transactions::commit_without_resolving;
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 
+const ACCEPTANCES_OF_REGION: MessageFilter = MessageFilter {
+    name: "ACCEPTANCES_OF_REGION",
+    matches: |message| {
+        (MESSAGES_OF_REGION.matches)(message) && (filters::APPEND_ACCEPTANCES.matches)(message)
+    },
+};
 const ALL_OF_REGION_BUT_PULLS: MessageFilter = MessageFilter {
     name: "ALL_OF_REGION_BUT_PULLS",
     matches: |message| (MESSAGES_OF_REGION.matches)(message) && !(SNAPSHOT_PULLS.matches)(message),
@@ -197,11 +203,15 @@ fn feed_that_starts_below_the_collection_point_fails() {
 fn rebuilt_replica_keeps_the_term_of_its_vote() {
     run_script_with_config(create_collection_config(), |script| {
         let cut = make_rebuild_necessary(script);
-        script.cut_power(script.leader);
+        let (leader, [follower, new_leader]) = script.get_roles();
+        script.hold_messages(leader, follower, filters::SNAPSHOT_OFFERS);
         script.repair(cut);
         // The new leader commits nothing without this replica, so it offers the state of an older term.
+        // After a transfer that offer is not urgent, so the replica does not stay as a log-only one.
+        script.hold_messages(leader, new_leader, ACCEPTANCES_OF_REGION);
+        script.send_action(REGION, RegionAction::PreferLeader(new_leader));
         script.wait_for_count("replicas_discarded", 2 * MAX_LAG);
-        let [follower, new_leader] = script.followers;
+        assert!(script.inspect_replica(REGION, follower).is_none());
         let term = script.get_status(REGION, new_leader).term;
         script.wait_for_count("replicas_created", MAX_LAG);
         assert_eq!(script.get_status(REGION, follower).term, term);
