@@ -82,3 +82,18 @@ fn snapshots_converge_although_the_leader_keeps_no_log() {
     config.store_tuning.max_log_tail_bytes = 1;
     check_catch_up(config, REGION_COUNT, Duration::ZERO);
 }
+
+#[test]
+fn pull_continues_from_the_next_leader() {
+    run_script_with_config(create_snapshot_config(), |script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let cut = script.make_snapshot_necessary(follower);
+        script.repair(cut);
+        (0..10).for_each(|_| script.wait_for_count("snapshot_chunks", MAX_LAG));
+        script.cut_power(leader);
+
+        assert_eq!(script.get(&get_key(REGION, 7), follower).unwrap().unwrap(), "new");
+        // Eight versions and eight retry records.
+        assert_eq!(script.get_count("snapshot_chunks"), 16);
+    });
+}

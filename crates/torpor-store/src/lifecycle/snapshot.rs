@@ -154,6 +154,17 @@ impl Pull {
                 || !context.liveness.can_replicate_to(self.offer.source.store))
     }
 
+    /// Every replica that has applied the pulled state exports the same versions, so the cursor stays
+    /// valid. The exception is a lock's later deletion: a source that lacks it takes it for collected.
+    fn can_continue_from(&self, offer: &Offer) -> bool {
+        let mut locked_writes = self.offer.state.locks.iter().flat_map(|it| &it.content.mutations);
+        self.has_received_data()
+            && offer.recipient == self.offer.recipient
+            && offer.applied.index >= self.offer.applied.index
+            && offer.state.descriptor.epoch == self.offer.state.descriptor.epoch
+            && locked_writes.all(|mutation| mutation.value().is_some())
+    }
+
     /// A new source becomes a neighbor only with its first check message.
     fn is_source_silent(&self, context: &Context) -> bool {
         context.now - self.started_at >= context.config.tuning.get_response_timeout()
@@ -244,6 +255,16 @@ impl Context {
             }
             None => self.release(&pull.offer.state.descriptor.range),
             Some(_) => {}
+        }
+    }
+
+    fn continue_pull_from(&mut self, offer: &Offer) {
+        let region = offer.state.descriptor.id;
+        let pull = self.pulls.pulls.get_mut(&region).expect("the pull was just found");
+        (pull.offer.source, pull.offer.leader_term) = (offer.source, offer.leader_term);
+        (pull.started_at, pull.source_heard_at) = (self.now, self.now);
+        if let Some(id) = pull.request.as_ref().map(|request| request.id) {
+            self.pulls.repeat_lost_request(region, id);
         }
     }
 
@@ -388,6 +409,15 @@ impl Worker {
             let is_stalled =
                 pull.offer.source != offer.source && pull.is_source_silent(&self.context);
             if is_current && !is_stalled && pull.offer.recipient >= offer.recipient {
+                return;
+            }
+            if pull.can_continue_from(&offer) {
+                // Only a leader's offer installs a state over a complete replica's.
+                if offer.leader_term.is_some()
+                    || self.replicas.get(&region).is_none_or(|it| it.is_log_only())
+                {
+                    self.context.continue_pull_from(&offer);
+                }
                 return;
             }
             self.context.abandon_pull(region);
