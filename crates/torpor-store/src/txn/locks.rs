@@ -126,7 +126,8 @@ impl Proposer<'_> {
 
     /// Resolves the decided locks, and raises `min_commit_ts` of all the others with one entry.
     pub fn handle_decisions(&mut self, answers: &[DecisionAnswer]) {
-        let mut pushes = Vec::new();
+        // Extra rounds can follow each other within milliseconds, and must not each cost an entry.
+        let (mut pushes, min_step) = (Vec::new(), self.context.get_rounds(1) / 2);
         for &DecisionAnswer { attempt, decision, .. } in answers {
             let Some(LeaderLock { lock, .. }) = self.pipeline.locks.get_mut(&attempt) else {
                 continue;
@@ -137,7 +138,9 @@ impl Proposer<'_> {
                     self.resolve(owner, attempt, Some(commit_ts))
                 }
                 Some(Decision::Aborted | Decision::Expired) => self.resolve(owner, attempt, None),
-                Some(Decision::Undecided { as_of }) if as_of >= lock.min_commit_ts => {
+                Some(Decision::Undecided { as_of })
+                    if as_of.saturating_sub(min_step) >= lock.min_commit_ts =>
+                {
                     self.context.counters.increment(Counter::LockPushes);
                     lock.min_commit_ts = as_of.next();
                     pushes.push((attempt, as_of.next()));
