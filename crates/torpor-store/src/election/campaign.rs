@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use rand::Rng;
-use torpor_proto::NodeId;
+use torpor_proto::check::LinkState;
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
+use torpor_proto::{MonotonicTime, NodeId};
 
+use super::timers::TimerKind;
 use super::view::{Step, Trigger, View};
 use crate::Counter;
 use crate::replica::Replica;
@@ -38,23 +40,39 @@ impl Replica {
 
     /// Starts the timer if the region needs an election. It wakes nothing yet.
     pub(crate) fn reconcile(&self, context: &mut Context) {
-        let region = self.get_region_id();
+        let (region, status) = (self.get_region_id(), &context.liveness.status);
+        // Every view has such a replica rest, and this spares most replicas the lookup.
+        if self.get_claimant().is_some_and(|store| status.find_link(store) == Some(LinkState::Good))
+            && self.state.merge.is_none()
+        {
+            return;
+        }
         if self.is_in_doubt(context) {
             context.doubts.add(region, context.now);
         }
-        if !context.elections.timers.contains(region)
+        if !self.is_leader()
+            && !context.elections.timers.contains(region)
             && self.needs_campaign(Trigger::Change, context)
         {
-            // Requests wait for the regions that are awake, so those go first.
-            let delay = Duration::from_micros(self.get_awake().is_none().into());
-            self.postpone_campaign(delay, context);
+            let (deadline, kind) = match (self.get_rank_delay(None, context), self.get_awake()) {
+                // Requests wait for the regions that are awake, so those go first.
+                (Duration::ZERO, Some(_)) => (MonotonicTime::default(), TimerKind::Waiting),
+                (delay, None) if !delay.is_zero() => (context.now + delay, TimerKind::Yielding),
+                (delay, _) => (context.now + delay, TimerKind::Waiting),
+            };
+            context.elections.timers.schedule(region, deadline, kind, Trigger::Timeout);
         }
     }
 
     /// Gives another replica `delay` to win its election and to claim this one.
     pub(crate) fn postpone_campaign(&self, delay: Duration, context: &mut Context) {
         let deadline = context.now + delay + self.get_rank_delay(None, context);
-        context.elections.timers.schedule(self.get_region_id(), deadline);
+        context.elections.timers.schedule(
+            self.get_region_id(),
+            deadline,
+            TimerKind::Waiting,
+            Trigger::Timeout,
+        );
         context.doubts.add(self.get_region_id(), context.now);
     }
 
@@ -98,14 +116,14 @@ impl Replica {
         // It would lose, and force the others to campaign, which restarts its catch-up.
         let is_catching_up = context.pulls.contains(region)
             && self.get_claimant().is_some_and(|leader| context.liveness.can_replicate_to(leader));
-        if is_catching_up {
-            context.elections.timers.schedule(region, context.now + retry_delay);
-        } else {
-            context.elections.timers.start_campaign(
-                region,
-                context.now + retry_delay,
-                Trigger::Timeout,
-            );
+        let kind = if is_catching_up { TimerKind::Waiting } else { TimerKind::Campaigning };
+        context.elections.timers.schedule(
+            region,
+            context.now + retry_delay,
+            kind,
+            Trigger::Timeout,
+        );
+        if !is_catching_up {
             context.counters.increment(Counter::Campaigns);
             self.wake(context).objecting_voter = None;
             self.update_group(context, |group| group.campaign());
@@ -129,7 +147,12 @@ impl Replica {
     /// Repeats a pre-vote at once, because a voter can now grant it.
     pub(crate) fn repeat_pre_vote(&self, context: &mut Context) {
         if self.get_awake().is_some_and(|awake| awake.group.is_pre_candidate()) {
-            context.elections.timers.schedule(self.get_region_id(), context.now);
+            context.elections.timers.schedule(
+                self.get_region_id(),
+                context.now,
+                TimerKind::Waiting,
+                Trigger::Timeout,
+            );
         }
     }
 

@@ -16,6 +16,7 @@ use torpor_proto::region::Peer;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, Term};
 use torpor_raft::{HardState, LogAppend};
 
+use super::timers::TimerKind;
 use super::view::Trigger;
 use crate::Counter;
 use crate::internal::ControlEvent;
@@ -45,8 +46,6 @@ impl ListPhase {
 #[derive(Default)]
 pub(super) struct Lists {
     outgoing: BTreeMap<(NodeId, ElectionStep), Vec<ElectionItem>>,
-    /// Until then, a neighbor counts as working through its own turns.
-    neighbor_busy_until: MonotonicTime,
     /// Each with its deadline, in ascending order.
     hand_overs: VecDeque<(MonotonicTime, RegionId)>,
 }
@@ -77,7 +76,7 @@ impl Worker {
             matches!(list.step, ElectionStep::RequestPreVote | ElectionStep::RequestVote { .. });
         if list.step == ElectionStep::RequestPreVote {
             let context = &mut self.context;
-            context.elections.lists.neighbor_busy_until =
+            context.elections.timers.yield_until =
                 context.now + context.config.tuning.election_duration;
         }
         self.visit_prefetched(
@@ -138,11 +137,6 @@ impl Replica {
     }
 
     pub(super) fn take_turn_in_list(&mut self, voter: NodeId, context: &mut Context) {
-        let busy_until = context.elections.lists.neighbor_busy_until;
-        if context.now < busy_until && !self.get_rank_delay(None, context).is_zero() {
-            // With many regions, the better-ranked voter needs more than one turn to reach this one.
-            return context.elections.timers.schedule(self.get_region_id(), busy_until);
-        }
         let voter =
             self.state.descriptor.find_peer(voter).expect("the view has the region's voters");
         self.start_list_timer(context);
@@ -153,7 +147,12 @@ impl Replica {
     /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
     fn start_list_timer(&self, context: &mut Context) {
         let deadline = context.now + context.config.tuning.get_response_timeout();
-        context.elections.timers.start_campaign(self.get_region_id(), deadline, Trigger::Required);
+        context.elections.timers.schedule(
+            self.get_region_id(),
+            deadline,
+            TimerKind::Campaigning,
+            Trigger::Required,
+        );
     }
 
     fn campaign_in_list(&mut self, voter: Peer, is_transfer: bool, context: &mut Context) {

@@ -35,8 +35,12 @@ pub(crate) struct Elections {
 impl Worker {
     /// Once a round, and after each change of liveness.
     pub(crate) fn reconcile_regions(&mut self) {
-        let regions = self.context.elections.voter_sets.take_stale_regions(MAX_RECONCILED_REGIONS);
-        self.context.needs_extra_round |= regions.len() == MAX_RECONCILED_REGIONS;
+        let mut regions =
+            self.context.elections.voter_sets.take_stale_regions(MAX_RECONCILED_REGIONS);
+        if regions.len() == MAX_RECONCILED_REGIONS {
+            self.context.needs_extra_round = true;
+            regions.extend(&self.context.awake_regions);
+        }
         self.visit_prefetched(
             &regions,
             |region| *region,
@@ -48,12 +52,15 @@ impl Worker {
 
     pub(crate) fn run_election_timers(&mut self) {
         let (now, max_campaigns) = (self.context.now, self.context.config.tuning.max_campaigns);
-        while let Some((region, trigger)) =
-            self.context.elections.timers.take_due(now, max_campaigns)
-        {
-            self.with_replica(region, |replica, context| {
-                replica.handle_election_timer(trigger, context)
-            });
-        }
+        let due = self.context.elections.timers.take_due(now, max_campaigns);
+        self.visit_prefetched(
+            &due,
+            |timer| timer.0,
+            |worker, &(region, trigger)| {
+                worker.with_replica(region, |replica, context| {
+                    replica.handle_election_timer(trigger, context)
+                });
+            },
+        );
     }
 }

@@ -6,13 +6,24 @@ use torpor_proto::{MonotonicTime, RegionId};
 
 use super::view::Trigger;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TimerKind {
+    /// The replica waits for its turn.
+    Waiting,
+    /// The same for a hibernated replica behind a better-ranked voter, which may have many regions to elect.
+    Yielding,
+    /// The campaign counts as in progress until its timer fires, moves or is cancelled.
+    Campaigning,
+}
+
 #[derive(Default)]
 pub(crate) struct Timers {
-    timers: BTreeMap<RegionId, (MonotonicTime, Trigger)>,
-    /// The deadlines of the replicas that wait for their turn.
-    waiting: BTreeSet<(MonotonicTime, RegionId)>,
-    /// The deadlines of the campaigns in progress.
-    campaigning: BTreeSet<(MonotonicTime, RegionId)>,
+    /// Regions are elected in ascending order, in which a tree has fewer cache misses than a hash table.
+    timers: BTreeMap<RegionId, (MonotonicTime, TimerKind, Trigger)>,
+    /// For each kind.
+    deadlines: [BTreeSet<(MonotonicTime, RegionId)>; 3],
+    /// No yielding timer fires before this time.
+    pub(super) yield_until: MonotonicTime,
 }
 
 impl Timers {
@@ -21,58 +32,72 @@ impl Timers {
     }
 
     pub fn cancel(&mut self, region: RegionId) -> Option<Trigger> {
-        let (deadline, trigger) = self.timers.remove(&region)?;
-        if !self.campaigning.remove(&(deadline, region)) {
-            self.waiting.remove(&(deadline, region));
-        }
+        let (deadline, kind, trigger) = self.timers.remove(&region)?;
+        self.deadlines[kind as usize].remove(&(deadline, region));
         Some(trigger)
     }
 
-    /// Sets or moves the region's timer.
-    pub(super) fn schedule(&mut self, region: RegionId, deadline: MonotonicTime) {
-        let trigger = self.cancel(region).unwrap_or(Trigger::Timeout);
-        self.timers.insert(region, (deadline, trigger));
-        self.waiting.insert((deadline, region));
+    /// Sets or moves the region's timer. A campaign that was required stays so.
+    pub(super) fn schedule(
+        &mut self,
+        region: RegionId,
+        deadline: MonotonicTime,
+        kind: TimerKind,
+        trigger: Trigger,
+    ) {
+        let trigger = self.cancel(region).unwrap_or(trigger).max(trigger);
+        self.timers.insert(region, (deadline, kind, trigger));
+        self.deadlines[kind as usize].insert((deadline, region));
     }
 
     /// Has the region's timer fire by `deadline`, with [`Trigger::Required`].
     pub(super) fn require_campaign(&mut self, region: RegionId, deadline: MonotonicTime) {
         let current = self.timers.get(&region).map_or(deadline, |timer| timer.0);
-        self.schedule(region, deadline.min(current));
-        self.timers.entry(region).and_modify(|timer| timer.1 = Trigger::Required);
+        self.schedule(region, deadline.min(current), TimerKind::Waiting, Trigger::Required);
     }
 
-    /// The campaign counts as in progress until its timer fires, moves or is cancelled.
-    pub(super) fn start_campaign(
-        &mut self,
-        region: RegionId,
-        deadline: MonotonicTime,
-        trigger: Trigger,
-    ) {
-        self.cancel(region);
-        self.timers.insert(region, (deadline, trigger));
-        self.campaigning.insert((deadline, region));
+    fn find_first(&self, kind: TimerKind) -> Option<(MonotonicTime, RegionId)> {
+        let &(deadline, region) = self.deadlines[kind as usize].first()?;
+        Some((
+            if kind == TimerKind::Yielding { deadline.max(self.yield_until) } else { deadline },
+            region,
+        ))
     }
 
-    /// Removes and returns a timer that has fired, if another campaign may start.
+    fn find_first_turn(&self) -> Option<(MonotonicTime, RegionId)> {
+        [TimerKind::Waiting, TimerKind::Yielding]
+            .into_iter()
+            .filter_map(|kind| self.find_first(kind))
+            .min()
+    }
+
+    fn count_campaigns(&self) -> usize {
+        self.deadlines[TimerKind::Campaigning as usize].len()
+    }
+
+    /// Removes and returns the timers that have fired, as long as further campaigns may start.
     pub(super) fn take_due(
         &mut self,
         now: MonotonicTime,
         max_campaigns: usize,
-    ) -> Option<(RegionId, Trigger)> {
-        while self.campaigning.first().is_some_and(|(deadline, _)| *deadline <= now) {
-            self.waiting.extend(self.campaigning.pop_first());
+    ) -> Vec<(RegionId, Trigger)> {
+        let is_due = |timer: &(MonotonicTime, RegionId)| timer.0 <= now;
+        while let Some((deadline, region)) = self.find_first(TimerKind::Campaigning).filter(is_due)
+        {
+            self.schedule(region, deadline, TimerKind::Waiting, Trigger::Timeout);
         }
-        let &(deadline, region) = self.waiting.first()?;
-        if deadline > now || self.campaigning.len() >= max_campaigns {
-            return None;
+        let mut due = Vec::new();
+        while self.count_campaigns() + due.len() < max_campaigns
+            && let Some((_, region)) = self.find_first_turn().filter(is_due)
+        {
+            due.extend(self.cancel(region).map(|trigger| (region, trigger)));
         }
-        Some((region, self.cancel(region)?))
+        due
     }
 
     pub fn poll_timeout(&self, max_campaigns: usize) -> Option<MonotonicTime> {
-        let waiting = self.waiting.first().filter(|_| self.campaigning.len() < max_campaigns);
-        waiting.into_iter().chain(self.campaigning.first()).map(|(deadline, _)| *deadline).min()
+        let turn = self.find_first_turn().filter(|_| self.count_campaigns() < max_campaigns);
+        turn.into_iter().chain(self.find_first(TimerKind::Campaigning)).map(|timer| timer.0).min()
     }
 }
 
@@ -84,12 +109,22 @@ mod tests {
     fn expired_campaign_yields_to_the_regions_that_waited() {
         let (mut timers, [start, expiry]) = (Timers::default(), [1, 9].map(MonotonicTime));
         let [first, second] = [1, 2].map(RegionId);
-        timers.start_campaign(first, expiry, Trigger::Timeout);
+        timers.schedule(first, expiry, TimerKind::Campaigning, Trigger::Timeout);
         timers.require_campaign(second, start);
-        assert_eq!(timers.take_due(start, 1), None);
+        assert_eq!(timers.take_due(start, 1), []);
         assert_eq!(timers.poll_timeout(1), Some(expiry));
-        assert_eq!(timers.take_due(expiry, 1), Some((second, Trigger::Required)));
-        assert_eq!(timers.take_due(expiry, 1), Some((first, Trigger::Timeout)));
+        assert_eq!(timers.take_due(expiry, 1), [(second, Trigger::Required)]);
+        assert_eq!(timers.take_due(expiry, 1), [(first, Trigger::Timeout)]);
         assert_eq!(timers.poll_timeout(1), None);
+    }
+
+    #[test]
+    fn busy_neighbor_delays_only_yielding_timers() {
+        let [start, end] = [1, 9].map(MonotonicTime);
+        let mut timers = Timers { yield_until: end, ..Timers::default() };
+        timers.schedule(RegionId(1), start, TimerKind::Yielding, Trigger::Timeout);
+        timers.schedule(RegionId(2), start, TimerKind::Waiting, Trigger::Timeout);
+        assert_eq!(timers.take_due(start, 2), [(RegionId(2), Trigger::Timeout)]);
+        assert_eq!(timers.poll_timeout(2), Some(end));
     }
 }

@@ -11,11 +11,13 @@ use super::state::{RouteSample, Slot, SpanId, Stream, Tick};
 use super::{Frontier, MAX_PROGRESS_LAG, PREFERRED_SLOT};
 use crate::route_page::REPLICA_COUNT;
 
-/// 400 ms without progress is a stall.
-const STALL_TICKS: u32 = 16;
+/// 325 ms without progress is a stall.
+const STALL_TICKS: u32 = 13;
 /// At a store that answers and has neighbors, the usual cause is a failed leader, which stalls every
-/// replica alike. So such a span waits 500 ms more for the election.
-const ELECTION_TICKS: u32 = 20;
+/// replica alike. So such a span waits 575 ms more for the election.
+const ELECTION_TICKS: u32 = 23;
+/// A stalled group is not hedged while this many of its members keep leaving it for their new leaders.
+const MIN_ELECTED_REGIONS: usize = 1024;
 /// A store that has sent no frame for 300 ms does not count as answering.
 const SILENCE_TICKS: u32 = 12;
 /// Hedging a region takes about a microsecond, and loads the other stores. So the groups of a large
@@ -274,13 +276,21 @@ impl Frontier {
 
     fn hedge_stalled_groups(&mut self) {
         let mut stalled_groups = Vec::new();
-        for (store, stream) in &self.streams {
+        for (store, stream) in &mut self.streams {
             let stall_ticks =
                 get_group_stall_ticks(stream).max(STALL_TICKS + get_election_ticks(stream));
-            let stalled = stream.groups.iter().filter(|(_, group)| {
-                !group.is_stalled && self.tick.count_since(group.progress_tick) >= stall_ticks
-            });
-            stalled_groups.extend(stalled.map(|(group_id, _)| (*store, *group_id)));
+            for (group_id, group) in stream.groups.iter_mut().filter(|(_, group)| !group.is_stalled)
+            {
+                let (tick, member_count) = group.election_progress;
+                if group.members.len() + MIN_ELECTED_REGIONS <= member_count {
+                    group.election_progress = (self.tick, group.members.len());
+                } else if tick <= group.progress_tick {
+                    group.election_progress = (group.progress_tick, group.members.len());
+                }
+                if self.tick.count_since(group.election_progress.0) >= stall_ticks {
+                    stalled_groups.push((*store, *group_id));
+                }
+            }
         }
         for (store, group_id) in stalled_groups {
             self.get_group_mut(store, group_id).is_stalled = true;

@@ -284,6 +284,8 @@ pub(super) struct Group {
     pub number: u64,
     pub resolved_ts: Timestamp,
     pub progress_tick: Tick,
+    /// When the group last advanced or lost many members, and its size then.
+    pub election_progress: (Tick, usize),
     /// Set from the moment that its followers are hedged until it advances again.
     pub is_stalled: bool,
     /// Whether the latest frame gave its timestamp.
