@@ -71,8 +71,9 @@ enum Awaiting {
     Timestamp,
     /// The terms of these voters, as [`recovery_guard`] explains.
     Voters(Vec<Peer>),
-    /// The request for a read index, or a leader's request for a term, has been sent.
-    Confirmation,
+    /// The request for a read index, or a leader's request for a term, has been sent: to this leader,
+    /// or by this replica as the leader.
+    Confirmation(Option<Peer>),
     Apply,
     Decisions(Vec<Lock>),
 }
@@ -310,12 +311,12 @@ impl Worker {
                 replica.find_leader().is_some_and(|it| self.context.liveness.is_answering(it.store))
             }
         };
-        let is_confirming = matches!(read.awaiting, Awaiting::Confirmation)
+        let is_confirming = matches!(read.awaiting, Awaiting::Confirmation(_))
             && read.find_replica(&self.replicas).is_some_and(has_live_leader);
         if is_confirming { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
     }
 
-    /// Once a round: refuses the reads that timed out, and lets leaders ask their other follower.
+    /// Once a round: refuses the reads that timed out, and repeats the requests of the others.
     pub(crate) fn check_pending_reads(&mut self) {
         let (now, interval) = (self.context.now, self.context.get_rounds(1));
         let reads = &mut self.context.reads.reads;
@@ -327,7 +328,7 @@ impl Worker {
         for (id, region, age) in slow_reads {
             if age < self.get_timeout_rounds(id) * interval {
                 self.with_replica(region, |replica, context| {
-                    replica.repeat_term_request(id, context)
+                    replica.repeat_confirmation_request(id, context)
                 });
                 continue;
             }

@@ -44,7 +44,7 @@ impl Context {
     /// reused, so a delayed reply cannot confirm a later read.
     fn confirm_read(&mut self, id: ReadId) -> Option<ReadScope> {
         let read = self.reads.reads.get_mut(&id)?;
-        matches!(read.awaiting, Awaiting::Confirmation).then(|| {
+        matches!(read.awaiting, Awaiting::Confirmation(_)).then(|| {
             read.awaiting = Awaiting::Apply;
             read.get_scope()
         })
@@ -69,7 +69,7 @@ impl Replica {
     /// Runs after the read began, and after its timestamp was issued.
     pub(super) fn request_read_index(&self, id: ReadId, context: &mut Context) {
         let Some(read) = context.reads.reads.get_mut(&id) else { return };
-        read.awaiting = Awaiting::Confirmation;
+        read.awaiting = Awaiting::Confirmation(self.find_leader());
         let scope = read.get_scope();
         let is_answering = |peer: &Peer| context.liveness.is_answering(peer.store);
         if self.is_leader() {
@@ -94,9 +94,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn repeat_term_request(&self, id: ReadId, context: &mut Context) {
+    /// A leader asks its other follower too, and a follower asks a new leader.
+    pub(super) fn repeat_confirmation_request(&self, id: ReadId, context: &mut Context) {
         let awaiting = context.reads.reads.get(&id).map(|read| &read.awaiting);
-        if matches!(awaiting, Some(Awaiting::Confirmation)) {
+        let Some(&Awaiting::Confirmation(asked_leader)) = awaiting else { return };
+        if self.find_leader().is_some_and(|leader| Some(leader) != asked_leader) {
+            self.request_read_index(id, context);
+        } else {
             for link in self
                 .get_links()
                 .iter()
