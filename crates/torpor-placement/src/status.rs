@@ -13,12 +13,16 @@ use crate::directory::Directory;
 
 /// A node that has been silent for this long is down. Stores report once a second.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A store repeats its list of lagging stores once a second.
+const LAGGING_REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 
 pub(crate) struct ReportedStore {
     received_at: MonotonicTime,
     report: StoreReport,
-    /// The first of the healthy reports that have followed each other without a timeout.
+    /// The first of the healthy reports that have followed each other without a timeout or a restart.
     healthy_since: Option<MonotonicTime>,
+    /// When a leader's store last reported a lagging voter on this one.
+    lagged_at: Option<MonotonicTime>,
     pub sent_collection_point: CollectionPoint,
 }
 
@@ -34,14 +38,27 @@ impl StoreReports {
         report: StoreReport,
     ) -> &mut ReportedStore {
         let previous = self.0.get(&store).filter(|it| now - it.received_at < NODE_TIMEOUT);
-        let healthy_since = previous.and_then(|it| it.healthy_since).unwrap_or(now);
+        let same_process = previous.filter(|it| it.report.incarnation == report.incarnation);
+        let healthy_since = same_process.and_then(|it| it.healthy_since).unwrap_or(now);
         let reported = ReportedStore {
             received_at: now,
             report,
             healthy_since: (report.health == Health::Healthy).then_some(healthy_since),
+            lagged_at: previous.and_then(|it| it.lagged_at),
             sent_collection_point: previous.map(|it| it.sent_collection_point).unwrap_or_default(),
         };
         self.0.entry(store).insert_entry(reported).into_mut()
+    }
+
+    pub fn record_lagging_stores(&mut self, now: MonotonicTime, stores: &[NodeId]) {
+        for store in stores {
+            self.0.entry(*store).and_modify(|reported| reported.lagged_at = Some(now));
+        }
+    }
+
+    /// The process of `node` has ended, although its latest report has not timed out.
+    pub fn handle_refusal(&mut self, node: NodeId) {
+        self.0.entry(node).and_modify(|reported| reported.healthy_since = None);
     }
 }
 
@@ -87,6 +104,11 @@ impl<'a> Liveness<'a> {
     /// Returns for how long a store has been up and healthy, if it is.
     pub fn get_healthy_duration(self, store: NodeId) -> Option<Duration> {
         Some(self.now - self.stores.0.get(&store).filter(|_| self.is_up(store))?.healthy_since?)
+    }
+
+    pub fn has_lagging_voters(self, store: NodeId) -> bool {
+        let lagged_at = self.stores.0.get(&store).and_then(|store| store.lagged_at);
+        lagged_at.is_some_and(|time| self.now - time < LAGGING_REPORT_LIFETIME)
     }
 
     pub fn get_latest_report(self, store: NodeId) -> Option<StoreReport> {

@@ -23,6 +23,9 @@ pub enum ToPlacement {
     Report(StoreReport),
     /// Sent again until it is answered.
     Regions { id: BatchId, reports: Vec<RegionReport> },
+    /// Precedes a report if the sender's leaders have had lagging voters since the previous one.
+    /// It holds each such voter's store.
+    LaggingStores(Vec<NodeId>),
 }
 
 /// Every replica reports each descriptor that it applies. A replica that has no leader reports to
@@ -130,6 +133,7 @@ pub type BatchId = crate::message::QueryId;
 
 /// The most timestamps, or decision requests, in one batch of a store.
 pub const MAX_BATCH_LENGTH: u32 = 1 << 14;
+pub const MAX_ROUTE_RANGES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DecisionRequest {
@@ -161,6 +165,8 @@ pub enum Decision {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreReport {
+    /// Different at every start of the store.
+    pub incarnation: u64,
     pub health: Health,
     pub is_disk_full: bool,
     pub replica_count: u64,
@@ -234,6 +240,12 @@ pub enum PlacementRequest {
     GetTopologyAbove(NodeId),
     /// Gives `Timeline` if the position belongs to the history of this cluster.
     CheckHistory(HistoryPosition),
+    /// Like `GetRoutes` for up to [`MAX_ROUTE_RANGES`] ascending ranges. The regions need not be
+    /// consecutive, and one that has changed but not reported yet is left out.
+    GetRoutesOfRanges {
+        ranges: Vec<KeyRange>,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -167,6 +167,7 @@ pub(crate) struct RoundReport {
     pub slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     /// The stores that the worker's regions name.
     pub neighbors: Vec<NodeId>,
+    pub lagging_stores: Vec<NodeId>,
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
     pub is_congested: bool,

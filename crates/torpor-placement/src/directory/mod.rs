@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
 use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
-use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
+use torpor_proto::placement::{MAX_ROUTE_RANGES, NodeInfo, NodeRole, Topology};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, limits};
 
@@ -226,6 +226,24 @@ impl Directory {
     pub fn get_routes(&self, range: &KeyRange, limit: u32) -> Result<Vec<RegionDescriptor>, Error> {
         limits::check_range(range)?;
         collect_routes(self.get_created_regions()?.list_overlapping(range), limit)
+    }
+
+    pub fn get_routes_of_ranges(
+        &self,
+        ranges: &[KeyRange],
+        limit: u32,
+    ) -> Result<Vec<RegionDescriptor>, Error> {
+        limits::check_limit("range count of the route request", ranges.len(), MAX_ROUTE_RANGES)?;
+        ranges.iter().try_for_each(limits::check_range)?;
+        let (table, mut previous_id) = (self.get_created_regions()?, None);
+        let regions = (ranges.iter().flat_map(|range| table.list_overlapping(range)))
+            .filter(|region| !region.record.is_fragment)
+            .filter(|region| previous_id.replace(region.record.id) != Some(region.record.id));
+        match (collect_page(regions, limit), ranges.first()) {
+            // The error makes the caller ask another member, since this one can be stale.
+            (page, Some(range)) if page.is_empty() => self.get_routes(range, limit),
+            (page, _) => Ok(page),
+        }
     }
 
     /// Returns the last regions that overlap `range`, in ascending order.

@@ -131,7 +131,8 @@ impl Member {
             Input::LogSynced { sequence } => self.handle_log_synced(sequence),
             Input::Checkpoint => self.start_checkpoint(),
             Input::ConnectionRefused(peer) => {
-                self.election.handle_refusal(self.clock.running, peer)
+                self.election.handle_refusal(self.clock.running, peer);
+                self.store_reports.handle_refusal(peer);
             }
             Input::HandOver => self.hand_over_at = Some(self.clock.running),
         }

@@ -27,6 +27,9 @@ impl Member {
         let (id, request) = match message {
             _ if self.state.directory.is_store_fenced(store) || self.clock.is_resuming() => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, report),
+            ToPlacement::LaggingStores(stores) => {
+                return self.store_reports.record_lagging_stores(self.clock.monotonic, &stores);
+            }
             ToPlacement::Regions { id, .. } if self.batcher.has_region_reports(store, id) => return,
             ToPlacement::Regions { id, reports }
                 if reports.len() <= MAX_BATCH_LENGTH as usize
@@ -88,6 +91,9 @@ impl Member {
             }
             PlacementRequest::GetRoutes { range, limit } => {
                 directory.get_routes(&range, limit).map(PlacementResponse::Regions)
+            }
+            PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
+                directory.get_routes_of_ranges(&ranges, limit).map(PlacementResponse::Regions)
             }
             PlacementRequest::GetLastRoutes { range, limit } => {
                 directory.get_last_routes(&range, limit).map(PlacementResponse::Regions)

@@ -15,12 +15,14 @@ use super::operations::{Operation, apply_action};
 use super::view::View;
 use super::{Context, Scheduler, make_response};
 use crate::directory::{Copyset, DirectoryCommand, NodeRecord, Step, StoreState};
+use crate::status::Liveness;
 
 /// A store that has returned counts toward a majority for `CheckStop` after this long, by when its
 /// leaders have found the replicas that are behind.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
 /// It does not count while the resolved timestamp of one of its replicas is older than this.
 const MAX_CAUGHT_UP_LAG_MS: u64 = 2000;
+const UNAVAILABLE_DEFECT: &str = "not available";
 const MIN_SETTING_DURATION: Duration = Duration::from_secs(1);
 const MAX_SETTING_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -101,13 +103,21 @@ pub(super) fn check_stop(nodes: &[NodeId], context: &Context) -> Result<Step, Er
     {
         reasons.push("fewer than 2 of the 3 placement members would be running".into());
     }
-    let is_usable = |store| {
-        liveness.get_healthy_duration(store).is_some_and(|it| it >= MIN_HEALTHY_DURATION)
-            && (liveness.get_latest_report(store))
-                .is_some_and(|report| report.resolved_lag_ms <= MAX_CAUGHT_UP_LAG_MS)
-    };
-    reasons.extend(describe_majority_loss(&stores, is_usable, context));
+    let get_defect = |store| describe_store_defect(store, liveness);
+    reasons.extend(describe_loss_by_defects(&stores, get_defect, context));
     Ok(make_response(OperatorResponse::StopCheck(reasons)))
+}
+
+/// Says why `store` does not count toward a majority for `CheckStop`, if it does not.
+fn describe_store_defect(store: NodeId, liveness: Liveness) -> Option<&'static str> {
+    let lag_ms = liveness.get_latest_report(store).map_or(0, |report| report.resolved_lag_ms);
+    match liveness.get_healthy_duration(store) {
+        None => Some(UNAVAILABLE_DEFECT),
+        _ if liveness.has_lagging_voters(store) || lag_ms > MAX_CAUGHT_UP_LAG_MS => {
+            Some("its replicas are catching up")
+        }
+        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some("it has just returned"),
+    }
 }
 
 /// A removed store can never join again, so its regions must have a majority without it.
@@ -121,6 +131,18 @@ pub(super) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<Str
 pub(super) fn describe_majority_loss(
     stopped: &BTreeSet<NodeId>,
     is_usable: impl Fn(NodeId) -> bool,
+    context: &Context,
+) -> Option<String> {
+    describe_loss_by_defects(
+        stopped,
+        |store| (!is_usable(store)).then_some(UNAVAILABLE_DEFECT),
+        context,
+    )
+}
+
+fn describe_loss_by_defects(
+    stopped: &BTreeSet<NodeId>,
+    get_defect: impl Fn(NodeId) -> Option<&'static str>,
     context: &Context,
 ) -> Option<String> {
     let table = &context.directory.regions;
@@ -143,15 +165,17 @@ pub(super) fn describe_majority_loss(
     for (stores, count) in
         groups.into_iter().filter(|(it, _)| it.iter().any(|id| stopped.contains(id)))
     {
-        let lost = stores.into_iter().filter(|store| stopped.contains(store) || !is_usable(*store));
+        let lost = stores
+            .into_iter()
+            .filter(|store| stopped.contains(store) || get_defect(*store).is_some());
         if lost.clone().count() >= 2 {
             region_count += count;
             lost_stores.extend(lost);
         }
     }
-    let names = Vec::from_iter(lost_stores.iter().map(|store| match stopped.contains(store) {
-        true => store.to_string(),
-        false => format!("{store} (not available)"),
+    let names = Vec::from_iter(lost_stores.iter().map(|store| match get_defect(*store) {
+        Some(defect) if !stopped.contains(store) => format!("{store} ({defect})"),
+        _ => store.to_string(),
     }));
     (region_count > 0).then(|| {
         format!("{region_count} regions have no majority without stores {}", names.join(", "))

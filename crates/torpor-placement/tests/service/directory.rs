@@ -171,6 +171,12 @@ fn route_pages_and_initial_regions_match_a_full_listing() {
             expected[expected.len().saturating_sub(5)..]
         );
     }
+    let ranges = [2, 2, 3, 9, 30].map(|index| all[index].range.clone()).into();
+    let request = PlacementRequest::GetRoutesOfRanges { ranges, limit: 3 };
+    assert_eq!(
+        get_regions(&mut cluster, MEMBER, request),
+        [2, 3, 9].map(|index| all[index].clone())
+    );
     for store in stores {
         let pages = (0..11).map(|page| PlacementRequest::GetInitialRegions {
             store,

@@ -11,10 +11,11 @@ mod named;
 mod options;
 mod order;
 mod polling;
+mod route_loads;
 mod status;
 mod timeline;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -26,7 +27,6 @@ use futures::{FutureExt, StreamExt};
 use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
-use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
@@ -42,14 +42,12 @@ pub use self::named::CreateFeedOptions;
 use self::options::Subscription;
 pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
+use self::route_loads::{LoadedRoutes, RouteLoads};
 pub use self::status::FeedStatus;
 use self::timeline::TimelineGuard;
-use crate::route_page::{Position, RoutePage};
-use crate::router::{DISCOVERY_INTERVAL, Hedging};
+use crate::router::DISCOVERY_INTERVAL;
 use crate::{CallError, Network, Router};
 
-const ROUTE_PAGE_LENGTH: u32 = 8192;
-const MAX_ROUTE_LOADS: usize = 4;
 const ROUTE_LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often the consumer of a named feed reports its progress, and so learns whether it is fenced.
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -89,10 +87,7 @@ pub struct Feed<N> {
     /// The latest generation of the placement service in which the gaps have been listed.
     generation: u32,
     connections: BTreeMap<NodeId, Connection>,
-    /// The start keys of the route loads in progress.
-    route_loads: BTreeSet<Key>,
-    /// After a failed or outdated load, the next one waits for a tick.
-    is_loading_paused: bool,
+    route_loads: RouteLoads,
     /// When the next report is due, or `None` while one is in progress.
     report_time: Option<MonotonicTime>,
     calls: FuturesUnordered<BoxFuture<'static, Completion>>,
@@ -103,7 +98,7 @@ pub struct Feed<N> {
 enum Completion {
     /// Holds the time for which the tick was scheduled.
     Tick(MonotonicTime),
-    Routes(Key, Result<(RoutePage, Vec<Gap>), Error>),
+    Routes(Vec<KeyRange>, Result<LoadedRoutes, Error>),
     Poll(NodeId, Result<Reply, CallError>),
     /// Holds a frame of a new generation, which has waited for the gaps.
     Gaps {
@@ -163,8 +158,7 @@ impl<N: Network> Feed<N> {
             gap_filter: GapFilter::new(delivery, accepted_gaps),
             generation: 0,
             connections: BTreeMap::new(),
-            route_loads: BTreeSet::new(),
-            is_loading_paused: false,
+            route_loads: RouteLoads::default(),
             report_time: Some(now),
             calls: FuturesUnordered::new(),
             events: Vec::new(),
@@ -251,7 +245,7 @@ impl<N: Network> Feed<N> {
                 if !self.is_polling_paused() {
                     self.frontier.handle_tick(self.get_ceiling());
                 }
-                self.is_loading_paused = false;
+                self.route_loads.is_paused = false;
                 self.schedule_tick(time);
                 self.start_report(time);
             }
@@ -280,12 +274,8 @@ impl<N: Network> Feed<N> {
                 self.report_time = Some(self.router.compute_deadline(REPORT_INTERVAL));
             }
             Completion::Routes(_, Err(error @ Error::PermissionDenied(_))) => return Err(error),
-            Completion::Routes(start, result) => {
-                self.route_loads.remove(&start);
-                self.is_loading_paused |= !result.is_ok_and(|(page, gaps)| {
-                    self.gap_filter.add_gaps(gaps, self.resolved_ts);
-                    self.frontier.insert_page(page)
-                });
+            Completion::Routes(ranges, result) => {
+                self.handle_routes(&ranges, result.unwrap_or_default())
             }
             Completion::Poll(store, result) => return self.handle_poll_result(store, result),
             Completion::Gaps { store, generation, frame, gaps } => {
@@ -419,35 +409,5 @@ impl<N: Network> Feed<N> {
                 router.report_feed_progress(&name, &checkpoint, REPORT_TIMEOUT).await,
             )
         }));
-    }
-
-    fn start_route_loads(&mut self) {
-        while !self.is_loading_paused
-            && !self.is_scanning
-            && self.route_loads.len() < MAX_ROUTE_LOADS
-            && let Some(range) = self.frontier.take_route_request(&self.route_loads)
-        {
-            let router = self.router.clone();
-            let (start, ranges) = (range.start.clone(), self.ranges.clone());
-            self.route_loads.insert(start.clone());
-            let load = async move {
-                let request = PlacementRequest::GetRoutes { range, limit: ROUTE_PAGE_LENGTH };
-                let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
-                let result = async {
-                    let position = Position::At(&start);
-                    let mut page =
-                        router.fetch_routes(request, position, Hedging::Enabled, deadline).await?;
-                    router.sort_by_distance(&mut page.routes);
-                    // A gap is recorded before any route of its recovery exists.
-                    match page.routes.iter().any(|route| route.epoch.may_follow_recovery()) {
-                        true => Ok((page, router.list_gaps(&ranges, ROUTE_LOAD_TIMEOUT).await?)),
-                        false => Ok((page, Vec::new())),
-                    }
-                }
-                .await;
-                Completion::Routes(start, result)
-            };
-            self.calls.push(load.boxed());
-        }
     }
 }

@@ -28,7 +28,7 @@ impl<N: Network> Router<N> {
             let range = KeyRange::new(start.clone(), "");
             let request = PlacementRequest::GetRoutes { range, limit: BULK_PAGE_LENGTH };
             let (position, deadline) = (Position::At(&start), self.compute_deadline(timeout));
-            let page = self.fetch_routes(request, position, Hedging::Disabled, deadline).await?;
+            let page = self.fetch_routes(request, position, deadline).await?;
             // An invalidation copies its page, so cached pages stay short.
             let (region_count, length) = (page.routes.len(), CACHE_PAGE_LENGTH as usize);
             let parts = (0..region_count).step_by(length);
@@ -93,12 +93,11 @@ impl<N: Network> Router<N> {
         &self,
         request: PlacementRequest,
         position: Position<'_>,
-        hedging: Hedging,
         deadline: MonotonicTime,
     ) -> Result<RoutePage, Error> {
         let mut retry = Retry::new(deadline);
         let page = loop {
-            let response = self.read_placement(&request, hedging, &mut retry).await?;
+            let response = self.call_member(&request, &mut retry).await?;
             let descriptors = expect_response!(response, PlacementResponse::Regions)?;
             match RoutePage::from_descriptors(&descriptors) {
                 Ok(page) if page.find_index(position).is_some() => break page,
@@ -107,13 +106,44 @@ impl<N: Network> Router<N> {
             }
             self.back_off(&mut retry).await?;
         };
-        let mut stores = page.routes.iter().flat_map(|route| route.stores);
-        if stores.any(|store| !self.shared.nodes.contains_node(store)) {
+        self.learn_stores(std::slice::from_ref(&page), Hedging::Disabled, deadline).await?;
+        Ok(page)
+    }
+
+    /// Returns the routes of the ascending `ranges` by one hedged request, as a page for each run of
+    /// consecutive regions. Any region can be missing. The pages are not cached.
+    pub(crate) async fn fetch_routes_of_ranges(
+        &self,
+        ranges: Vec<KeyRange>,
+        limit: u32,
+        deadline: MonotonicTime,
+    ) -> Result<Vec<RoutePage>, Error> {
+        let request = PlacementRequest::GetRoutesOfRanges { ranges, limit };
+        let response =
+            self.read_placement(&request, Hedging::Enabled, &mut Retry::new(deadline)).await?;
+        let descriptors = expect_response!(response, PlacementResponse::Regions)?;
+        let runs = descriptors.chunk_by(|left, right| left.range.end == right.range.start);
+        let pages = runs.map(RoutePage::from_descriptors).collect::<Result<Vec<_>, _>>()?;
+        self.learn_stores(&pages, Hedging::Enabled, deadline).await?;
+        Ok(pages)
+    }
+
+    /// Reloads the topology if `pages` name an unknown store.
+    async fn learn_stores(
+        &self,
+        pages: &[RoutePage],
+        hedging: Hedging,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let has_unknown_store = |route: &Route| {
+            route.stores.iter().any(|store| !self.shared.nodes.contains_node(*store))
+        };
+        if pages.iter().any(|page| page.routes.iter().any(has_unknown_store)) {
             let (request, mut retry) = (PlacementRequest::GetTopology, Retry::new(deadline));
             let response = self.read_placement(&request, hedging, &mut retry).await?;
             self.merge_topology(&expect_response!(response, PlacementResponse::Topology)?);
         }
-        Ok(page)
+        Ok(())
     }
 
     /// Makes one try to replace a route that names the unreachable `store`, which cannot answer
@@ -177,7 +207,7 @@ impl<N: Network> Router<N> {
                 PlacementRequest::GetLastRoutes { range, limit }
             }
         };
-        let page = self.fetch_routes(request, position, Hedging::Disabled, deadline).await?;
+        let page = self.fetch_routes(request, position, deadline).await?;
         self.shared.routes.write().insert_page(page);
         Ok(())
     }

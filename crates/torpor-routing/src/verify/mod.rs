@@ -22,7 +22,6 @@ pub use self::report::{Divergence, DivergentKey, UncheckedReplica, VerifyReport}
 use self::stores::StoreState;
 use crate::network::run_until;
 use crate::route_page::{Position, Route};
-use crate::router::Hedging;
 use crate::{Network, Router};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -154,7 +153,7 @@ impl<N: Network> Verification<N> {
         let request = PlacementRequest::GetRoutes { range: range.clone(), limit };
         let (position, deadline) =
             (Position::At(&range.start), self.router.compute_deadline(self.timeout));
-        let page = self.router.fetch_routes(request, position, Hedging::Disabled, deadline).await?;
+        let page = self.router.fetch_routes(request, position, deadline).await?;
         let routes = page.routes.iter().enumerate();
         Ok(routes
             .filter_map(|(index, route)| Some((*route, page.get_range(index).intersect(range)?)))

@@ -407,3 +407,18 @@ fn feed_follows_regions_away_from_stores_that_are_gone() {
         assert!(lag < 3 * SECOND, "{lag:?}");
     });
 }
+
+#[test]
+fn feed_with_10_000_ranges_starts_within_a_second_at_20_ms_per_call() {
+    run_test(0, 20_000, async |cluster| {
+        cluster.lock().faults.extra_latency = Duration::from_millis(20);
+        cluster.lock().model.max_response_rows = usize::MAX;
+        let ranges = (0..10_000).map(|it| KeyRange::new(make_key(20 * it), make_key(20 * it + 1)));
+        let options = FeedOptions { ranges: ranges.collect(), ..Default::default() };
+        let mut feed = cluster.create_router("a").subscribe(options, TIMEOUT).await.unwrap();
+        let (events, duration) = cluster.measure(feed.read_events()).await;
+        assert!(matches!(events.unwrap()[..], [FeedEvent::Resolved(_), ..]));
+        println!("first resolved timestamp after {duration:?}");
+        assert!(duration < SECOND);
+    });
+}

@@ -110,6 +110,11 @@ impl Caller {
             PlacementRequest::GetRoutes { range, limit: _ } => {
                 self.narrow_range(range, |allowed, range| allowed.contains(&range.start))
             }
+            PlacementRequest::GetRoutesOfRanges { ranges, limit: _ } => {
+                ranges.iter_mut().try_for_each(|range| {
+                    self.narrow_range(range, |allowed, range| allowed.contains(&range.start))
+                })
+            }
             PlacementRequest::GetLastRoutes { range, limit: _ } => {
                 self.narrow_range(range, |allowed, range| {
                     allowed.contains_range(&KeyRange::new(allowed.start.clone(), range.end.clone()))

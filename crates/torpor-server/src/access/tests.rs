@@ -72,6 +72,17 @@ fn request_for_routes_is_narrowed_to_the_prefix_at_its_position() {
 }
 
 #[test]
+fn every_range_of_a_route_request_must_start_within_a_prefix() {
+    let caller = create_caller("torpor:read-only?prefix=b&prefix=e");
+    let is_allowed = |start: &'static str| {
+        let ranges = vec![KeyRange::new("b1", "b2"), KeyRange::new(start, "")];
+        let request = PlacementRequest::GetRoutesOfRanges { ranges, limit: 2 };
+        caller.authorize_request(&mut Request::Placement(Box::new(request))).is_ok()
+    };
+    assert!(is_allowed("e") && !is_allowed("c"));
+}
+
+#[test]
 fn masked_range_keeps_only_allowed_boundaries() {
     let caller = create_caller("torpor:read-only?prefix=b&prefix=e");
     for (actual, expected) in [

@@ -265,6 +265,7 @@ fn choose_lane(request: &Request) -> Lane {
         Request::PollFeed(_) => Lane::Bulk,
         Request::Placement(request) => match **request {
             PlacementRequest::GetRoutes { .. }
+            | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetInitialRegions { .. }
             | PlacementRequest::StageSplitKeys { .. } => Lane::Bulk,
             _ => Lane::Interactive,

@@ -499,6 +499,7 @@ impl Control {
         }
         running.is_congested |= report.is_congested;
         running.neighbors.extend(report.neighbors);
+        self.placement.lagging_stores.extend(report.lagging_stores);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
         running.counts.replica_count += report.counts.replica_count;
         running.counts.leader_count += report.counts.leader_count;

@@ -1,6 +1,6 @@
 //! Batches a store's requests for timestamps and decisions, and fails over between members.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use torpor_flow::{SLOW_LATENCY, SlownessDetector};
@@ -167,6 +167,8 @@ pub(super) struct PlacementClient {
     decision_batches: Vec<Batch<(DecisionWaiter, DecisionRequest)>>,
     finalized: Vec<AttemptId>,
     is_finalized_due: bool,
+    /// For the next report.
+    pub lagging_stores: BTreeSet<NodeId>,
     pub newest_ts: Timestamp,
 }
 
@@ -182,6 +184,7 @@ impl PlacementClient {
             decision_batches: Vec::new(),
             finalized: Vec::new(),
             is_finalized_due: false,
+            lagging_stores: BTreeSet::new(),
             newest_ts: Timestamp::ZERO,
         }
     }
@@ -228,7 +231,13 @@ impl PlacementClient {
 
     pub fn send_report(&mut self, report: StoreReport, output: &mut Output) {
         self.is_finalized_due = !self.finalized.is_empty();
+        let report = StoreReport { incarnation: self.last_batch_id.incarnation, ..report };
+        let lagging_stores = Vec::from_iter(std::mem::take(&mut self.lagging_stores));
         for &member in &self.choice.members {
+            if !lagging_stores.is_empty() {
+                let message = ToPlacement::LaggingStores(lagging_stores.clone());
+                output.send(member, NodeMessage::ToPlacement(message));
+            }
             output.send(member, NodeMessage::ToPlacement(ToPlacement::Report(report)));
         }
     }

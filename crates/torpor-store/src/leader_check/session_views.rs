@@ -21,6 +21,8 @@ struct SessionView {
     shared_regions: BTreeSet<RegionId>,
     /// Hibernated leaders whose follower on the neighbor lacks entries or their claim.
     lagging_regions: BTreeSet<RegionId>,
+    /// In this round, an awake leader's voter on the neighbor is behind and has made no progress.
+    has_stalled_voter: bool,
     catch_up_delay: Duration,
     /// Hibernated leaders whose preferred store is the neighbor.
     displaced_regions: BTreeSet<RegionId>,
@@ -171,6 +173,19 @@ impl SessionViews {
 
     pub fn delay_catch_up(&mut self, neighbor: NodeId) {
         self.0.entry(neighbor).and_modify(|view| view.catch_up_delay = CATCH_UP_DELAY);
+    }
+
+    pub fn record_stalled_voter(&mut self, neighbor: NodeId) {
+        self.0.entry(neighbor).or_default().has_stalled_voter = true;
+    }
+
+    /// Once a round: lists the neighbors on which a leader of this worker has a lagging voter.
+    pub fn take_lagging_stores(&mut self) -> Vec<NodeId> {
+        let stores = self.0.iter_mut().filter_map(|(&neighbor, view)| {
+            (mem::take(&mut view.has_stalled_voter) || !view.lagging_regions.is_empty())
+                .then_some(neighbor)
+        });
+        stores.collect()
     }
 
     /// Returns up to `limit` regions whose lagging follower can be reached again.

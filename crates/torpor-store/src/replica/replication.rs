@@ -246,6 +246,9 @@ impl Replica {
             }
             if !is_reachable {
                 awake.group.pause_replication(follower);
+                if self.state.descriptor.has_voter(follower) {
+                    context.sessions.record_stalled_voter(link.peer.store);
+                }
                 link.retransmit_at = Some(context.now);
                 continue;
             }
@@ -254,6 +257,9 @@ impl Replica {
                 Some(deadline) if !has_progress && context.now < deadline => continue,
                 Some(_) if !has_progress => {
                     context.counters.increment(Counter::Retransmissions);
+                    if self.state.descriptor.has_voter(follower) {
+                        context.sessions.record_stalled_voter(link.peer.store);
+                    }
                     context.doubts.add(self.state.descriptor.id, context.now);
                     awake.group.retransmit_if_lost(follower);
                     awake.touch(self.state.descriptor.id, context);

@@ -73,6 +73,7 @@ impl Worker {
             counts,
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
+            lagging_stores: self.context.sessions.take_lagging_stores(),
             vacancy_request: mem::take(&mut self.context.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use torpor_proto::placement::MAX_ROUTE_RANGES;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, Timestamp};
 
@@ -12,13 +13,20 @@ use crate::ranges::{find_overlapping, subtract_range};
 use crate::route_page::{REPLICA_COUNT, RoutePage};
 
 impl Frontier {
-    /// Returns a range whose routes are needed, and whose start is not in `loading`.
-    pub fn take_route_request(&mut self, loading: &BTreeSet<Key>) -> Option<KeyRange> {
-        if let Some(gap) = self.gaps.values().find(|gap| !loading.contains(&gap.range.start)) {
-            return Some(gap.range.clone());
-        }
-        let ranges = std::iter::from_fn(|| self.route_checks.pop_next());
-        ranges.map(|id| self.spans[id].get_range()).find(|range| !loading.contains(&range.start))
+    /// Returns ascending ranges whose routes are needed, and whose starts are not in `loading`.
+    pub fn take_route_requests(&mut self, loading: &BTreeSet<Key>) -> Vec<KeyRange> {
+        let checked_spans = std::iter::from_fn(|| self.route_checks.pop_next());
+        let ranges = (self.gaps.values().map(|gap| gap.range.clone()))
+            .chain(checked_spans.map(|id| self.spans[id].get_range()))
+            .filter(|range| !loading.contains(&range.start));
+        let mut ranges = Vec::from_iter(ranges.take(MAX_ROUTE_RANGES));
+        ranges.sort_unstable_by(|left, right| left.start.cmp(&right.start));
+        ranges
+    }
+
+    /// Requests the routes of `range` again, after a load that left its first region out.
+    pub fn repeat_route_request(&mut self, range: &KeyRange) {
+        self.route_checks.ids.extend(self.spans.find_overlap(range));
     }
 
     /// Adopts the routes of `page`. Returns false if the page is older than a known route.

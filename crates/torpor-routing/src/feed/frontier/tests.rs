@@ -34,7 +34,7 @@ fn insert_route(frontier: &mut Frontier, epoch: Epoch) {
 fn count_route_requests(frontier: &mut Frontier, tick_count: usize) -> usize {
     let requests = (0..tick_count).filter_map(|_| {
         frontier.handle_tick(Timestamp::MAX);
-        frontier.take_route_request(&BTreeSet::new())
+        frontier.take_route_requests(&BTreeSet::new()).pop()
     });
     requests.count()
 }

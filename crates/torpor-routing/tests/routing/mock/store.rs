@@ -177,6 +177,12 @@ impl Model {
                 let limit = (limit as usize).min(self.max_response_rows);
                 PlacementResponse::Regions(find_routes(range).take(limit).collect())
             }
+            PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
+                let mut regions = Vec::from_iter(ranges.into_iter().flat_map(find_routes));
+                regions.dedup();
+                regions.truncate((limit as usize).min(self.max_response_rows));
+                PlacementResponse::Regions(regions)
+            }
             PlacementRequest::GetLastRoutes { range, limit } => {
                 let mut regions: Vec<_> = find_routes(range).rev().take(limit as usize).collect();
                 regions.reverse();

@@ -1,0 +1,85 @@
+//! Loads the routes that the frontier needs, many ranges in each request.
+
+use std::collections::BTreeSet;
+
+use torpor_proto::disaster::Gap;
+use torpor_proto::{Error, Key, KeyRange};
+
+use super::{Completion, Feed, ROUTE_LOAD_TIMEOUT};
+use crate::route_page::{Position, RoutePage};
+use crate::{Network, Router};
+
+const MAX_REGIONS_PER_LOAD: u32 = 8192;
+const MAX_ROUTE_LOADS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct RouteLoads {
+    load_count: usize,
+    /// Of every range of the loads in progress.
+    start_keys: BTreeSet<Key>,
+    /// After a failed or outdated load, the next one waits for a tick.
+    pub is_paused: bool,
+}
+
+#[derive(Default)]
+pub(super) struct LoadedRoutes {
+    pages: Vec<RoutePage>,
+    gaps: Vec<Gap>,
+}
+
+async fn load_routes<N: Network>(
+    router: &Router<N>,
+    ranges: Vec<KeyRange>,
+    feed_ranges: &[KeyRange],
+) -> Result<LoadedRoutes, Error> {
+    let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
+    let mut pages = router.fetch_routes_of_ranges(ranges, MAX_REGIONS_PER_LOAD, deadline).await?;
+    pages.iter_mut().for_each(|page| router.sort_by_distance(&mut page.routes));
+    // A gap is recorded before any route of its recovery exists.
+    let may_follow_recovery =
+        |page: &RoutePage| page.routes.iter().any(|route| route.epoch.may_follow_recovery());
+    let gaps = match pages.iter().any(may_follow_recovery) {
+        true => router.list_gaps(feed_ranges, ROUTE_LOAD_TIMEOUT).await?,
+        false => Vec::new(),
+    };
+    Ok(LoadedRoutes { pages, gaps })
+}
+
+impl<N: Network> Feed<N> {
+    pub(super) fn start_route_loads(&mut self) {
+        let loads = &mut self.route_loads;
+        while !loads.is_paused && !self.is_scanning && loads.load_count < MAX_ROUTE_LOADS {
+            let ranges = self.frontier.take_route_requests(&loads.start_keys);
+            if ranges.is_empty() {
+                return;
+            }
+            loads.load_count += 1;
+            loads.start_keys.extend(ranges.iter().map(|range| range.start.clone()));
+            let (router, feed_ranges) = (self.router.clone(), self.ranges.clone());
+            self.calls.push(Box::pin(async move {
+                let result = load_routes(&router, ranges.clone(), &feed_ranges).await;
+                Completion::Routes(ranges, result)
+            }));
+        }
+    }
+
+    /// `routes` is empty if the load of `ranges` has failed.
+    pub(super) fn handle_routes(&mut self, ranges: &[KeyRange], routes: LoadedRoutes) {
+        let (loads, LoadedRoutes { pages, gaps }) = (&mut self.route_loads, routes);
+        loads.load_count -= 1;
+        for (index, range) in ranges.iter().enumerate() {
+            loads.start_keys.remove(&range.start);
+            let page_count = pages.partition_point(|page| page.get_bound(0) <= &range.start[..]);
+            let page = pages[..page_count].last();
+            if page.and_then(|page| page.find_index(Position::At(&range.start))).is_none() {
+                self.frontier.repeat_route_request(range);
+                // A later range may only have exceeded the limit.
+                loads.is_paused |= index == 0;
+            }
+        }
+        self.gap_filter.add_gaps(gaps, self.resolved_ts);
+        for page in pages {
+            loads.is_paused |= !self.frontier.insert_page(page);
+        }
+    }
+}
