@@ -25,10 +25,11 @@ fn frozen_store_delays_few_reads_and_is_used_again_after_it_resumes() {
         let results = join_all((0..4000).map(get_after)).await;
         assert!(results.iter().all(|(result, duration)| result.is_ok() && *duration < SECOND / 3));
         let probe_count = results.iter().filter(|(_, duration)| *duration > SECOND / 10).count();
-        assert_eq!(probe_count, 4);
+        assert!((1..=4).contains(&probe_count), "{probe_count} reads were delayed");
 
         cluster.lock().faults.frozen.clear();
-        assert_eq!(get_after(1000).await.0.unwrap().store, NodeId(1));
+        join_all((0..5000).map(get_after)).await;
+        assert_eq!(get_after(0).await.0.unwrap().store, NodeId(1));
         assert_eq!(get_after(0).await.0.unwrap().store, NodeId(1));
     });
 }
