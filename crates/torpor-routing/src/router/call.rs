@@ -5,9 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{Either, select};
+use futures::future::{Either, pending, select};
 use torpor_flow::Cost;
-use torpor_proto::request::{Reply, Request, Response};
+use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
@@ -18,6 +18,7 @@ use crate::{CallError, Network};
 /// A store answers a region's request sooner than this, also after a wait for a key. So a request is
 /// sent again to a store that is not silent only if it or its reply was lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(75);
 
 /// Which replica of a region should get a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,7 @@ impl<N: Network> Router<N> {
     ) -> Reply {
         let waits_for_capacity = self.caller.timeout_after_refusal.is_some();
         retry.is_refusable &= !waits_for_capacity;
+        retry.is_write = matches!(target, Target::Leader | Target::Coordinator);
         loop {
             let Some((path, now)) = self.choose_replica(route, target, retry)? else {
                 if retry.is_refusable
@@ -75,7 +77,7 @@ impl<N: Network> Router<N> {
             };
             let request = build_request();
             // A read has no effect, whatever became of its earlier tries.
-            retry.may_have_effect &= matches!(target, Target::Leader | Target::Coordinator);
+            retry.may_have_effect &= retry.is_write;
             let (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
             if retry.is_refusable && retry.is_first_try() && shedder.should_shed(cost, now) {
                 if self.shared.retry_budget.try_spend(cost, now) {
@@ -89,7 +91,7 @@ impl<N: Network> Router<N> {
                 return Err(Error::Overloaded(message));
             }
             let in_flight_guard = shedder.track_request(cost);
-            let call = self.try_path(path, now, request, retry);
+            let call = self.try_replica(&route, target, path, now, request, retry);
             match call.inspect(|_| drop(in_flight_guard)).await {
                 TryResult::Final(reply) => {
                     self.shared.retry_budget.record_success(now);
@@ -99,6 +101,9 @@ impl<N: Network> Router<N> {
                     return reply;
                 }
                 TryResult::Refused(Error::NotLeader { leader: Some(leader), .. }) => {
+                    if leader != path.node {
+                        retry.readmit_leader(leader);
+                    }
                     if leader == route.stores[0] {
                         continue;
                     }
@@ -223,16 +228,76 @@ impl<N: Network> Router<N> {
         let nodes = &self.shared.nodes;
         let mut stores = route.stores;
         let candidates = match &target {
-            Target::Leader | Target::Coordinator => &stores[..],
-            Target::Nearest => {
-                stores.sort_by_key(|store| nodes.get_distance(*store));
+            Target::Store(store) => std::slice::from_ref(store),
+            _ => {
+                if target == Target::Nearest {
+                    stores.sort_by_key(|store| nodes.get_distance(*store));
+                }
+                self.demote_first_store(&mut stores, target, now);
                 &stores[..]
             }
-            Target::Store(store) => std::slice::from_ref(store),
         };
         let needs_first = target == Target::Leader;
         let path = retry.choose_path(self.get_network(), nodes, candidates, needs_first, now);
         Ok(path.map(|path| (path, now)))
+    }
+
+    /// Is `try_path`, with the pings that are due. A try at a suspected leader ends when that is replaced.
+    async fn try_replica(
+        &self,
+        route: &Route,
+        target: Target,
+        path: Path,
+        now: MonotonicTime,
+        request: Request,
+        retry: &mut Retry,
+    ) -> TryResult {
+        let probed_stores = self.claim_latency_probes(&route.stores, path.node, now);
+        // Only once, because a stale follower would otherwise end every try.
+        let is_abandonable = target == Target::Leader
+            && !retry.has_abandoned_try
+            && self.shared.nodes.get_health(path.node).direct.is_suspected();
+        let leader = {
+            let call = pin!(self.try_path(path, now, request, retry));
+            if probed_stores.is_empty() && !is_abandonable {
+                return call.await;
+            }
+            let observation = Box::pin(async {
+                self.probe_latencies(probed_stores).await;
+                match is_abandonable {
+                    true => self.wait_for_other_leader(route, path.node).await,
+                    false => pending().await,
+                }
+            });
+            match select(observation, call).await {
+                Either::Left((leader, _)) => leader,
+                Either::Right((result, _)) => return result,
+            }
+        };
+        (retry.may_have_effect, retry.has_abandoned_try) = (true, true);
+        retry.exclude_path(path);
+        let error = Error::NotLeader { region: route.region, leader: Some(leader) };
+        retry.record_error(Some(path.node), error.clone());
+        TryResult::Refused(error)
+    }
+
+    /// Polls the other replicas of `route` until one names a leader that is not `store`.
+    async fn wait_for_other_leader(&self, route: &Route, store: NodeId) -> NodeId {
+        let network = self.get_network();
+        for follower in route.stores.into_iter().filter(|other| *other != store).cycle() {
+            network.sleep_until(network.now() + LEADER_POLL_INTERVAL).await;
+            let request = Request::Region(RegionRequest::new(
+                route.region,
+                RegionOperation::GetReplicaStatus,
+            ));
+            if let Ok(Ok(Response::Replica(status))) =
+                network.call(follower, request, network.now() + PING_DELAY).await
+                && let Some(leader) = status.leader.filter(|leader| *leader != store)
+            {
+                return leader;
+            }
+        }
+        pending().await
     }
 
     async fn try_path(
@@ -332,6 +397,9 @@ impl<N: Network> Router<N> {
             nodes.get_health(path.node).record_failure(path, send_time, now);
         } else {
             nodes.get_health(path.node).record_reply(path, send_time, now);
+        }
+        if !retry.is_write && (is_unavailable || now - send_time >= SILENCE_TIMEOUT) {
+            self.get_preference(path.node).set_ramp_back(now);
         }
         match reply {
             // Sending it again would only add to the key's excess.

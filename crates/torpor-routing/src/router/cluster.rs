@@ -48,7 +48,8 @@ impl<N: Network> Router<N> {
     /// Returns a timestamp that is issued after this call began.
     pub async fn get_timestamp(&self, timeout: Duration) -> Result<Timestamp, Error> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
-        let stores = self.list_nearest(NodeRole::Store);
+        let mut stores = self.list_nearest(NodeRole::Store);
+        self.demote_slow_nodes(&mut stores);
         let response = self.call_any_node(&stores, &mut retry, || Request::GetTimestamp).await?;
         expect_response!(response, Response::Timestamp)
     }
@@ -137,6 +138,7 @@ impl<N: Network> Router<N> {
     ) -> Result<PlacementResponse, Error> {
         let build_request = || Request::Placement(Box::new(request.clone()));
         let mut candidates = self.list_candidates(request);
+        self.demote_slow_nodes(&mut candidates);
         loop {
             if let Some(response) = self.run_pass(&candidates, retry, &build_request).await? {
                 return expect_response!(response, Response::Placement).map(|response| *response);
@@ -166,7 +168,9 @@ impl<N: Network> Router<N> {
         // can be the only one that this client reaches. So route requests start at a random node.
         let needs_variety = matches!(
             request,
-            PlacementRequest::GetRoutes { .. } | PlacementRequest::GetLastRoutes { .. }
+            PlacementRequest::GetRoutes { .. }
+                | PlacementRequest::GetLastRoutes { .. }
+                | PlacementRequest::GetRoutesOfRanges { .. }
         );
         let random = needs_variety.then(|| self.get_network().get_random());
         let mut candidates = match random {

@@ -8,6 +8,8 @@ use torpor_flow::{Cost, Shedder, WorkClass, classify_operation, estimate_coordin
 use torpor_proto::request::Request;
 use torpor_proto::{MonotonicTime, NodeId};
 
+use super::preference::Preference;
+
 /// A node that leaves a call unanswered for this long, and answers no other, is suspected.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The silence after which a waiting call pings its node. It leaves as long for the answer.
@@ -26,7 +28,11 @@ pub(crate) struct Path {
     pub proxy: Option<NodeId>,
 }
 
-fn claim_interval(claim_time: &AtomicU64, now: MonotonicTime, interval: Duration) -> bool {
+pub(super) fn claim_interval(
+    claim_time: &AtomicU64,
+    now: MonotonicTime,
+    interval: Duration,
+) -> bool {
     let claim = |time| (now - MonotonicTime(time) >= interval).then_some(now.0);
     claim_time.fetch_update(Relaxed, Relaxed, claim).is_ok()
 }
@@ -90,6 +96,7 @@ impl Breaker {
 pub(super) struct NodeHealth {
     pub direct: Breaker,
     pub forwarded: Breaker,
+    pub preference: Preference,
     /// One for each class of the workers' requests, and one for coordination.
     shedders: [Shedder; WorkClass::ALL.len() + 1],
     /// The proxy of the latest forwarded call if that was answered, or else 0.
@@ -139,11 +146,13 @@ impl NodeHealth {
         }
         // A request that has waited for a key says nothing about the node, which answered others meanwhile.
         self.record_latency(now - send_time.max(self.direct.get_reply_time()));
+        self.preference.record_latency(now, now - send_time);
         self.record_contact(now);
     }
 
     /// Notes an answer on the direct path whose latency says nothing about the node.
     pub fn record_contact(&self, now: MonotonicTime) {
+        self.preference.start_ramp(now, self.direct.get_outage(now));
         self.direct.record_success(now);
     }
 
@@ -160,6 +169,9 @@ impl NodeHealth {
             self.record_latency(now - send_time);
         } else {
             self.direct.record_failure(send_time);
+            if now - send_time >= SILENCE_TIMEOUT {
+                self.preference.record_latency(now, now - send_time);
+            }
         }
         is_slow
     }

@@ -35,6 +35,12 @@ pub(crate) struct Retry {
     pub(super) has_met_stale_route: bool,
     /// Some node has answered, so not all of them are slow.
     pub(super) has_reply: bool,
+    /// The request goes to a leader or a coordinator.
+    pub(super) is_write: bool,
+    /// A try has ended because a follower named another leader.
+    pub(super) has_abandoned_try: bool,
+    /// The nodes that have refused the request in this pass.
+    refusing_nodes: SmallVec<[NodeId; 4]>,
     backoff_count: u32,
     over_budget_count: u8,
     failed_paths: SmallVec<[PathKind; 2]>,
@@ -54,6 +60,9 @@ impl Retry {
             is_route_reloaded: false,
             has_met_stale_route: false,
             has_reply: false,
+            is_write: false,
+            has_abandoned_try: false,
+            refusing_nodes: SmallVec::new(),
             backoff_count: 0,
             over_budget_count: 0,
             failed_paths: SmallVec::new(),
@@ -109,6 +118,7 @@ impl Retry {
 
     pub(super) fn start_pass(&mut self) {
         self.failed_paths.clear();
+        self.refusing_nodes.clear();
     }
 
     pub(super) fn exclude_path(&mut self, path: Path) {
@@ -117,6 +127,16 @@ impl Retry {
 
     pub(super) fn exclude_node(&mut self, node: NodeId) {
         self.failed_paths.extend([(node, false), (node, true)]);
+        self.refusing_nodes.push(node);
+    }
+
+    /// Allows a second try at `leader`, which may have been elected since it refused. The rest of the
+    /// pass would wait for its failed predecessor.
+    pub(super) fn readmit_leader(&mut self, leader: NodeId) {
+        if self.refusing_nodes.iter().filter(|node| **node == leader).count() == 1 {
+            self.refusing_nodes.push(leader);
+            self.failed_paths.retain(|(node, _)| *node != leader);
+        }
     }
 
     pub(super) fn record_timeout(&mut self, path: Path) {

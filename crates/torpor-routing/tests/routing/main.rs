@@ -5,3 +5,4 @@ mod feed;
 mod mock;
 mod reads;
 mod retries;
+mod slow_nodes;

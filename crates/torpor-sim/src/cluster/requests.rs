@@ -94,10 +94,16 @@ impl Cluster {
     /// Starts a consumer that runs until it is cancelled. The checkers judge what it receives.
     pub fn start_consumer(
         &mut self,
-        client: NodeId,
+        node: NodeId,
         options: ConsumerOptions,
     ) -> Pending<Result<(), Error>> {
-        self.spawn(client, async |session| session.consume_feed(options, Timestamp::MAX).await)
+        match self.create_session(node) {
+            Some(AnySession::Store(session)) => self.spawn_future(node, async move {
+                session.consume_feed(options, Timestamp::MAX).await
+            }),
+            _ => self
+                .spawn(node, async |session| session.consume_feed(options, Timestamp::MAX).await),
+        }
     }
 
     /// Asks the replica on `store` for its state, without waking it.

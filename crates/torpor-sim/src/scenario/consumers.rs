@@ -7,11 +7,9 @@ use torpor_proto::{Error, KeyRange, NodeId, RegionId};
 use super::workload::OPERATION_CLIENT_COUNT;
 use crate::cluster::{Cluster, Pending};
 use crate::config::get_key;
-use crate::node::AnySession;
 use crate::random::Random;
 use crate::session::ConsumerOptions;
 use crate::time::VirtualTime;
-use torpor_proto::Timestamp;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -89,12 +87,7 @@ impl Consumer {
             self.options.progress.reset();
         }
         let (node, options) = (self.node, self.options.clone());
-        self.task = cluster.create_session(node).map(|session| match session {
-            AnySession::Client(_) => cluster.start_consumer(node, options),
-            AnySession::Store(session) => cluster.spawn_future(node, async move {
-                session.consume_feed(options, Timestamp::MAX).await
-            }),
-        });
+        self.task = cluster.create_session(node).map(|_| cluster.start_consumer(node, options));
     }
 }
 

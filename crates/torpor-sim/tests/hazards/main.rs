@@ -16,6 +16,7 @@ mod malformed_snapshots;
 mod missing_voters;
 mod overload;
 mod reads;
+mod reconnected_feed;
 mod region_changes;
 mod resolved_timestamps;
 mod slow_nodes;

@@ -1,12 +1,21 @@
 //! Latency while one node is slow, frozen or returning.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use torpor_proto::NodeId;
-use torpor_sim::{Fault, FaultId, Links, NodeSet};
+use torpor_proto::message::NodeMessage;
+use torpor_routing::ReadOptions;
+use torpor_sim::{Fault, FaultId, Links, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
+use crate::region_changes::CHILD;
+
+const MESSAGES_OF_CHILD: MessageFilter = MessageFilter {
+    name: "MESSAGES_OF_CHILD",
+    matches: |message| matches!(message, NodeMessage::Region(it) if it.region == CHILD),
+};
 
 fn delay_messages(script: &mut Script, from: impl Into<NodeSet>, delay_ms: u32) -> FaultId {
     script.inject(Fault::DelayLinks(Links::one_way(from, NodeSet::ALL), delay_ms * MILLISECOND))
@@ -86,6 +95,114 @@ fn failed_timestamp_leader_interrupts_every_store_briefly() {
             let latency = measure_max_latency(script, &loops, 3 * SECOND);
             println!("{fault:?}: {latency:?}");
             assert!(latency < limit_ms * MILLISECOND);
+        });
+    }
+}
+
+/// Starts a reader in the zone of `store`. Also returns the number of reads that `store` has served.
+fn start_zone_reader(script: &mut Script, store: NodeId) -> (Rc<LoopStatistics>, Rc<Cell<usize>>) {
+    let local_count = Rc::new(Cell::new(0));
+    let shared_count = local_count.clone();
+    let statistics = script.start_loop(script.find_client(store), async move |session, _| {
+        let result = session.get(get_key(REGION, 0), ReadOptions::default()).await.unwrap();
+        shared_count.update(|count| count + usize::from(result.store == store));
+        true
+    });
+    (statistics, local_count)
+}
+
+#[test]
+fn requests_leave_a_slow_store_and_reads_return() {
+    for delay_ms in [100, 200] {
+        run_script(|script| {
+            let (reader, local_count) = start_zone_reader(script, script.leader);
+            let loops = [reader.clone(), script.start_writer(script.key.clone())];
+            let delay = delay_messages(script, script.leader, delay_ms);
+            script.advance(4 * SECOND);
+            let latency = measure_max_latency(script, &loops, 5 * SECOND);
+            assert!(latency < 30 * MILLISECOND, "{latency:?} with delay_ms {delay_ms}");
+
+            script.repair(delay);
+            script.advance(5 * SECOND);
+            local_count.take();
+            measure_max_latency(script, &loops, SECOND);
+            assert_eq!(local_count.get(), reader.success_count.get());
+        });
+    }
+}
+
+#[test]
+fn requests_complete_soon_after_the_election_that_follows_a_freeze() {
+    for phase_ms in (0..100).step_by(10) {
+        run_script(|script| {
+            let mut loops = Vec::new();
+            for (index, store) in script.get_stores().iter().enumerate() {
+                loops.push(start_zone_reader(script, store).0);
+                loops.push(script.start_loop(
+                    script.find_client(store),
+                    async move |session, _| {
+                        session.put(get_key(REGION, index as _), "new").await.unwrap();
+                        true
+                    },
+                ));
+            }
+            script.advance(SECOND + phase_ms * MILLISECOND);
+            let (leader, paused_at) = (script.leader, script.get_time());
+            let pause = script.inject(Fault::PauseProcess(leader));
+            script.wait_for_new_leader(FAILOVER_TIMEOUT);
+            let elected_at = script.get_time();
+            loops.iter().for_each(|statistics| statistics.success_count.set(0));
+            script.wait_until(MAX_LAG, |_| loops.iter().all(|it| it.success_count.get() > 0));
+            let delay = script.get_time() - elected_at;
+            script.advance(3 * SECOND);
+            script.repair(pause);
+            script.advance(300 * MILLISECOND);
+            let readers = Vec::from_iter(loops.iter().step_by(2).cloned());
+            let latency = measure_max_latency(script, &readers, 4 * SECOND);
+            println!(
+                "election after {:?}, requests {delay:?} later, longest read on the return {latency:?}",
+                elected_at - paused_at
+            );
+            assert!(delay < 120 * MILLISECOND && latency < 30 * MILLISECOND);
+        });
+    }
+}
+
+fn check_stop(script: &mut Script, store: NodeId) -> Vec<String> {
+    let client = script.consumer;
+    script
+        .execute(client, async move |session| {
+            session.get_router().check_stop(vec![store], SECOND).await
+        })
+        .unwrap()
+}
+
+#[test]
+fn stop_is_refused_until_a_restarted_store_has_its_snapshots() {
+    // A store that has missed a split has no replica whose lag it could report.
+    for (has_split, outage_ms) in [(false, 100), (false, 1000), (false, 5000), (true, 5000)] {
+        run_script(|script| {
+            let (leader, [restarted, other]) = script.get_roles();
+            assert_eq!(check_stop(script, other), [""; 0]);
+            let crash = script.cut_power(restarted);
+            script.put_value("new");
+            if has_split {
+                script.start_split();
+            }
+            script.advance(outage_ms * MILLISECOND);
+            let filter = if has_split { MESSAGES_OF_CHILD } else { filters::REGION_MESSAGES };
+            let hold = script.hold_messages([leader, other], restarted, filter);
+            script.repair(crash);
+            script.wait_until(MAX_LAG, |script| script.get_serving_nodes().contains(restarted));
+            for _ in 0..60 {
+                script.advance(100 * MILLISECOND);
+                assert_ne!(check_stop(script, other), [""; 0], "outage_ms {outage_ms}");
+            }
+            assert!(check_stop(script, other)[0].contains("its replicas are catching up"));
+
+            script.repair(hold);
+            script.advance(4 * SECOND);
+            assert_eq!(check_stop(script, other), [""; 0]);
         });
     }
 }

@@ -18,7 +18,7 @@ use torpor_proto::feed::FeedPoll;
 use torpor_proto::placement::{Decision, DecisionRequest};
 use torpor_proto::request::{RegionRequest, Reply, Request};
 use torpor_proto::txn::{AttemptId, Mutation};
-use torpor_proto::{Key, MonotonicTime, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, CommitRequest, Gateway, Host, Network, Router};
 
 pub use self::store::{DecisionFault, Model};
@@ -50,6 +50,21 @@ pub struct Faults {
     pub cut_from_client: BTreeSet<NodeId>,
     pub reply_loss_probability: f64,
     pub extra_latency: Duration,
+    /// Added to every call to a node.
+    pub link_delays: BTreeMap<NodeId, Duration>,
+    /// Added to every call to a node, except for pings.
+    pub queue_delays: BTreeMap<NodeId, Duration>,
+    /// These stores refuse every region's request as unavailable.
+    pub catching_up: BTreeSet<NodeId>,
+}
+
+impl Faults {
+    fn get_delay(&self, node: NodeId, request: &Request) -> Duration {
+        let queue_delay =
+            self.queue_delays.get(&node).filter(|_| !matches!(request, Request::Ping));
+        self.link_delays.get(&node).into_iter().chain(queue_delay).sum::<Duration>()
+            + self.extra_latency
+    }
 }
 
 pub struct State {
@@ -156,7 +171,7 @@ impl Cluster {
 
     async fn serve_call(self, node: NodeId, request: Request, is_client: bool) -> Reply {
         let latency = Duration::from_micros(self.lock().model.rng.random_range(200..1000));
-        let extra_latency = self.lock().faults.extra_latency;
+        let extra_latency = self.lock().faults.get_delay(node, &request);
         self.sleep(latency + extra_latency).await;
         self.hang_if(|state| is_client && state.faults.cut_from_client.contains(&node)).await;
         self.hang_if(|state| state.faults.frozen.contains(&node)).await;
@@ -237,6 +252,9 @@ impl Host for MockNode {
 
     async fn call_worker(&self, worker_index: usize, request: RegionRequest) -> Reply {
         assert_eq!(worker_index, self.get_worker_index(request.region));
+        if self.cluster.lock().faults.catching_up.contains(&self.store.unwrap()) {
+            return Err(Error::Unavailable("the replica is catching up".into()));
+        }
         self.cluster.lock().model.serve_region(self.store.unwrap(), request)
     }
 

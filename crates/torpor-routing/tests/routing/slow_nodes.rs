@@ -1,0 +1,94 @@
+//! Where requests go while a node is slow, busy or returning. All times are virtual.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use torpor_proto::NodeId;
+use torpor_routing::{ReadOptions, Router};
+
+use crate::mock::{Cluster, MockNode, TIMEOUT, make_key, run_test};
+
+const LOCAL_STORE: NodeId = NodeId(1);
+const LOCAL_MEMBER: NodeId = NodeId(7);
+const DELAY: Duration = Duration::from_millis(200);
+
+/// Reads 1,000 times a second, and returns how many of each second's reads `LOCAL_STORE` served.
+async fn count_local_reads(
+    cluster: &Cluster,
+    router: &Router<MockNode>,
+    second_count: u64,
+) -> Vec<usize> {
+    let reads = (0..1000 * second_count).map(async |delay_ms| {
+        cluster.sleep(Duration::from_millis(delay_ms)).await;
+        router.get(make_key(0), ReadOptions::default(), TIMEOUT).await.unwrap().store
+    });
+    let stores = join_all(reads).await;
+    stores
+        .chunks(1000)
+        .map(|stores| stores.iter().filter(|it| **it == LOCAL_STORE).count())
+        .collect()
+}
+
+#[test]
+fn reads_leave_a_slow_store_and_return_gradually() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.link_delays.insert(LOCAL_STORE, DELAY);
+        assert_eq!(count_local_reads(&cluster, &router, 8).await[3..], [0; 5]);
+        cluster.lock().faults.link_delays.clear();
+        let counts = count_local_reads(&cluster, &router, 8).await;
+        assert!(counts.is_sorted() && counts[0] < 50 && counts[7] == 1000, "{counts:?}");
+    });
+}
+
+#[test]
+fn reads_stay_at_a_store_that_is_busy_or_as_slow_as_the_others() {
+    for is_busy in [true, false] {
+        run_test(0, 1, async move |cluster| {
+            let router = cluster.create_router("a");
+            count_local_reads(&cluster, &router, 1).await;
+            match is_busy {
+                true => cluster.lock().faults.queue_delays = [(LOCAL_STORE, DELAY)].into(),
+                false => cluster.lock().faults.extra_latency = DELAY,
+            }
+            assert_eq!(count_local_reads(&cluster, &router, 8).await, [1000; 8]);
+        });
+    }
+}
+
+#[test]
+fn resumed_store_gets_few_reads_until_it_is_current() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().faults.frozen.insert(LOCAL_STORE);
+        count_local_reads(&cluster, &router, 4).await;
+        cluster.lock().faults.frozen.clear();
+        cluster.lock().faults.catching_up.insert(LOCAL_STORE);
+        cluster.take_call_count(|_, _| true);
+        count_local_reads(&cluster, &router, 10).await;
+        let call_count = cluster.take_call_count(|node, _| node == LOCAL_STORE);
+        assert!(call_count < 100, "{call_count} of 10,000 reads went to the resumed store");
+
+        cluster.lock().faults.catching_up.clear();
+        let counts = count_local_reads(&cluster, &router, 5).await;
+        assert!(counts.is_sorted() && counts[0] < 100 && counts[4] == 1000, "{counts:?}");
+    });
+}
+
+#[test]
+fn placement_requests_leave_a_slow_member_and_return() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let count_local_calls = async || {
+            for _ in 0..300 {
+                router.refresh_topology(TIMEOUT).await.unwrap();
+                cluster.sleep(Duration::from_millis(10)).await;
+            }
+            cluster.take_call_count(|node, _| node == LOCAL_MEMBER)
+        };
+        cluster.lock().faults.link_delays.insert(LOCAL_MEMBER, DELAY);
+        assert!(count_local_calls().await < 20);
+        cluster.lock().faults.link_delays.clear();
+        assert!(count_local_calls().await > 200);
+    });
+}
