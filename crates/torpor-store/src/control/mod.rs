@@ -99,6 +99,8 @@ pub struct Control {
     /// The earliest time for an extra round.
     next_extra_round_at: MonotonicTime,
     needs_extra_round: bool,
+    /// Until then extra rounds are further apart, since more messages would cause more gaps.
+    unreliable_until: MonotonicTime,
     /// The next round asks the neighbors for an extra round.
     is_next_round_urgent: bool,
     /// The verdicts on its claims are used at once too.
@@ -148,6 +150,7 @@ impl Control {
             next_round_at: now,
             next_extra_round_at: now,
             needs_extra_round: false,
+            unreliable_until: now,
             is_next_round_urgent: false,
             last_urgent_round: 0,
             is_round_timestamp_requested: false,
@@ -194,7 +197,7 @@ impl Control {
                     self.next_heartbeat_at = now;
                 }
             }
-            ControlInput::Check { from, message } => self.handle_check(from, *message),
+            ControlInput::Check { from, message } => self.handle_check(now, from, *message),
             ControlInput::FromPlacement { from, message } => {
                 self.handle_placement_message(now, from, message);
             }
@@ -261,13 +264,16 @@ impl Control {
         }
     }
 
-    fn handle_check(&mut self, from: NodeId, mut message: CheckMessage) {
+    fn handle_check(&mut self, now: MonotonicTime, from: NodeId, mut message: CheckMessage) {
         if message.is_needed {
             self.open_session(from);
         }
         let Some(session) = self.sessions.get_mut(&from) else { return };
         let has_verdicts = !message.verdicts.is_empty();
         let receipt = session.handle_message(&mut message);
+        if receipt.has_gap {
+            self.unreliable_until = now + self.config.tuning.get_response_timeout();
+        }
         if receipt.is_reset {
             self.output.counters.increment(Counter::SessionResets);
             self.detector.handle_session_reset(from);
@@ -553,7 +559,9 @@ impl Control {
             self.output.actions.push(ControlAction::HandedOver);
         }
         // Extra rounds take at most a quarter of the workers' time.
-        let pause = (3 * (now - running.started_at)).max(self.config.tuning.round_interval / 10);
+        let divisor = if now < self.unreliable_until { 2 } else { 10 };
+        let pause =
+            (3 * (now - running.started_at)).max(self.config.tuning.round_interval / divisor);
         self.next_extra_round_at = now + pause;
     }
 }

@@ -29,6 +29,8 @@ pub(super) struct RoundSummary {
 #[derive(Default)]
 pub(super) struct Receipt {
     pub is_reset: bool,
+    /// The cause of the reset was a lost or reordered message.
+    pub has_gap: bool,
     /// The message was the next one of the current session.
     pub is_accepted: bool,
 }
@@ -100,6 +102,7 @@ impl Session {
         }
         self.is_needed_remotely = message.is_needed;
         if message.sender_nonce > self.remote_nonce {
+            receipt.has_gap = message.sender_nonce.incarnation == self.remote_nonce.incarnation;
             self.remote_nonce = message.sender_nonce;
             self.reset(&mut receipt);
         }
@@ -110,6 +113,7 @@ impl Session {
             || self.stream.received_deltas.len() > MAX_RECEIVED_DELTAS
         {
             self.local_nonce.reset_count += 1;
+            receipt.has_gap = true;
             self.reset(&mut receipt);
             return receipt;
         }

@@ -12,7 +12,7 @@ use torpor_proto::{MonotonicTime, NodeId};
 use super::timers::TimerKind;
 use super::view::{Step, Trigger, View};
 use crate::Counter;
-use crate::replica::Replica;
+use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
 impl Replica {
@@ -125,7 +125,7 @@ impl Replica {
         );
         if !is_catching_up {
             context.counters.increment(Counter::Campaigns);
-            self.wake(context).objecting_voter = None;
+            self.wake(context).objecting_voters.clear();
             self.update_group(context, |group| group.campaign());
         }
     }
@@ -133,12 +133,13 @@ impl Replica {
     /// Ends the campaign once no reachable voter could grant it. This replica has missed a move, and cannot
     /// see the leader. If that one fails, a current voter campaigns.
     pub(crate) fn handle_outdated_candidacy(&mut self, from: Peer, context: &mut Context) {
-        if !self.get_awake().is_some_and(|awake| awake.group.is_pre_candidate()) {
+        let Activity::Awake(awake) = &mut self.activity else { return };
+        if !awake.group.is_pre_candidate() {
             return;
         }
-        let objectors = [Some(from), self.wake(context).objecting_voter.replace(from)];
+        awake.objecting_voters.push(from);
         let mut others =
-            self.state.descriptor.list_peers().filter(|it| !objectors.contains(&Some(*it)));
+            self.state.descriptor.list_peers().filter(|it| !awake.objecting_voters.contains(it));
         if !others.any(|peer| context.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
         }
@@ -189,7 +190,12 @@ impl Replica {
         if !group.is_log_up_to_date(last) && !group.is_candidate() && self.may_campaign() {
             // The candidate cannot win this vote, and this may be the only replica that can win.
             context.counters.increment(Counter::ForcedCampaigns);
-            let deadline = context.now + self.get_rank_delay(Some(candidate.store), context);
+            // A fitter candidate keeps its turn, since it may still get the third vote.
+            let view = self.get_view(context);
+            let is_fitter =
+                view.get_fitness(candidate.store) < view.get_fitness(context.config.store);
+            let deadline =
+                context.now + self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
             context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }
         true

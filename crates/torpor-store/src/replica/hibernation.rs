@@ -104,7 +104,7 @@ impl Replica {
             commit_progress: (applied_index, context.running_time),
             deferred_transfer: None,
             catch_up: None,
-            objecting_voter: None,
+            objecting_voters: ThinVec::new(),
             empty_entry_count: self.get_empty_entry_count(),
             barriers,
             recent_writes: RecentWrites::new(self.state.summary.newest_commit_ts),

@@ -9,6 +9,7 @@ mod status;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use thin_vec::ThinVec;
 use torpor_proto::check::ClaimIndexes;
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::{LogPosition, RaftMessage};
@@ -147,8 +148,8 @@ pub(crate) struct Awake {
     pub commit_progress: (LogIndex, Duration),
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
-    /// A voter that has called the current campaign outdated.
-    pub objecting_voter: Option<Peer>,
+    /// The voters that have called the current campaign outdated.
+    pub objecting_voters: ThinVec<Peer>,
     pub catch_up: Option<CatchUp>,
     /// As in [`Hibernated`].
     pub empty_entry_count: u8,
