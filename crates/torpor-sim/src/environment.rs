@@ -167,9 +167,9 @@ impl Environment {
             NodeMessage::Elections(list) => {
                 for item in &list.items {
                     let kind = match list.step {
-                        ElectionStep::HandOver | ElectionStep::RequestVote { .. } => {
-                            TrafficKind::ElectionRequest
-                        }
+                        ElectionStep::HandOver
+                        | ElectionStep::RequestPreVote
+                        | ElectionStep::RequestVote { .. } => TrafficKind::ElectionRequest,
                         ElectionStep::Append => TrafficKind::LeaderMessage(item.term),
                         _ => TrafficKind::OtherMessage,
                     };
