@@ -16,7 +16,7 @@ fn two_consumers_lag_by_at_most_a_second_in_an_overload_of_large_puts() {
     }
 }
 
-/// The voter asks the replaced one, which has dropped its replica, and campaigns until the cut ends.
+/// The replaced voter has dropped its replica, so the cut one campaigns after the change has ended.
 #[test]
 #[should_panic(expected = "P5 silence")]
 fn voter_that_is_cut_from_its_leader_and_misses_a_move_becomes_silent() {
