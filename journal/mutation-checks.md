@@ -146,6 +146,6 @@ With 11 liveness rules added there are 223 mutations. At e1aa470, 207 were detec
   mutation now removes both checks.
 - **Three were detected, but no longer by their scripts:** `replica_hibernates_with_lock` by another script,
   `snapshot_read_ignores_writes_in_flight` by seed 1 and `snapshot_source_is_behind_its_offer` by seed 267. Their entries now say so.
-  Why the three scripts miss their rule was not examined.
+  They [have scripts again](restored-checks.md#mutations-that-had-lost-their-scripts).
 
 At 6ad2328 all 223 have their expected result.
