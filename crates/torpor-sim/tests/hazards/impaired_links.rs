@@ -119,23 +119,39 @@ fn failover_over_a_slow_link_keeps_the_lag_bound() {
     }
 }
 
+/// Each new session sends its claims in extra rounds, if they exceed `max_claims_per_round`.
+fn reset_sessions_repeatedly(script: &mut Script) {
+    let stores = script.get_stores();
+    for _ in 0..10 {
+        script.break_connections(stores, stores);
+        let cut = script.cut_links(stores, stores);
+        script.expect_message(filters::CHECKS);
+        script.repair(cut);
+        script.advance(100 * MILLISECOND);
+    }
+}
+
+#[test]
+fn extra_rounds_repeat_no_query_of_a_read() {
+    let mut config = create_config(3, 36);
+    config.store_tuning.max_claims_per_round = 1;
+    run_script_with_config(config, |script| {
+        script.hold_all_messages(filters::READ_QUERIES);
+        script.start_read(script.leader, torpor_routing::Freshness::Fresh);
+        script.expect_message(filters::READ_QUERIES);
+        reset_sessions_repeatedly(script);
+    });
+}
+
 #[test]
 fn extra_rounds_add_no_entries_for_an_undecided_lock() {
     let mut config = create_config(3, 36);
     config.store_tuning.max_claims_per_round = 1;
     run_script_with_config(config, |script| {
-        let stores = script.get_stores();
         script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
         script.start_cross_region_commit();
         script.wait_for_count("lock_pushes", SECOND);
-        // Each new session sends its claims in extra rounds.
-        for _ in 0..10 {
-            script.break_connections(stores, stores);
-            let cut = script.cut_links(stores, stores);
-            script.expect_message(filters::CHECKS);
-            script.repair(cut);
-            script.advance(100 * MILLISECOND);
-        }
+        reset_sessions_repeatedly(script);
         let push_count = script.get_count("lock_pushes");
         assert!(push_count <= 2 * 20, "two locks were pushed {push_count} times");
     });
