@@ -138,8 +138,9 @@ impl Replica {
             return;
         }
         awake.objecting_voters.push(from);
-        let mut others =
-            self.state.descriptor.list_peers().filter(|it| !awake.objecting_voters.contains(it));
+        let mut others = self.state.descriptor.list_peers().filter(|it| {
+            self.state.descriptor.can_lead(it.replica) && !awake.objecting_voters.contains(it)
+        });
         if !others.any(|peer| context.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
         }
