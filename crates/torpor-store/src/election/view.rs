@@ -127,6 +127,13 @@ impl View {
         }
     }
 
+    /// Returns whether [`Self::reconcile`] gives the same steps in both views of one set.
+    pub(super) fn has_same_steps(&self, other: &Self) -> bool {
+        let get_inputs = |peer: &PeerView| (peer.is_replaceable, peer.link, peer.is_synchronized);
+        (self.fitness == Fitness::Down) == (other.fitness == Fitness::Down)
+            && self.peers.iter().map(get_inputs).eq(other.peers.iter().map(get_inputs))
+    }
+
     fn find_peer(&self, store: NodeId) -> Option<&PeerView> {
         self.peers.iter().find(|peer| peer.store == store)
     }

@@ -61,9 +61,10 @@ impl VoterSets {
     pub fn update_views(&mut self, liveness: &Liveness) {
         for (set, members) in &mut self.0 {
             let view = View::judge_voters(set, liveness);
-            if view != members.view {
-                (members.view, members.first_stale_region) = (view, Some(RegionId::default()));
+            if !view.has_same_steps(&members.view) {
+                members.first_stale_region = Some(RegionId::default());
             }
+            members.view = view;
         }
     }
 

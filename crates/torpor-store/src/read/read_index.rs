@@ -76,9 +76,12 @@ impl Replica {
             // The follower that acknowledged the newest round is the least likely to have failed.
             let voters = self.state.descriptor.voters.iter().copied();
             let followers = voters.filter(is_answering);
-            match followers
-                .max_by_key(|peer| context.sessions.get_watermarks(peer.store).acknowledged)
-            {
+            match followers.max_by_key(|peer| {
+                (
+                    context.liveness.find_probation(peer.store).is_none(),
+                    context.sessions.get_watermarks(peer.store).acknowledged,
+                )
+            }) {
                 Some(follower) => {
                     self.send_read_message(follower, RegionBody::TermRequest { id }, context)
                 }
