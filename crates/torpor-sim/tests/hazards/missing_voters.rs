@@ -89,3 +89,16 @@ fn parent_elects_a_leader_after_a_vacancy_although_no_survivor_has_applied_the_s
         script.wait_for_new_leader(2 * MAX_LAG);
     });
 }
+
+/// The replaced voter has dropped its replica, so the cut one campaigns after the change has ended.
+#[test]
+fn voter_that_is_cut_from_its_leader_and_misses_a_move_becomes_silent() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, [cut_voter, replaced]) = script.get_roles();
+        script.cut_links(leader, cut_voter);
+        script.restart_node(cut_voter);
+        let destination = script.start_move(REGION, replaced);
+        script.wait_for_move(REGION, destination);
+        script.advance(10 * SECOND);
+    });
+}
