@@ -76,3 +76,22 @@ state, so a pull now continues from the next source.
 - If W fails and X needs a rebuild, X refuses, and the region waits for W. The alternative leaves acknowledged writes on one disk.
 - From reading, and older than this change: a snapshot of a parent releases the child's keys even if this replica
   acknowledged the split. If the third voter has not finished its own pull of the child, one disk holds that data meanwhile.
+
+## The end of a joint configuration
+
+P4 had an exception. If the leader applied the exit and failed while the replaced voter was down, the two new voters still
+needed an old majority, because a configuration takes effect on apply. No protocol needs that: a committed exit is in the
+log of one of the two.
+
+Letting that one campaign among the new voters alone is unsafe by itself. The joint entry commits under the old
+configuration, so two old voters can hold it, not know that it is committed, and elect a leader beside the two new ones.
+Taking every configuration on append, as in the Raft thesis, needs a rollback whenever an entry is overwritten, which
+`raft-rs` does not offer.
+
+So the leader first commits an empty entry in the joint configuration. It carries the commit index, and no replica without
+it can win an old majority. From then on every quorum includes a majority of the new voters, and holding the exit proves
+that. It stays true if the exit is overwritten, so nothing is rolled back. A move confirms no read for one more round trip.
+
+A configuration that is still joint needs both majorities, as in every Raft. They must also reach each other, which the
+checker does not require: it reports a cut between the two halves that lasts 3 s. No protocol survives that cut at every
+moment, since one side gives up its authority before the other can know. No random seed has met it.

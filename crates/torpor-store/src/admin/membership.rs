@@ -2,8 +2,12 @@
 //!
 //! The old replica stays a learner until one more entry has committed. That entry carries the commit
 //! index, so a majority of the new voters knows the new configuration before its vote is gone.
+//!
+//! Likewise, an empty entry commits in the joint configuration before the leader proposes the exit. A
+//! majority of the old voters then knows that it is joint, so every later quorum includes a majority of
+//! the new ones. A replica that holds the exit therefore needs only those, whether that entry commits or not.
 
-use torpor_proto::region::{MovePhase, Peer, ReplicaMove};
+use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
 use torpor_proto::{LogIndex, NodeId, ReplicaId};
 
 use crate::Counter;
@@ -78,12 +82,53 @@ impl Replica {
                 }
             }
             MovePhase::Learning => self.propose_move(in_phase(MovePhase::Joint), context),
-            MovePhase::Joint => self.propose_move(in_phase(MovePhase::Leaving), context),
+            MovePhase::Joint => {
+                if self.confirm_joint_configuration(context) {
+                    self.propose_move(in_phase(MovePhase::Leaving), context);
+                }
+            }
             MovePhase::Leaving if !self.can_begin_change(context) => {}
             MovePhase::Leaving => {
                 context.counters.increment(Counter::Moves);
                 self.propose_move(None, context);
             }
+        }
+    }
+
+    /// Appends the empty entry that precedes the exit. Returns `true` once, when that is applied.
+    fn confirm_joint_configuration(&mut self, context: &mut Context) -> bool {
+        let applied_index = self.get_applied().index;
+        let administration = self.get_administration().expect("a leader continues the move");
+        if administration.joint_entry_index.is_some() {
+            return administration
+                .joint_entry_index
+                .take_if(|index| *index <= applied_index)
+                .is_some();
+        }
+        let index = self.update_group(context, |group| group.propose(Default::default()));
+        self.get_administration().expect("a leader proposes").joint_entry_index = Some(index);
+        false
+    }
+
+    /// Returns the descriptor after the joint one, if the log holds it and it makes this replica a voter.
+    pub(crate) fn find_joint_exit(&self) -> Option<RegionDescriptor> {
+        let awake = self.get_awake().filter(|_| self.state.descriptor.is_joint())?;
+        let entries = awake.group.get_unapplied_append().entries;
+        let AdminCommand::SetPeers { voters, replica_move } =
+            entries.iter().find_map(AdminCommand::from_entry)?
+        else {
+            return None;
+        };
+        let descriptor = RegionDescriptor { voters, replica_move, ..self.state.descriptor.clone() };
+        descriptor.has_voter(self.id).then_some(descriptor)
+    }
+
+    /// Lets a candidate that holds the exit do without the old voters.
+    pub(crate) fn adopt_joint_exit(&mut self, context: &mut Context) {
+        if let Some(descriptor) = self.find_joint_exit() {
+            self.update_group(context, |group| {
+                group.set_configuration(get_configuration(&descriptor))
+            });
         }
     }
 

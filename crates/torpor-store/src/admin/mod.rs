@@ -26,6 +26,8 @@ use crate::worker::Context;
 pub(crate) struct Administration {
     /// The [`AdminCommand`] that is appended and not applied, and whether it is a freeze.
     pending: Option<(LogIndex, bool)>,
+    /// The empty entry that must commit before the exit from a joint configuration.
+    joint_entry_index: Option<LogIndex>,
     transfer: Option<Transfer>,
     /// Of the latest transfer that timed out.
     failed_successor: Option<Peer>,
@@ -40,6 +42,7 @@ impl Administration {
     pub fn new(state: &RegionState, applied_index: LogIndex, now: MonotonicTime) -> Self {
         Self {
             pending: None,
+            joint_entry_index: None,
             transfer: None,
             failed_successor: None,
             merge_deadline: None,
@@ -78,8 +81,8 @@ impl Replica {
     }
 
     /// Returns whether this leader and one voter can confirm a read or a timestamp. They are no
-    /// majority if the leader has no vote itself, or in a joint configuration, which lasts about one
-    /// round trip. A source confirms nothing from the moment that it appends its freeze, since the
+    /// majority if the leader has no vote itself, or in a joint configuration, which lasts about two
+    /// round trips. A source confirms nothing from the moment that it appends its freeze, since the
     /// target may then take its keys.
     pub(crate) fn can_confirm(&self) -> bool {
         let pipeline = self.get_awake().and_then(|awake| awake.pipeline.as_ref());

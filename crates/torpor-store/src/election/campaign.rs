@@ -26,6 +26,12 @@ impl Replica {
 
     /// Takes the view's step, unless that is a campaign. Returns whether it is.
     fn needs_campaign(&self, trigger: Trigger, context: &mut Context) -> bool {
+        // The view judges this store by the old voters, which such a replica does not need.
+        if let Some(exit) = self.find_joint_exit().filter(|_| self.may_campaign()) {
+            return context.liveness.status.health.can_follow()
+                && exit.voters.iter().any(|voter| context.liveness.can_replicate_to(voter.store))
+                && !self.has_trusted_leader(LogPosition::default(), context);
+        }
         let trigger = if self.state.descriptor.is_joint() { Trigger::Required } else { trigger };
         match self
             .may_campaign()
@@ -126,6 +132,7 @@ impl Replica {
         if !is_catching_up {
             context.counters.increment(Counter::Campaigns);
             self.wake(context).objecting_voters.clear();
+            self.adopt_joint_exit(context);
             self.update_group(context, |group| group.campaign());
         }
     }
