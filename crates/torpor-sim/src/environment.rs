@@ -146,7 +146,6 @@ impl Environment {
     }
 
     pub fn record_descriptor(&mut self, store: NodeId, descriptor: &RegionDescriptor) {
-        self.recorder.history.borrow_mut().regions.record_application(self.now, store, descriptor);
         if self.recorder.history.borrow_mut().regions.record_descriptor(self.now, descriptor) {
             self.record_traffic(descriptor.id, store, TrafficKind::Change);
             let topic = Topic::Regions(vec![descriptor.id]);

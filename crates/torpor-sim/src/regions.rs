@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use torpor_proto::region::{MovePhase, RegionDescriptor};
-use torpor_proto::{Epoch, Key, NodeId, RegionId};
+use torpor_proto::{Key, RegionId};
 
 use crate::node_set::NodeSet;
 use crate::time::VirtualTime;
@@ -14,17 +14,6 @@ pub(crate) struct RegionHistory {
     changes: Vec<(VirtualTime, RegionDescriptor)>,
     /// The index of each region's newest descriptor.
     newest_indexes: BTreeMap<RegionId, usize>,
-    /// By the epoch of each joint configuration that a store has left.
-    joint_exits: BTreeMap<(RegionId, Epoch), JointExit>,
-}
-
-/// A configuration takes effect on apply. While only the leader has left a joint one, the other voters
-/// still need a majority of both halves to replace it.
-pub(crate) struct JointExit {
-    pub first_store: NodeId,
-    pub first_time: VirtualTime,
-    /// When a second voter left it.
-    confirmed_time: VirtualTime,
 }
 
 impl RegionHistory {
@@ -43,29 +32,6 @@ impl RegionHistory {
         self.newest_indexes.insert(descriptor.id, self.changes.len());
         self.changes.push((time, descriptor.clone()));
         true
-    }
-
-    pub fn record_application(
-        &mut self,
-        time: VirtualTime,
-        store: NodeId,
-        applied: &RegionDescriptor,
-    ) {
-        if !get_voter_stores(applied).contains(store) {
-            return;
-        }
-        if applied.replica_move.as_ref().is_some_and(|change| change.phase == MovePhase::Leaving) {
-            let exit = JointExit {
-                first_store: store,
-                first_time: time,
-                confirmed_time: VirtualTime::MAX,
-            };
-            self.joint_exits.entry((applied.id, Epoch(applied.epoch.0 - 1))).or_insert(exit);
-        }
-        let exits = self.joint_exits.range_mut((applied.id, Epoch(0))..(applied.id, applied.epoch));
-        for (_, exit) in exits.filter(|(_, exit)| exit.first_store != store) {
-            exit.confirmed_time = exit.confirmed_time.min(time);
-        }
     }
 
     pub fn get_changes(&self) -> &[(VirtualTime, RegionDescriptor)] {
@@ -98,23 +64,9 @@ impl RegionHistory {
         std::iter::once(first).chain(later.map(|(_, region)| region))
     }
 
-    /// Returns the joint configuration before `region`, if only one voter had left it by `time`.
-    pub fn find_unconfirmed_joint(
-        &self,
-        region: &RegionDescriptor,
-        time: VirtualTime,
-    ) -> Option<(&RegionDescriptor, &JointExit)> {
-        let key = (region.id, Epoch(region.epoch.0.checked_sub(1)?));
-        let exit = self.joint_exits.get(&key).filter(|exit| exit.confirmed_time > time)?;
-        let (_, joint) = self.changes.iter().find(|(_, it)| (it.id, it.epoch) == key)?;
-        Some((joint, exit))
-    }
-
-    /// Lists the times at which a configuration took effect, or a joint one ended.
+    /// Lists the times at which a configuration took effect.
     pub fn list_change_times(&self) -> impl Iterator<Item = VirtualTime> {
-        let exit_times = self.joint_exits.values().map(|exit| exit.confirmed_time);
-        let change_times = self.changes.iter().map(|(time, _)| *time);
-        change_times.chain(exit_times.filter(|time| *time != VirtualTime::MAX))
+        self.changes.iter().map(|(time, _)| *time)
     }
 
     /// Returns the regions in key order.

@@ -3,8 +3,7 @@
 //! Reachable means that a majority of the replicas run and reach each other, one of them reaches
 //! the timestamp service, and one the consumer. The bound applies at every instant at which the
 //! same majority has been reachable for the last 3 seconds, whatever happened to the third replica.
-//! If the keys changed their replicas in that time, each configuration needs such a majority. A joint
-//! one counts until a second voter has left it, unless the majority includes the first.
+//! If the keys changed their replicas in that time, each configuration needs such a majority.
 
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ use crate::connectivity::{Connectivity, Timeline};
 use crate::coverage::Coverage;
 use crate::history::{FeedRecord, History, SubscriptionRecord};
 use crate::node_set::{FIRST_CLIENT_ID, NodeSet};
-use crate::regions::{get_voter_stores, list_voter_sets};
+use crate::regions::list_voter_sets;
 use crate::time::VirtualTime;
 
 const MAX_LAG: Duration = Duration::from_secs(3);
@@ -151,14 +150,12 @@ impl Stall<'_> {
             let subscribed = spans.iter().filter(|span| self.subscription.overlaps(span));
             let mut owners =
                 subscribed.flat_map(|span| history.regions.list_owners(&span.start, *start, end));
-            owners.all(|region| {
-                are_voters_reachable(&connectivity, region, consumer)
-                    && can_leave_joint(history, region, consumer, *start, end)
-            }) && reaches_any(
-                &connectivity,
-                consumer,
-                self.list_known_nodes(&history.timeline, *start),
-            )
+            owners.all(|region| are_voters_reachable(&connectivity, region, consumer))
+                && reaches_any(
+                    &connectivity,
+                    consumer,
+                    self.list_known_nodes(&history.timeline, *start),
+                )
         };
         starts.filter(is_reachable_from).min()
     }
@@ -182,25 +179,6 @@ impl Stall<'_> {
 
 fn reaches_any(connectivity: &Connectivity, consumer: NodeId, nodes: NodeSet) -> bool {
     nodes.iter().any(|node| connectivity.are_connected(node, consumer))
-}
-
-/// Returns false if only one voter has left the joint configuration before `region`, and the others
-/// can neither learn that from it nor elect a leader in the joint one. A restart may lose the exit.
-fn can_leave_joint(
-    history: &History,
-    region: &RegionDescriptor,
-    consumer: NodeId,
-    start: VirtualTime,
-    end: VirtualTime,
-) -> bool {
-    let Some((joint, exit)) = history.regions.find_unconfirmed_joint(region, start) else {
-        return true;
-    };
-    let connectivity = history.timeline.get_throughout(start, end);
-    let mut majorities = connectivity.find_majorities(get_voter_stores(region));
-    let is_first_store_available = majorities.any(|majority| majority.contains(exit.first_store))
-        && history.timeline.get_throughout(exit.first_time, end).running.contains(exit.first_store);
-    is_first_store_available || are_voters_reachable(&connectivity, joint, consumer)
 }
 
 fn are_voters_reachable(

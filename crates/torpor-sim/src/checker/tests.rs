@@ -109,7 +109,6 @@ fn record_move(history: &mut History) -> [NodeId; 3] {
         region.epoch.0 += 1;
         region.voters[2] = voter;
         region.replica_move = Some(Box::new(ReplicaMove { from, to, phase }));
-        history.regions.record_application(get_time(time_ms), stores[0], &region);
         history.regions.record_descriptor(get_time(time_ms), &region);
     }
     stores
@@ -443,17 +442,17 @@ fn stall_is_excused_only_if_the_consumer_had_no_time_to_learn_of_the_reachable_s
 }
 
 #[test]
-fn joint_configuration_excuses_a_stall_only_while_no_connected_voter_knows_of_its_end() {
+fn joint_configuration_excuses_no_stall_after_its_end() {
     // The indexes of the former voters that are down at 1.6 s and from 1.7 s on. Voter 0 has left the
     // joint configuration, and voter 2 is replaced.
-    let cases: [([&[usize]; 2], _, _); 5] = [
-        ([&[], &[0, 2]], None, true),
-        ([&[], &[0, 2]], Some(3000), false),
-        ([&[], &[0]], None, false),
-        ([&[], &[1, 2]], None, false),
-        ([&[0], &[1, 2]], None, true),
+    let cases: [([&[usize]; 2], _); 5] = [
+        ([&[], &[0, 2]], false),
+        ([&[], &[0]], false),
+        ([&[], &[1, 2]], false),
+        ([&[0], &[1, 2]], false),
+        ([&[], &[0, 1]], true),
     ];
-    for (down_indexes, second_exit_ms, is_allowed) in cases {
+    for (down_indexes, is_allowed) in cases {
         let violated = find_violated_properties(|history, _| {
             let stores = record_move(history);
             for (time_ms, indexes) in
@@ -464,14 +463,9 @@ fn joint_configuration_excuses_a_stall_only_while_no_connected_voter_knows_of_it
                 let faults: Vec<_> = indexes.iter().map(crash).collect();
                 record_faults(history, time_ms, JOINED_STORE.into(), &faults);
             }
-            if let Some(time_ms) = second_exit_ms {
-                let region = history.regions.get_newest(RegionId(3)).clone();
-                history.regions.record_application(get_time(time_ms), stores[1], &region);
-            }
             stall_last_region(history, 6000);
         });
-        let case = (down_indexes, second_exit_ms);
-        assert_eq!(violated.is_empty(), is_allowed, "{case:?} gave {violated:?}");
+        assert_eq!(violated.is_empty(), is_allowed, "{down_indexes:?} gave {violated:?}");
     }
 }
 
