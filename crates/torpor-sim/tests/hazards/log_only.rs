@@ -7,6 +7,7 @@ use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, FaultId, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
+use crate::region_changes::CHILD;
 
 const LOG_SUFFIXES: MessageFilter = MessageFilter {
     name: "LOG_SUFFIXES",
@@ -168,6 +169,7 @@ fn log_only_replica_leads_only_after_a_pull_from_a_follower() {
     run_script(|script| {
         let (follower, faults) = (script.followers[0], make_follower_log_only(script));
         script.hold_all_messages(LOG_SUFFIXES);
+        script.advance(SECOND);
         script.cut_power(script.leader);
         script.repair(faults.absence);
         script.advance(MAX_LAG);
@@ -212,6 +214,21 @@ fn log_only_replica_commits_no_split() {
 
         script.repair(faults.chunks);
         script.wait_for_count("splits", MAX_LAG);
+    });
+}
+
+#[test]
+fn child_is_not_created_log_only_before_the_local_split() {
+    run_script(|script| {
+        let [follower, other] = script.followers;
+        script.hold_messages(NodeSet::ALL, follower, MESSAGES_OF_REGION);
+        script.start_split();
+        script.wait_for_count("splits", SECOND);
+        script.cut_power(other);
+        script.advance(SECOND);
+
+        script.wait_for_count("snapshots_blocked", SECOND);
+        assert!(script.inspect_replica(CHILD, follower).is_none());
     });
 }
 
