@@ -21,6 +21,10 @@ drops its log costs another incremental pull of the same bytes. With no log at a
 A pull also ended with one late check of its source, which a saturated link can cause. One that has received data now
 waits 10 s, unless another source offers or a snapshot needs a range. That change was made by argument.
 
+One run on real processes, on a busy machine: `tc` limited a store's peer port to 20 Mbit/s, and the store returned after a
+preload of 50 MB, under 1,000 operations/s. It had every replica after 40 s and 96 MB, TCP included. The cluster ended with
+76 MB of rows, and `torpor verify` found the replicas equal. The old binary was not run in this setup.
+
 Rejected: a timeout that adapts to the measured rate. It needs an estimate for each source, shared by the workers, and
 still cannot tell a lost chunk from a slow one.
 
