@@ -2,22 +2,26 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use torpor_flow::{MemoryAccount, MemoryCharge, measure_response};
 use torpor_proto::limits::check_limit;
-use torpor_proto::message::{Lane, NodeMessage};
+use torpor_proto::message::{Lane, NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::request::{ClientId, Reply, Response};
 use torpor_proto::{Error, NodeId, codec};
 
 use crate::grpc::ReplyQueue;
-use crate::transport::{Link, Transport};
+use crate::transport::{Link, SendQueue, Transport};
 
 /// A frame of this size takes no further message.
 const TARGET_FRAME_BYTES: usize = 1 << 20;
 /// Leaves space in a message for the replies that precede a large one.
 const MAX_REPLY_BYTES: usize = torpor_api::MAX_MESSAGE_BYTES - (4 << 20);
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
+/// Copying a log entry of this size costs more than a separate socket write.
+const MIN_SHARED_ENTRY_BYTES: usize = 256 << 10;
 
 /// Where the reply to a request goes.
 pub enum ReplyTarget {
@@ -107,7 +111,17 @@ impl Outbox {
     }
 
     pub fn add_message(&mut self, to: NodeId, lane: Lane, message: &NodeMessage) {
-        codec::encode_into(message, self.get_peer_buffer(to, lane));
+        let large_entries = list_large_entries(message);
+        if large_entries.is_empty() {
+            return codec::encode_into(message, self.get_peer_buffer(to, lane));
+        }
+        let earlier_messages = self.peer_messages.remove(&(to, lane)).unwrap_or_default();
+        let link = self.transport.get_link(to, lane);
+        link.enqueue_with_remainder(
+            &earlier_messages,
+            SendQueue::encode_shared(message, &large_entries),
+        );
+        self.unflushed.0.push(link);
     }
 
     fn get_peer_buffer(&mut self, to: NodeId, lane: Lane) -> &mut Vec<u8> {
@@ -159,6 +173,14 @@ impl Outbox {
     pub fn send_output(&mut self) {
         self.enqueue_output().flush();
     }
+}
+
+fn list_large_entries(message: &NodeMessage) -> Vec<&Bytes> {
+    let NodeMessage::Region(RegionMessage { body, .. }) = message else { return Vec::new() };
+    let RegionBody::Raft(RaftMessage { body: RaftBody::Append { entries, .. }, .. }) = body else {
+        return Vec::new();
+    };
+    entries.iter().map(|it| &it.data).filter(|data| data.len() >= MIN_SHARED_ENTRY_BYTES).collect()
 }
 
 fn charge_reply(reply: Reply, memory: &Arc<MemoryAccount>) -> (Reply, Option<MemoryCharge>) {

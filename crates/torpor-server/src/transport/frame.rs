@@ -47,14 +47,30 @@ impl Frame {
 
 /// Appends a frame whose payload is the encoding of `head`, then `tail`.
 pub fn append_frame(buffer: &mut Vec<u8>, head: &impl serde::Serialize, tail: &[u8]) {
+    append_frame_prefix(buffer, head, tail, []);
+}
+
+/// Is [`append_frame`] for a payload that ends with `remainder`, which the caller sends next.
+pub fn append_frame_prefix<'a>(
+    buffer: &mut Vec<u8>,
+    head: &impl serde::Serialize,
+    tail: &[u8],
+    remainder: impl IntoIterator<Item = &'a [u8]>,
+) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
     codec::encode_into(head, buffer);
     buffer.extend_from_slice(tail);
     let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
-    let length = u32::try_from(payload.len()).expect("a frame is smaller than 4 GiB");
+    let (mut length, mut hasher) = (payload.len(), crc32fast::Hasher::new());
+    hasher.update(payload);
+    for slice in remainder {
+        length += slice.len();
+        hasher.update(slice);
+    }
+    let length = u32::try_from(length).expect("a frame is smaller than 4 GiB");
     header[..4].copy_from_slice(&length.to_le_bytes());
-    header[4..].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    header[4..].copy_from_slice(&hasher.finalize().to_le_bytes());
 }
 
 /// Removes the first frame from `buffer` and returns its payload, or `None` if it is incomplete.

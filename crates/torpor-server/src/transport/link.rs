@@ -18,7 +18,8 @@ use torpor_proto::{NodeId, codec};
 
 use super::frame::{self, MAX_PAYLOAD_BYTES};
 use super::send_interval::{SendDecision, SendInterval};
-use super::stream::{ByteStream, MAX_RETAINED_BUFFER_BYTES, WriteHalf};
+use super::send_queue::SendQueue;
+use super::stream::{ByteStream, WriteHalf};
 use super::{Transport, dialer, reader};
 use crate::metrics::Metric;
 
@@ -49,17 +50,16 @@ struct Writer {
     rank: ConnectionRank,
     sink: WriteHalf,
     closed: CancellationToken,
-    frames: Vec<u8>,
-    written_bytes: usize,
+    frames: SendQueue,
 }
 
 impl Writer {
-    /// Cancel-safe: a later call continues at `written_bytes`.
+    /// Cancel-safe: a later call writes the remainder.
     async fn write_frames(&mut self) -> std::io::Result<()> {
-        while self.written_bytes < self.frames.len() {
-            match self.sink.write(&self.frames[self.written_bytes..]).await? {
+        while !self.frames.is_empty() {
+            match self.sink.write(self.frames.get_first_slice()).await? {
                 0 => return Err(std::io::ErrorKind::WriteZero.into()),
-                byte_count => self.written_bytes += byte_count,
+                byte_count => self.frames.consume_bytes(byte_count),
             }
         }
         self.sink.flush().await
@@ -68,7 +68,7 @@ impl Writer {
 
 #[derive(Default)]
 struct LinkState {
-    queue: Vec<u8>,
+    queue: SendQueue,
     connection: Option<Connection>,
     generation: u64,
     send_interval: SendInterval,
@@ -99,25 +99,38 @@ impl Link {
 
     /// Queues one frame of encoded `messages` for [`Self::flush`]. Returns `false` if it is dropped.
     pub fn enqueue(self: &Arc<Self>, messages: &[u8]) -> bool {
+        self.enqueue_with_remainder(messages, SendQueue::default())
+    }
+
+    /// Is [`Self::enqueue`] for a frame whose messages continue in `remainder`.
+    pub fn enqueue_with_remainder(self: &Arc<Self>, messages: &[u8], remainder: SendQueue) -> bool {
         let metrics = &self.transport.metrics;
-        let is_oversized = messages.len() >= MAX_PAYLOAD_BYTES;
+        let frame_bytes = messages.len() + remainder.count_bytes();
+        let is_oversized = frame_bytes >= MAX_PAYLOAD_BYTES;
         if is_oversized {
-            let (peer, frame_bytes) = (self.peer, messages.len());
+            let peer = self.peer;
             tracing::error!(%peer, frame_bytes, "dropping a frame above {MAX_PAYLOAD_BYTES} bytes");
         }
         let mut state = self.state.lock();
-        if is_oversized || state.queue.len() >= MAX_QUEUE_BYTES || state.is_unreachable {
+        if is_oversized || state.queue.count_bytes() >= MAX_QUEUE_BYTES || state.is_unreachable {
             metrics.add(Metric::PeerFramesDropped, 1);
             return false;
         }
         // The stamp is read after the messages were created, so it covers every log record that
         // they acknowledge.
-        let start = state.queue.len();
-        frame::append_frame(&mut state.queue, &self.transport.get_stamp(), messages);
+        let start = state.queue.count_bytes();
+        let stamp = self.transport.get_stamp();
+        frame::append_frame_prefix(
+            &mut state.queue.tail,
+            &stamp,
+            messages,
+            remainder.list_slices(),
+        );
+        state.queue.append_queue(remainder);
         metrics.add(Metric::PeerFramesSent, 1);
-        metrics.add(Metric::PeerBytesSent, (state.queue.len() - start) as u64);
+        metrics.add(Metric::PeerBytesSent, (state.queue.count_bytes() - start) as u64);
         state.unacknowledged_sweeps = None;
-        if !messages.is_empty() {
+        if frame_bytes > 0 {
             state.unanswered_sweeps.get_or_insert(0);
         }
         if state.connection.is_none() {
@@ -133,7 +146,7 @@ impl Link {
             return self.write_queue();
         }
         let mut state = self.state.lock();
-        let queued_bytes = state.queue.len();
+        let queued_bytes = state.queue.count_bytes();
         let decision = state.send_interval.decide(Instant::now(), interval, queued_bytes);
         drop(state);
         match decision {
@@ -183,14 +196,11 @@ impl Link {
     }
 
     /// Returns `writer` refilled if more frames have been queued for its connection.
-    fn finish_write(&self, mut writer: Writer, result: std::io::Result<()>) -> Option<Writer> {
+    fn finish_write(&self, writer: Writer, result: std::io::Result<()>) -> Option<Writer> {
         if result.is_err() {
             writer.closed.cancel();
             return None;
         }
-        writer.written_bytes = 0;
-        writer.frames.clear();
-        writer.frames.shrink_to(MAX_RETAINED_BUFFER_BYTES);
         let mut state = self.state.lock();
         let connection = state.connection.as_mut()?;
         if connection.rank != writer.rank || writer.closed.is_cancelled() {
@@ -214,8 +224,8 @@ impl Link {
     /// Reads from `stream`, and makes it the current connection unless that has a higher rank.
     pub fn install_connection(self: &Arc<Self>, stream: ByteStream, rank: ConnectionRank) {
         let closed = CancellationToken::new();
-        let (sink, frames) = (stream.writer, Vec::new());
-        let writer = Writer { rank, sink, closed: closed.clone(), frames, written_bytes: 0 };
+        let (sink, frames) = (stream.writer, SendQueue::default());
+        let writer = Writer { rank, sink, closed: closed.clone(), frames };
         let mut other = Some(Connection { rank, writer: Some(writer), closed: closed.clone() });
         let greeting = codec::encode(&self.transport.get_handler().create_greeting(self.peer));
         let mut greeting_frame = Vec::new();
@@ -225,7 +235,7 @@ impl Link {
         state.generation = state.generation.max(rank.generation);
         if state.connection.as_ref().is_none_or(|current| current.rank < rank) {
             mem::swap(&mut state.connection, &mut other);
-            state.queue.splice(..0, greeting_frame);
+            state.queue.prepend_segment(greeting_frame.into());
         }
         state.is_unreachable = false;
         state.unanswered_sweeps = state.unanswered_sweeps.map(|_| 0);
@@ -258,7 +268,7 @@ impl Link {
     }
 
     fn drop_queue(&self, state: &mut LinkState) {
-        state.queue = Vec::new();
+        state.queue = SendQueue::default();
         if state.connection.is_none() {
             state.unanswered_sweeps = None;
             state.unacknowledged_sweeps = None;

@@ -9,6 +9,7 @@ mod handshake;
 mod link;
 mod reader;
 mod send_interval;
+mod send_queue;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ use self::frame::FrameError;
 use self::handshake::{HANDSHAKE_TIMEOUT, HandshakeError};
 use self::link::ConnectionRank;
 pub use self::link::Link;
+pub use self::send_queue::SendQueue;
 use self::stream::ByteStream;
 use crate::batching::SendIntervals;
 use crate::clock;
