@@ -42,8 +42,18 @@ pub struct CheckMessage {
     pub status: StoreStatus,
     pub probe: Probe,
     pub is_disk_full: bool,
-    /// The sender receives data faster than it can store it, so its leaders hold back bulk writes.
-    pub is_congested: bool,
+    pub congestion: Congestion,
+}
+
+/// What a store cannot do at the rate at which it receives writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Congestion {
+    #[default]
+    None,
+    /// Store them. Its leaders hold back bulk writes, and throttle all but the small ones.
+    Storage,
+    /// Pass them to its live feeds. Its leaders also throttle small writes.
+    Feeds,
 }
 
 /// What a store says about itself and its neighbors. Elections follow from these statements alone.

@@ -1,9 +1,12 @@
 //! Queues that many threads fill, and that one thread drains in bounded batches.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use torpor_proto::MonotonicTime;
+
+use crate::clock;
 
 /// The capacity that is kept after a burst.
 const RETAINED_ITEM_COUNT: usize = 4096;
@@ -36,8 +39,8 @@ pub trait InboxItem {
 }
 
 struct Queue<T> {
-    /// Each with its size.
-    items: VecDeque<(T, usize)>,
+    /// Each with its size and its arrival time.
+    items: VecDeque<(T, usize, MonotonicTime)>,
     bytes: usize,
 }
 
@@ -60,6 +63,12 @@ impl<T: InboxItem, const QUEUE_COUNT: usize> Inbox<T, QUEUE_COUNT> {
             .map(|it| Backlog { item_count: it.items.len(), bytes: it.bytes })
     }
 
+    /// Returns how long the first item of a queue has waited.
+    pub fn get_queue_delay(&self, queue_index: usize) -> Duration {
+        let arrival_time = self.queues.lock()[queue_index].items.front().map(|item| item.2);
+        arrival_time.map_or(Duration::ZERO, |time| clock::get_time() - time)
+    }
+
     /// Appends `items`, each with its size in bytes, with at most one thread wake-up.
     pub fn push_items(&self, items: impl IntoIterator<Item = (T, usize)>) {
         self.append_items(items);
@@ -68,10 +77,10 @@ impl<T: InboxItem, const QUEUE_COUNT: usize> Inbox<T, QUEUE_COUNT> {
 
     /// The first half of [`Self::push_items`], for a caller that holds a contended lock.
     pub fn append_items(&self, items: impl IntoIterator<Item = (T, usize)>) {
-        let mut queues = self.queues.lock();
+        let (now, mut queues) = (clock::get_time(), self.queues.lock());
         for (item, bytes) in items {
             let queue = &mut queues[item.get_queue_index()];
-            queue.items.push_back((item, bytes));
+            queue.items.push_back((item, bytes, now));
             queue.bytes += bytes;
         }
     }
@@ -96,7 +105,7 @@ impl<T: InboxItem, const QUEUE_COUNT: usize> Inbox<T, QUEUE_COUNT> {
         batch.shrink_to(RETAINED_ITEM_COUNT);
         for (queue, limit) in self.queues.lock().iter_mut().zip(limits) {
             let mut taken = Backlog::default();
-            while let Some((item, bytes)) = queue.items.pop_front_if(|_| !taken.reaches(limit)) {
+            while let Some((item, bytes, _)) = queue.items.pop_front_if(|_| !taken.reaches(limit)) {
                 taken.add_item(bytes);
                 batch.push(item);
             }

@@ -98,6 +98,7 @@ impl StoreOptions {
         let memory_bytes = self.node.memory_bytes;
         Tuning {
             recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
+            unsent_write_bytes: self.get_queue_bytes(),
             max_log_tail_bytes: self
                 .tuning
                 .max_log_tail_bytes

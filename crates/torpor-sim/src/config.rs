@@ -134,6 +134,7 @@ fn scale_store_tuning() -> torpor_store::Tuning {
         max_queued_cost: torpor_store::Cost(default.max_queued_cost.0 / divisor as u64),
         max_log_tail_bytes: default.max_log_tail_bytes / divisor,
         recent_write_bytes: default.recent_write_bytes / divisor,
+        unsent_write_bytes: default.unsent_write_bytes / divisor,
         snapshot_chunk_bytes: default.snapshot_chunk_bytes / divisor,
         feed_frame_bytes: default.feed_frame_bytes / divisor,
         ..default
@@ -159,6 +160,8 @@ fn draw_store_tuning(random: &mut Random, region_count: usize) -> torpor_store::
         ]),
         max_log_tail_bytes: random.choose(&[1, 1000, default.max_log_tail_bytes]),
         recent_write_bytes: random.choose(&[1, 2000, default.recent_write_bytes]),
+        // Small, so that live feeds still read the engine.
+        unsent_write_bytes: 500,
         snapshot_chunk_bytes: random.choose(&[300, 3000, default.snapshot_chunk_bytes]),
         split_bytes: random.choose(&[400, default.split_bytes, default.split_bytes]),
         leader_return_delay: random.choose(&[Duration::from_secs(1), default.leader_return_delay]),

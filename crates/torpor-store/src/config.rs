@@ -49,6 +49,8 @@ pub struct Tuning {
     pub max_log_tail_bytes: usize,
     /// The bytes of recent writes that one worker keeps in memory for feeds and validation.
     pub recent_write_bytes: usize,
+    /// The further bytes that it keeps while a live feed has not received them.
+    pub unsent_write_bytes: usize,
     pub snapshot_chunk_bytes: usize,
     /// One worker adds no further batch with writes to a feed frame of this size.
     pub feed_frame_bytes: usize,
@@ -96,6 +98,7 @@ impl Default for Tuning {
             max_queued_cost: Cost::of_gets(16_384),
             max_log_tail_bytes: 256 << 20,
             recent_write_bytes: 64 << 20,
+            unsent_write_bytes: 32 << 20,
             snapshot_chunk_bytes: 1 << 20,
             feed_frame_bytes: 2 << 20,
             snapshot_bytes_per_second: 256 << 20,

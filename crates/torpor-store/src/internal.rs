@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::check::{ClaimUpdate, ReplicaQuery, Verdict};
+use torpor_proto::check::{ClaimUpdate, Congestion, ReplicaQuery, Verdict};
 use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::SourceStatus;
@@ -170,7 +170,7 @@ pub(crate) struct RoundReport {
     pub lagging_stores: Vec<NodeId>,
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
-    pub is_congested: bool,
+    pub congestion: Congestion,
 }
 
 #[derive(Debug)]

@@ -38,8 +38,10 @@ pub enum WorkerInput {
         poll: Box<FeedPoll>,
     },
     FromControl(ToWorker),
-    /// Whether the driver's queues hold much data for this worker, or for the log.
+    /// Whether the driver's queues hold much data or old messages for this worker, or much data for the log.
     SetBacklog(bool),
+    /// Whether a thread that encodes and sends feed frames has no idle time.
+    SetFeedThreadSaturation(bool),
     /// The log is writing several megabytes at once, of any worker. It is repeated until that ends.
     LargeSyncRunning,
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.

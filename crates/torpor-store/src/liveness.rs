@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use torpor_proto::check::{Health, LinkState, Probation, StoreStatus};
+use torpor_proto::check::{Congestion, Health, LinkState, Probation, StoreStatus};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, NodeId};
 
@@ -11,7 +11,7 @@ pub(crate) struct NeighborLiveness {
     /// `None` until a new neighbor has been heard.
     pub status: Option<StoreStatus>,
     pub is_disk_full: bool,
-    pub is_congested: bool,
+    pub congestion: Congestion,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
     /// The neighbor has had no timestamp during a response timeout in which this store had several.
@@ -56,11 +56,10 @@ impl Liveness {
         Error::DiskFull { store, holding_feed: self.holding_feed.clone() }
     }
 
-    pub fn has_congested_neighbor(&self) -> bool {
-        self.neighbors.iter().any(|(id, neighbor)| {
-            neighbor.as_ref().is_some_and(|neighbor| neighbor.is_congested)
-                && !self.is_suspected(*id)
-        })
+    pub fn get_neighbor_congestion(&self) -> Congestion {
+        let stores = self.neighbors.keys().filter(|store| !self.is_suspected(**store));
+        let neighbors = stores.filter_map(|store| self.find_answering(*store));
+        neighbors.map(|neighbor| neighbor.congestion).max().unwrap_or_default()
     }
 
     /// Returns the status of this store, or of a neighbor that answers.

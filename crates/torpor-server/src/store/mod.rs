@@ -6,6 +6,7 @@ mod disk;
 mod dispatch;
 mod host;
 mod monitoring;
+mod saturation;
 mod startup;
 mod tasks;
 mod topology;

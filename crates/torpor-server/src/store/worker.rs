@@ -12,6 +12,7 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Reply};
 use torpor_proto::{MonotonicTime, NodeId, RegionId, cpu_cache};
 use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, WorkerInput};
 
+use super::saturation::SaturationMonitor;
 use super::{Store, list_samples};
 use crate::clock;
 use crate::inbox::{Backlog, Inbox, InboxItem};
@@ -45,6 +46,8 @@ const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
 ];
 /// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
 const CONGESTION_BYTES: usize = 12 << 20;
+/// The same if a batch leaves a message that has waited this long. Small rows cost far more than their bytes.
+const CONGESTION_DELAY: Duration = Duration::from_millis(50);
 
 pub enum WorkerItem {
     Request {
@@ -210,7 +213,7 @@ pub struct WorkerDriver {
     worker: Worker,
     outbox: Outbox,
     control_inputs: Vec<ControlInput>,
-
+    feed_saturation: SaturationMonitor,
     pacer: Pacer,
 }
 
@@ -218,7 +221,8 @@ impl WorkerDriver {
     pub fn new(store: Arc<Store>, index: usize, worker: Worker) -> Self {
         let outbox = store.node.create_outbox();
         let pacer = Pacer::new(MAX_BATCH_INTERVAL);
-        Self { store, index, worker, outbox, control_inputs: Vec::new(), pacer }
+        let feed_saturation = SaturationMonitor::new(&store.feed_runtime, clock::get_time());
+        Self { store, index, worker, outbox, control_inputs: Vec::new(), feed_saturation, pacer }
     }
 
     /// The body of the worker's thread. It holds the lock except while it waits for an item.
@@ -232,10 +236,12 @@ impl WorkerDriver {
             handle.inbox.take_items(&mut items, BATCH_LIMITS);
             let backlog_bytes = handle.inbox.get_backlogs()[MESSAGE_QUEUE].bytes
                 + store.node.log_commands.get_backlogs()[0].bytes;
-            driver.worker.handle_input(
-                clock::get_time(),
-                WorkerInput::SetBacklog(backlog_bytes >= CONGESTION_BYTES),
-            );
+            let has_backlog = backlog_bytes >= CONGESTION_BYTES
+                || handle.inbox.get_queue_delay(MESSAGE_QUEUE) >= CONGESTION_DELAY;
+            let now = clock::get_time();
+            let is_saturated = driver.feed_saturation.check_saturation(now);
+            driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
+            driver.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
             if store.node.is_large_sync_running.load(Relaxed) {
                 driver.worker.handle_input(clock::get_time(), WorkerInput::LargeSyncRunning);
             }

@@ -2,9 +2,10 @@
 //! divides each limit, so that a batch or a full queue takes as long as on a real core.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use torpor_proto::codec;
 use torpor_proto::request::RegionRequest;
+use torpor_proto::{MonotonicTime, codec};
 use torpor_store::WorkerInput;
 
 use super::context::Context;
@@ -18,11 +19,12 @@ const BATCH_ITEM_COUNTS: [usize; 3] = [4096, usize::MAX, 2048];
 const BATCH_MESSAGE_BYTES: usize = 4 << 20;
 const MAX_QUEUED_REQUESTS: usize = 16_384;
 const CONGESTION_BYTES: usize = 12 << 20;
+const CONGESTION_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) struct WorkerInbox {
     pub thread: Thread<()>,
-    /// Each input with its size if it is a message, or else with 0.
-    queues: [VecDeque<(WorkerInput, usize)>; 3],
+    /// Each input with its size if it is a message, or else with 0, and with its arrival time.
+    queues: [VecDeque<(WorkerInput, usize, MonotonicTime)>; 3],
     message_bytes: usize,
 }
 
@@ -53,7 +55,7 @@ impl WorkerInbox {
             WorkerInput::Request { .. } => (REQUEST_QUEUE, 0),
             _ => (CONTROL_QUEUE, 0),
         };
-        self.queues[queue_index].push_back((input, bytes));
+        self.queues[queue_index].push_back((input, bytes, context.get_now()));
         self.message_bytes += bytes;
         self.thread.schedule_run(context);
     }
@@ -67,7 +69,7 @@ impl WorkerInbox {
             for _ in 0..scale_limit(context, item_count) {
                 let Some(item) = queue.pop_front_if(|_| taken_bytes < byte_limit) else { break };
                 taken_bytes += item.1;
-                batch.push(item);
+                batch.push((item.0, item.1));
             }
             self.message_bytes -= taken_bytes;
         }
@@ -79,5 +81,8 @@ impl WorkerInbox {
 
     pub fn has_backlog(&self, context: &Context<'_>) -> bool {
         self.message_bytes >= scale_limit(context, CONGESTION_BYTES)
+            || self.queues[MESSAGE_QUEUE]
+                .front()
+                .is_some_and(|item| context.get_now() - item.2 >= CONGESTION_DELAY)
     }
 }

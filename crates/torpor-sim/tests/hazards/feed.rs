@@ -75,6 +75,7 @@ fn resolved_timestamp_does_not_overtake_a_rare_write_at_a_slow_consumer() {
 fn subscription_during_retried_locks_of_large_values_reproduces_the_store() {
     let mut config = ClusterConfig::default();
     config.store_tuning.recent_write_bytes = 100_000;
+    config.store_tuning.unsent_write_bytes = 0;
     run_script_with_config(config, |script| {
         let options = create_resuming_options(script.fetch_timestamp(), true);
         let client = script.get_clients()[0];

@@ -9,7 +9,7 @@ use torpor_sim::{ClusterConfig, ConsumerOptions, LoadKind, get_key};
 
 use crate::fixture::*;
 
-pub fn create_overload_config() -> ClusterConfig {
+fn create_overload_config() -> ClusterConfig {
     ClusterConfig { worker_counts: vec![1; 3], ..ClusterConfig::with_scaled_limits() }
 }
 
@@ -18,7 +18,7 @@ fn assert_excess_is_refused(kinds: &[LoadKind]) {
 }
 
 /// The consumers read from one follower, and none may lag by more than 1 s.
-pub fn run_overload_script(config: ClusterConfig, kinds: &[LoadKind], consumer_count: usize) {
+fn run_overload_script(config: ClusterConfig, kinds: &[LoadKind], consumer_count: usize) {
     run_script_with_config(config, |script| {
         let max_lag_ms = Rc::new(Cell::new(0));
         let (client, mut progresses) = (script.consumer, vec![script.progress.clone()]);
@@ -60,10 +60,14 @@ fn overload_of_small_puts_ends_with_its_cause() {
     assert_excess_is_refused(&[LoadKind::Put]);
 }
 
-/// With two consumers this is one of the [`known_gaps`](crate::known_gaps).
+/// The follower that serves both consumers is slower than the majority, and its queue adds to the lag.
 #[test]
 fn overload_of_large_puts_ends_with_its_cause() {
     run_overload_script(create_overload_config(), &[LoadKind::LargePut], 1);
+    for seed in 0..8 {
+        let config = ClusterConfig { seed, ..create_overload_config() };
+        run_overload_script(config, &[LoadKind::LargePut], 2);
+    }
 }
 
 #[test]

@@ -169,7 +169,7 @@ impl FailureDetector {
             || was_answering != (now < neighbor.get_deadline(tuning));
         neighbor.liveness.status = Some(message.status);
         neighbor.liveness.is_disk_full = message.is_disk_full;
-        neighbor.liveness.is_congested = message.is_congested;
+        neighbor.liveness.congestion = message.congestion;
         is_changed
     }
 

@@ -17,7 +17,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::check::{CheckMessage, Health, Probation, SessionNonce};
+use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNonce};
 use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
@@ -68,7 +68,7 @@ struct RunningRound {
     is_urgent: bool,
     remaining_report_count: usize,
     sync_wait: Duration,
-    is_congested: bool,
+    congestion: Congestion,
     counts: StoreReport,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
@@ -456,7 +456,7 @@ impl Control {
             is_urgent: mem::take(&mut self.is_next_round_urgent),
             remaining_report_count: self.config.worker_count,
             sync_wait: Duration::ZERO,
-            is_congested: false,
+            congestion: Congestion::None,
             counts: StoreReport {
                 is_disk_full: self.liveness.is_disk_full,
                 ..StoreReport::default()
@@ -503,7 +503,7 @@ impl Control {
         if report.has_stalled_leader {
             self.detector.start_probation(Probation::AfterStall);
         }
-        running.is_congested |= report.is_congested;
+        running.congestion = running.congestion.max(report.congestion);
         running.neighbors.extend(report.neighbors);
         self.placement.lagging_stores.extend(report.lagging_stores);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
@@ -551,8 +551,7 @@ impl Control {
         self.latest_report.record_round(running.started_at, running.round_ts, report);
         self.sessions.values_mut().for_each(Session::finish_round);
         (self.summary.round, self.summary.round_ts) = (self.round, running.round_ts);
-        (self.summary.is_urgent, self.summary.is_congested) =
-            (running.is_urgent, running.is_congested);
+        (self.summary.is_urgent, self.summary.congestion) = (running.is_urgent, running.congestion);
         self.send_checks(now);
         self.update_sessions(&running.neighbors);
         if self.liveness.status.health == Health::Stopping && running.counts.leader_count == 0 {

@@ -6,7 +6,9 @@
 
 use std::mem;
 
-use torpor_proto::check::{CheckMessage, Probe, RoundAcknowledgement, SessionNonce, StoreStatus};
+use torpor_proto::check::{
+    CheckMessage, Congestion, Probe, RoundAcknowledgement, SessionNonce, StoreStatus,
+};
 use torpor_proto::{NodeId, Timestamp};
 
 use crate::StoreConfig;
@@ -23,7 +25,7 @@ pub(super) struct RoundSummary {
     pub is_urgent: bool,
     pub status: StoreStatus,
     pub is_disk_full: bool,
-    pub is_congested: bool,
+    pub congestion: Congestion,
 }
 
 #[derive(Default)]
@@ -206,7 +208,7 @@ impl Session {
             status: summary.status.clone(),
             probe,
             is_disk_full: summary.is_disk_full,
-            is_congested: summary.is_congested,
+            congestion: summary.congestion,
         }
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use torpor_proto::check::Health;
 use torpor_proto::feed::{FeedPoll, SubscriptionId};
 use torpor_proto::request::Response;
-use torpor_proto::{Error, MonotonicTime, RegionId};
+use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
 pub(crate) use self::history_size::count_history_bytes;
@@ -35,6 +35,9 @@ const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Feeds {
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    /// As of the latest round, a live feed lags because this store reads or encodes its changes too slowly.
+    pub is_congested: bool,
+    pub is_thread_saturated: bool,
 }
 
 impl Feeds {
@@ -42,6 +45,10 @@ impl Feeds {
         for subscription in self.subscriptions.values_mut() {
             subscription.detach_region(region, attachment);
         }
+    }
+
+    pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
+        self.subscriptions.values().filter_map(|it| it.find_oldest_live_cursor(round_ts)).min()
     }
 
     fn admit_poll(
@@ -78,9 +85,8 @@ impl Context {
     fn send_frame(&mut self, id: SubscriptionId, token: Token) {
         let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
         subscription.poll_state = PollState::Answered;
-        subscription.last_poll_at = self.now;
         subscription.frame.is_isolated = self.liveness.status.links.is_empty();
-        let frame = Box::new(subscription.take_frame());
+        let frame = Box::new(subscription.take_frame(self.now));
         self.counters.increment(Counter::FeedFrames);
         self.reply(token, Ok(Response::Feed(frame)));
     }
@@ -112,7 +118,11 @@ impl Worker {
             !matches!(subscription.poll_state, PollState::Answered)
                 || now - subscription.last_poll_at < SUBSCRIPTION_TIMEOUT
         });
-        for id in Vec::from_iter(subscriptions.keys().copied()) {
+        let feeds = &mut self.context.feeds;
+        feeds.is_congested = feeds.subscriptions.values().any(|it| {
+            it.has_live_backlog(now) && (feeds.is_thread_saturated || it.is_limited_by_engine())
+        });
+        for id in Vec::from_iter(feeds.subscriptions.keys().copied()) {
             self.answer_poll(id);
         }
     }

@@ -110,8 +110,14 @@ impl RecentWrites {
 }
 
 impl Replica {
-    /// `memory_use` is the used share of the worker's budget for recent writes.
-    pub(crate) fn trim_recent_writes(&mut self, memory_use: f64, context: &mut Context) {
+    /// `memory_use` is the used share of the worker's budget for recent writes. The writes above
+    /// `unsent_floor_ts` stay in any case.
+    pub(crate) fn trim_recent_writes(
+        &mut self,
+        memory_use: f64,
+        unsent_floor_ts: Timestamp,
+        context: &mut Context,
+    ) {
         let Activity::Awake(awake) = &mut self.activity else { return };
         let round_count = match memory_use {
             ..0.5 => RETAINED_ROUNDS + (EXTRA_ROUNDS * (1.0 - 2.0 * memory_use)) as u32,
@@ -121,7 +127,7 @@ impl Replica {
         };
         let current_ts = context.round_ts.max(self.state.summary.newest_commit_ts);
         awake.recent_writes.drop_through(
-            current_ts.saturating_sub(context.get_rounds(round_count)),
+            current_ts.saturating_sub(context.get_rounds(round_count)).min(unsent_floor_ts),
             &mut context.expired_writes,
         );
     }

@@ -30,6 +30,15 @@ const MAX_PROMPT_POLL_DELAY: Duration = Duration::from_millis(250);
 const TRANSFER_BYTES_PER_US: usize = 16;
 /// A feed that is further behind reads history, which yields to other work.
 const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
+/// A live feed whose frames have been full for this long receives less than is written. Its lag shows
+/// that too late: at a quarter of the write rate, it grows to four times the reaction time.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(100);
+/// A feed that has fallen this far behind counts as reading history.
+const MAX_BACKLOG_LAG: Duration = Duration::from_secs(6);
+const MAX_BACKLOG_POLL_DELAY: Duration = Duration::from_secs(1);
+/// The engine limits a feed whose tasks take this share of its time. The rest includes the queues
+/// of this store, in which a frame waits about as long as its task.
+const MIN_LIMITING_ENGINE_SHARE: f32 = 1.0 / 3.0;
 
 struct Cursor {
     /// The consumer expects the range of this epoch.
@@ -71,6 +80,13 @@ pub(super) struct Subscription {
     /// The bytes of the last frame's writes, if it was full.
     full_frame_bytes: Option<usize>,
     frame_factor: usize,
+    /// The oldest change of the latest frame follows this timestamp.
+    frame_from_ts: Timestamp,
+    /// Since then every frame has been full, and the first of them was live.
+    backlog_since: Option<MonotonicTime>,
+    /// Decaying sums over the full frames: from a poll to its frame, and from there to the next poll.
+    engine_time: Duration,
+    consumer_time: Duration,
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
     /// For each member of a group, its cursor when it joined. The group is that of its attachment.
@@ -89,6 +105,10 @@ impl Subscription {
             frame: FeedFrame::default(),
             full_frame_bytes: None,
             frame_factor: 1,
+            frame_from_ts: Timestamp::ZERO,
+            backlog_since: None,
+            engine_time: Duration::ZERO,
+            consumer_time: Duration::ZERO,
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
             members: FxHashMap::default(),
@@ -97,7 +117,16 @@ impl Subscription {
         }
     }
 
-    pub fn take_frame(&mut self) -> FeedFrame {
+    pub fn take_frame(&mut self, now: MonotonicTime) -> FeedFrame {
+        let duration = now - std::mem::replace(&mut self.last_poll_at, now);
+        // The poll after a full frame waits for no round.
+        if self.full_frame_bytes.is_some() {
+            self.engine_time = self.engine_time * 3 / 4 + duration;
+        }
+        let max_lag = if self.backlog_since.is_some() { MAX_BACKLOG_LAG } else { MAX_LIVE_LAG };
+        let is_live = self.frame_from_ts >= self.frame.newest_ts.saturating_sub(max_lag);
+        self.backlog_since =
+            (self.frame.has_more && is_live).then(|| self.backlog_since.unwrap_or(now));
         let writes = self.frame.batches.iter().flat_map(|batch| &batch.writes);
         self.full_frame_bytes =
             self.frame.has_more.then(|| writes.map(|write| write.count_bytes()).sum());
@@ -113,8 +142,27 @@ impl Subscription {
             true => MAX_FRAME_FACTOR.min(2 * self.frame_factor),
             false => self.frame_factor.div_ceil(2),
         };
+        if self.full_frame_bytes.is_some() {
+            self.consumer_time = self.consumer_time * 3 / 4 + (now - self.last_poll_at);
+        }
         self.next_sequence += 1;
         self.last_poll_at = now;
+    }
+
+    pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
+        let timestamps = self.cursors.values().map(|cursor| cursor.sent_ts);
+        timestamps.filter(|sent_ts| *sent_ts >= round_ts.saturating_sub(MAX_LIVE_LAG)).min()
+    }
+
+    /// Is false for a consumer that has stopped polling, and for one that reads history.
+    pub fn has_live_backlog(&self, now: MonotonicTime) -> bool {
+        self.backlog_since.is_some_and(|time| now - time >= MIN_BACKLOG_DURATION)
+            && now - self.last_poll_at < MAX_BACKLOG_POLL_DELAY
+    }
+
+    pub fn is_limited_by_engine(&self) -> bool {
+        self.engine_time
+            > (self.engine_time + self.consumer_time).mul_f32(MIN_LIMITING_ENGINE_SHARE)
     }
 
     /// Returns the byte limit of a frame whose oldest change follows `from`.
@@ -220,6 +268,7 @@ impl Subscription {
             self.frame.groups.push((group.id, group.sent_ts));
             self.frame.newest_ts = self.frame.newest_ts.max(group.sent_ts);
         }
+        self.frame_from_ts = oldest_ts;
         (intervals, remaining_bytes.max(1))
     }
 

@@ -8,10 +8,11 @@ use torpor_flow::{
     Admission, Cost, Permit, ResponseCostEstimator, Window, WorkClass, classify_operation,
     measure_response,
 };
+use torpor_proto::check::Congestion;
 use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
 use torpor_proto::{Error, MonotonicTime};
 
-use super::Worker;
+use super::{Context, Worker};
 use crate::engine::FlushBacklog;
 use crate::io::Token;
 use crate::{Counter, Tuning};
@@ -24,12 +25,16 @@ const MAX_STARTS_PER_FLUSH: usize = 1024;
 const THROTTLED_DELAY_PER_COST: Duration = Duration::from_micros(20);
 /// Longer than a busy worker's batch, which would otherwise start only one request.
 const MAX_THROTTLED_BURST: Duration = Duration::from_millis(50);
+/// About 7 KB, or a dozen keys. [`Congestion::Storage`] does not throttle such writes.
+const MAX_SMALL_WRITE_COST: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ClassState {
     Open,
     /// Open at a low rate, so that light clients still get their turns.
     Throttled,
+    /// The same rate applies, but only to what each request costs above `MAX_SMALL_WRITE_COST`.
+    PartlyThrottled,
     Closed,
 }
 
@@ -75,8 +80,10 @@ pub(crate) struct AdmissionControl {
     estimators: [Arc<ResponseCostEstimator>; 2],
     /// Large reads that the worker has served itself count until its batch ends, which bounds the batch.
     pub batch_permits: Vec<Permit>,
-    /// The driver's queues hold much data for this worker, or for the log.
+    /// The driver's queues hold much data or old messages for this worker, or much data for the log.
     pub has_backlog: bool,
+    /// As of the latest round.
+    pub neighbor_congestion: Congestion,
 }
 
 impl AdmissionControl {
@@ -98,6 +105,7 @@ impl AdmissionControl {
             estimators: Default::default(),
             batch_permits: Vec::new(),
             has_backlog: false,
+            neighbor_congestion: Congestion::None,
         }
     }
 
@@ -184,9 +192,15 @@ impl Worker {
         }
     }
 
-    pub(super) fn is_congested(&self) -> bool {
-        self.context.admission.has_backlog
-            || self.context.engine.get_flush_backlog() != FlushBacklog::Small
+    pub(super) fn get_congestion(&self) -> Congestion {
+        let Context { feeds, admission, engine, .. } = &self.context;
+        if feeds.is_congested {
+            Congestion::Feeds
+        } else if admission.has_backlog || engine.get_flush_backlog() != FlushBacklog::Small {
+            Congestion::Storage
+        } else {
+            Congestion::None
+        }
     }
 
     /// A window follows only the fastest majority, and the engine's flush is on no request's path.
@@ -194,19 +208,18 @@ impl Worker {
     fn get_class_state(&self, class: WorkClass) -> ClassState {
         let context = &self.context;
         let throttle_delay = context.admission.throttle_times[class as usize] - context.now;
+        let get_congestion = || self.get_congestion().max(context.admission.neighbor_congestion);
         match class {
-            WorkClass::Write | WorkClass::Lock => match context.engine.get_flush_backlog() {
-                FlushBacklog::Small | FlushBacklog::Moderate => ClassState::Open,
-                FlushBacklog::Large if throttle_delay < MAX_THROTTLED_BURST => {
-                    ClassState::Throttled
+            WorkClass::Write | WorkClass::Lock => {
+                match (context.engine.get_flush_backlog(), get_congestion()) {
+                    (FlushBacklog::Critical, _) => ClassState::Closed,
+                    (_, Congestion::None) => ClassState::Open,
+                    _ if throttle_delay >= MAX_THROTTLED_BURST => ClassState::Closed,
+                    (FlushBacklog::Large, _) | (_, Congestion::Feeds) => ClassState::Throttled,
+                    (_, Congestion::Storage) => ClassState::PartlyThrottled,
                 }
-                FlushBacklog::Large | FlushBacklog::Critical => ClassState::Closed,
-            },
-            WorkClass::BulkWrite
-                if self.is_congested() || context.liveness.has_congested_neighbor() =>
-            {
-                ClassState::Closed
             }
+            WorkClass::BulkWrite if get_congestion() != Congestion::None => ClassState::Closed,
             WorkClass::Read | WorkClass::BulkRead | WorkClass::BulkWrite => ClassState::Open,
         }
     }
@@ -218,10 +231,14 @@ impl Worker {
         state: ClassState,
         mut permit: Permit,
     ) {
-        if state == ClassState::Throttled {
+        let throttled_cost = match state {
+            ClassState::Throttled => permit.get_cost().0,
+            ClassState::PartlyThrottled => permit.get_cost().0.saturating_sub(MAX_SMALL_WRITE_COST),
+            ClassState::Open | ClassState::Closed => 0,
+        };
+        if throttled_cost > 0 {
             let time = &mut self.context.admission.throttle_times[class as usize];
-            *time =
-                self.context.now.max(*time) + THROTTLED_DELAY_PER_COST * permit.get_cost().0 as u32;
+            *time = self.context.now.max(*time) + THROTTLED_DELAY_PER_COST * throttled_cost as u32;
         }
         let estimator = self.context.admission.estimators.get(class as usize).cloned();
         let client = pending.request.client;

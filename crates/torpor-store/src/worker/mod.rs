@@ -90,6 +90,9 @@ impl Worker {
                 }
             }
             WorkerInput::LargeSyncRunning => self.context.log.record_large_sync(),
+            WorkerInput::SetFeedThreadSaturation(is_saturated) => {
+                self.context.feeds.is_thread_saturated = is_saturated
+            }
             WorkerInput::SetBacklog(has_backlog) => {
                 self.context.admission.has_backlog = has_backlog
             }

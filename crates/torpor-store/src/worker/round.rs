@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::Timestamp;
 use torpor_proto::placement::StoreReport;
 
 use super::{Context, Worker};
@@ -35,6 +36,7 @@ impl Worker {
         self.context.round_ts = round.round_ts;
         self.context.placement_contact = round.placement_contact;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
+        self.context.admission.neighbor_congestion = liveness.get_neighbor_congestion();
         self.context.set_liveness(liveness);
         let Context { sessions, elections, liveness, .. } = &mut self.context;
         sessions.advance_time(elapsed, liveness, |store| {
@@ -67,7 +69,7 @@ impl Worker {
         self.send_feed_frames();
         self.context.shrink_buffers();
         let report = RoundReport {
-            is_congested: self.is_congested(),
+            congestion: self.get_congestion(),
             sessions: self.context.sessions.take_reports(),
             sync_wait: self.context.log.get_sync_wait(round.running_time),
             counts,
@@ -124,6 +126,10 @@ impl Worker {
         let log_use = previous_use.log_tail_bytes as f64 / tuning.max_log_tail_bytes.max(1) as f64;
         let recent_write_use =
             previous_use.recent_write_bytes as f64 / tuning.recent_write_bytes.max(1) as f64;
+        let excess_bytes = previous_use.recent_write_bytes.checked_sub(tuning.recent_write_bytes);
+        let unsent_floor_ts = (excess_bytes.filter(|bytes| *bytes < tuning.unsent_write_bytes))
+            .and_then(|_| context.feeds.find_oldest_live_cursor(context.round_ts))
+            .unwrap_or(Timestamp::MAX);
         let mut awake_leader_count = 0;
         let regions = Vec::from_iter(context.awake_regions.iter().copied());
         context.expired_writes.drop_all();
@@ -141,7 +147,7 @@ impl Worker {
                 replica.check_pipeline(context);
                 replica.check_changes(context);
                 replica.check_replication(log_use, context);
-                replica.trim_recent_writes(recent_write_use, context);
+                replica.trim_recent_writes(recent_write_use, unsent_floor_ts, context);
                 replica.try_hibernate(context);
                 if let Some(awake) = replica.get_awake() {
                     awake_leader_count += u64::from(replica.is_leader());
