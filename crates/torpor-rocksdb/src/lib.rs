@@ -134,8 +134,11 @@ impl Drop for RocksEngine {
 
 impl Engine for RocksEngine {
     fn write(&self, batch: WriteBatch) {
+        /// Admission cannot hold back a committed write. In a smaller buffer, each large one would block
+        /// its worker for a whole flush.
+        const MIN_BLOCKING_BYTES: usize = 5 * torpor_proto::limits::MAX_TXN_BYTES;
         self.storage.insert_batch(batch);
-        self.limit_buffer(self.budget.max_buffer_bytes);
+        self.limit_buffer(self.budget.max_buffer_bytes.max(MIN_BLOCKING_BYTES));
     }
 
     fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
