@@ -1,6 +1,9 @@
 //! Validation against the state at the end of the leader's log: the unapplied entries over the engine.
 
+use std::borrow::Cow;
+
 use torpor_proto::feed::Shard;
+use torpor_proto::keys::merge_ranges;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::txn::{
     Condition, Expected, Outcome, ReadSet, RecordedOutcome, RetryKey, Txn, find_mutation,
@@ -14,6 +17,20 @@ use crate::engine::Version;
 
 /// With more writes since a read, one engine lookup is cheaper than searching them for a key.
 const MAX_SEARCHED_WRITES: usize = 8;
+/// Searching the changes for one range takes longer the older the read is. With more ranges than this,
+/// each is scanned instead where that is cheaper, so all together cost about one scan of the region at most.
+const MAX_SEARCHED_RANGES: usize = 16;
+/// A scan passes one row in the time that the change index needs for this much history.
+const HISTORY_MS_PER_SCANNED_ROW: u64 = 100;
+const MIN_SCANNED_ROWS: u64 = 16;
+
+/// Returns `spans` without overlapping ranges, or `None` if they have few ranges.
+fn merge_many_ranges(spans: &[KeyRange]) -> Option<Vec<KeyRange>> {
+    let ranges = spans.iter().filter(|span| span.as_single_key().is_none());
+    ranges.clone().nth(MAX_SEARCHED_RANGES)?;
+    let keys = spans.iter().filter(|span| span.as_single_key().is_some());
+    Some(keys.cloned().chain(merge_ranges(ranges.cloned().collect())).collect())
+}
 
 impl Proposer<'_> {
     pub fn find_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {
@@ -78,19 +95,23 @@ impl Proposer<'_> {
         self.find_conflict(read_set).is_some()
     }
 
-    fn find_conflict<'a>(&self, read_set: &'a ReadSet) -> Option<&'a KeyRange> {
+    fn find_conflict(&self, read_set: &ReadSet) -> Option<KeyRange> {
         if self.pipeline.newest_commit_ts <= read_set.read_ts {
             return None;
         }
-        read_set.spans.iter().find(|span| {
+        let merged_spans = merge_many_ranges(&read_set.spans);
+        let has_many_ranges = merged_spans.is_some();
+        let spans = merged_spans.map_or(Cow::from(&read_set.spans), Cow::from);
+        let is_conflict = |span: &&KeyRange| {
             // A deletion below the collection point may be gone, so that counts as a conflict.
-            self.is_written_after(span, read_set.read_ts)
+            self.is_written_after(span, read_set.read_ts, has_many_ranges)
                 || read_set.read_ts < self.context.engine.get_collection_point().history_ts
-        })
+        };
+        spans.iter().find(is_conflict).cloned()
     }
 
     /// A read is usually milliseconds old, so the few writes since then are still in memory.
-    fn is_written_after(&self, span: &KeyRange, read_ts: Timestamp) -> bool {
+    fn is_written_after(&self, span: &KeyRange, read_ts: Timestamp, has_many_ranges: bool) -> bool {
         let is_conflict = |write: &CommittedWrite| {
             write.commit_ts > read_ts && !slice_mutations(&write.mutations, span).is_empty()
         };
@@ -107,13 +128,29 @@ impl Proposer<'_> {
             return version.is_some_and(|version| version.commit_ts > read_ts);
         }
         self.list_unapplied_writes().any(is_conflict)
-            || match recent_writes {
+            || match recent_writes.filter(|it| !has_many_ranges || it.len() <= MAX_SEARCHED_WRITES)
+            {
                 Some(mut writes) => writes.any(|write| is_conflict(write)),
                 None => {
-                    self.has_stored_changes(span, read_ts, newest_ts)
+                    let scan_result = has_many_ranges.then(|| self.scan_for_changes(span, read_ts));
+                    scan_result
+                        .flatten()
+                        .unwrap_or_else(|| self.has_stored_changes(span, read_ts, newest_ts))
                         || self.has_collected_changes(span, read_ts)
                 }
             }
+    }
+
+    /// Returns `None` if `span` has so many rows that the change index is cheaper.
+    fn scan_for_changes(&self, span: &KeyRange, read_ts: Timestamp) -> Option<bool> {
+        let history_ms = self.pipeline.newest_commit_ts.physical_ms() - read_ts.physical_ms();
+        let mut remaining_count = MIN_SCANNED_ROWS + history_ms / HISTORY_MS_PER_SCANNED_ROW;
+        let mut is_changed = false;
+        self.context.engine.scan(span, Timestamp::MAX, false, &mut |_, version| {
+            (is_changed, remaining_count) = (version.commit_ts > read_ts, remaining_count - 1);
+            !is_changed && remaining_count > 0
+        });
+        (is_changed || remaining_count > 0).then_some(is_changed)
     }
 
     /// The change index has no entries below a span point. The point only rises, so this check follows

@@ -114,3 +114,32 @@ async fn transaction_at_the_size_limit_commits_and_reaches_the_feed_whole() {
         }
     }
 }
+
+#[tokio::test]
+async fn transaction_with_many_ranges_conflicts_only_with_changes_in_them() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let create_put = |key: String| Mutation::Put { key: key.into(), value: "v".into() };
+    // The first range is too long for a scan, so it is validated with the change index.
+    let long_range = (0..2000).map(|row| format!("a00/{row:04}"));
+    let short_ranges = (1..40).map(|index| format!("a{index:02}/0000"));
+    client.write(long_range.chain(short_ranges).map(create_put).collect()).await.unwrap();
+    for (mutation, is_conflict) in [
+        (create_put("a20-outside".into()), false),
+        (create_put("a20/0001".into()), true),
+        (Mutation::Delete { key: "a21/0000".into() }, true),
+        (create_put("a00/1999".into()), true),
+    ] {
+        let mut request =
+            CommitRequest { mutations: vec![create_put("a50".into())], ..Default::default() };
+        let prefixes = (0..80).map(|index| format!("a{:02}/", index % 40));
+        request.read_set.spans = prefixes.map(|it| KeyRange::from_prefix(it.as_bytes())).collect();
+        request.read_set.read_ts = client.get_timestamp().await.unwrap();
+        client.write(vec![mutation.clone()]).await.unwrap();
+        for _ in 0..10 {
+            client.put("a60", "v").await.unwrap();
+        }
+        let outcome = client.commit_txn(&client.prepare_txn(request).unwrap()).await.unwrap();
+        assert_eq!(outcome == Outcome::Conflict, is_conflict, "{mutation:?}: {outcome:?}");
+    }
+}
