@@ -1,7 +1,6 @@
 //! The log thread. Every append that arrives during one sync shares the next.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use torpor_log::{FileDisk, Log, LogError, SegmentId, Stream};
@@ -11,9 +10,6 @@ use crate::inbox::{Backlog, InboxItem};
 use crate::metrics::Metric;
 use crate::node::Node;
 use crate::process::Process;
-
-/// A sync of this size can take hundreds of milliseconds on a healthy disk, if the store is busy.
-const MIN_LARGE_SYNC_BYTES: usize = 4 << 20;
 
 /// The records of one worker, or of the placement member, up to and including `sequence`.
 #[derive(Clone, Copy)]
@@ -108,13 +104,10 @@ impl LogWriter {
         if self.log.get_pending_bytes() == 0 && self.unsynced_positions.is_empty() {
             return Ok(());
         }
-        let is_large = self.log.get_pending_bytes() >= MIN_LARGE_SYNC_BYTES;
-        self.node.is_large_sync_running.store(is_large, Relaxed);
         let start = Instant::now();
         let synced_position = self.log.sync()?;
         self.node.metrics.add(Metric::LogSyncs, 1);
         let duration = start.elapsed();
-        self.node.is_large_sync_running.store(false, Relaxed);
         self.node.metrics.add(Metric::LogSyncMicroseconds, duration.as_micros() as u64);
         self.node.metrics.latencies.record_log_sync(duration);
         // The stamp moves first, so a frame that acknowledges these records carries their position.

@@ -42,8 +42,6 @@ pub enum WorkerInput {
     SetBacklog(bool),
     /// Whether a thread that encodes and sends feed frames has no idle time.
     SetFeedThreadSaturation(bool),
-    /// The log is writing several megabytes at once, of any worker. It is repeated until that ends.
-    LargeSyncRunning,
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
     LogSynced {
         sequence: u64,

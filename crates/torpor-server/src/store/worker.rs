@@ -2,7 +2,6 @@
 //! for the log, one for the control and one for each destination.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -242,9 +241,6 @@ impl WorkerDriver {
             let is_saturated = driver.feed_saturation.check_saturation(now);
             driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
             driver.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
-            if store.node.is_large_sync_running.load(Relaxed) {
-                driver.worker.handle_input(clock::get_time(), WorkerInput::LargeSyncRunning);
-            }
             driver.run_batch(handle, &mut items);
             driver.pacer.finish_batch();
             let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);

@@ -33,8 +33,6 @@ pub(crate) struct LogWriter {
     pub encoded_items: Vec<Vec<u8>>,
     pub after_sync: AfterSync,
     last_sequence: u64,
-    /// The newest record that has been part of a large sync, or has waited for one.
-    delayed_sequence: u64,
     unsynced: VecDeque<UnsyncedRecord>,
 }
 
@@ -78,34 +76,7 @@ impl LogWriter {
         Some(self.unsynced.pop_front_if(|record| record.sequence <= sequence)?.after_sync)
     }
 
-    pub fn record_large_sync(&mut self) {
-        self.delayed_sequence = self.last_sequence;
-    }
-
-    /// A wait behind a large sync counts half, since such a disk is busy rather than stalled.
     pub fn get_sync_wait(&self, running_time: Duration) -> Duration {
-        let Some(oldest) = self.unsynced.front() else { return Duration::ZERO };
-        let wait = running_time - oldest.running_time;
-        if oldest.sequence <= self.delayed_sequence { wait / 2 } else { wait }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_sync_discounts_only_the_records_that_waited_for_it() {
-        let (mut log, now) = (LogWriter::default(), Duration::from_secs(1));
-        let append_record = |log: &mut LogWriter| {
-            log.encoded_items.push(vec![0]);
-            log.flush(Duration::ZERO, &mut Vec::new());
-        };
-        append_record(&mut log);
-        log.record_large_sync();
-        append_record(&mut log);
-        assert_eq!(log.get_sync_wait(now), now / 2);
-        assert!(log.take_synced(1).is_some());
-        assert_eq!(log.get_sync_wait(now), now);
+        self.unsynced.front().map_or(Duration::ZERO, |oldest| running_time - oldest.running_time)
     }
 }

@@ -89,7 +89,6 @@ impl Worker {
                     self.admit_request(pending);
                 }
             }
-            WorkerInput::LargeSyncRunning => self.context.log.record_large_sync(),
             WorkerInput::SetFeedThreadSaturation(is_saturated) => {
                 self.context.feeds.is_thread_saturated = is_saturated
             }
