@@ -21,8 +21,8 @@ use crate::{Counter, Tuning};
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Requests that end at once free their room at once. This bounds the time that one flush takes.
 const MAX_STARTS_PER_FLUSH: usize = 1024;
-/// About 2,000 small writes a second.
-const THROTTLED_DELAY_PER_COST: Duration = Duration::from_micros(20);
+/// A throttled class admits one window in this time: by default about 2,000 small writes a second.
+const THROTTLED_WINDOW_DURATION: Duration = Duration::from_millis(512);
 /// Longer than a busy worker's batch, which would otherwise start only one request.
 const MAX_THROTTLED_BURST: Duration = Duration::from_millis(50);
 /// About 7 KB, or a dozen keys. [`Congestion::Storage`] does not throttle such writes.
@@ -237,8 +237,10 @@ impl Worker {
             ClassState::Open | ClassState::Closed => 0,
         };
         if throttled_cost > 0 {
+            let share =
+                throttled_cost as f64 / self.context.config.tuning.admission_window.0 as f64;
             let time = &mut self.context.admission.throttle_times[class as usize];
-            *time = self.context.now.max(*time) + THROTTLED_DELAY_PER_COST * throttled_cost as u32;
+            *time = self.context.now.max(*time) + THROTTLED_WINDOW_DURATION.mul_f64(share);
         }
         let estimator = self.context.admission.estimators.get(class as usize).cloned();
         let client = pending.request.client;
