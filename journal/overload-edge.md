@@ -28,8 +28,8 @@ The last three together, alternating for 15 s: 3.4 and 6.6 s of lag with 2,130 a
 1.8 s with none after. Allowing for a frame's transfer time then gave 0.87 s, and 2.0 s with two suspicions, against 1.8 s
 between them, so its gain is not shown. Charging scans for deleted keys was not measured alone.
 
-The stall timeout has since risen from 750 to 1,150 ms, so a large sync now gets 2.3 s. The factor may be unnecessary.
-Only `large-txns`, `large-values` and `greedy-client` ran again at full scale after that change.
+The stall timeout has since risen from 750 to 1,150 ms, and the factor for large syncs is deleted. Without it, 30 s of
+`large-txns` had no election, and the longest sync took 180 ms.
 
 CPU time to write and sync 8 MiB, two runs each:
 
@@ -51,13 +51,41 @@ CPU time to write and sync 8 MiB, two runs each:
 2,000 callers on one gRPC connection commit 215 increments of one key a second, and 1,000 callers 291 (five shared cores).
 A commit that waited for a stream would allow two a second. Plain writes that wait for a reserved key can still take every stream.
 
+## An independent review
+
+Load averages were 21 to 42, on five cores unless stated. Each figure is one run. The new loads were temporary variants
+of `many-keys`, with other key counts, value sizes, read sets and consumers.
+
+| Load | Before | Cause | Change | After |
+| --- | --- | --- | --- | --- |
+| `ManyKeys` for 10 s, 64 MB stores | 6.9 s and rising | Recent writes were dropped before a feed could have them, and the engine's change index is slower than the writes | Keep unsent writes, and report a lagging live feed as congestion (not measured apart) | 0.82, 0.66 s |
+| `LargeTxns`, 64 MB stores | 2.2 s and 22 elections, in one of two runs | Probably the write buffer, which blocked the worker at 2 MB | Block at 40 MiB at least | 0.52, 0.50 s, no election |
+| `large-txns` | Up to 280 ms to send | Two copies for each follower | Frames share the entry | At most 50 ms |
+| 10,000 read ranges, up to 30 s old, in a busy region | 3,654 elections | Each range searched all history since the read, on the worker | Scan short ranges instead | None, 0.58 s |
+| 150 keys each, one consumer of old values | 4.7 s with the first rule | A get for each key is several times slower than the writes | Throttle all writes for feeds | 3.2, 3.2, 4.3 s |
+| 10 keys each, 31 consumers | 13.4 s with the first rule | The feed thread is saturated | The same | 8.0 s; on ten cores 3.4, 4.9 s |
+| The last two | | Reacting at 500 ms of lag is too late | React to 100 ms of full frames | 2.9 s; on ten cores 2.8 s |
+
+These stayed under 1 s with no election: 1,000 puts of 90 KB, transactions of 8 MB in 8 regions, of 10,000 tiny keys, and of 7 MB
+in 1,000 regions. `greedy-client` with old values had 1.5 s. A restore beside a deleting client had 0.9 s instead of 2.5 and
+2.8 s; the old figure was not reproduced first, so its cause remains unknown. `expand --add 1` had a transaction p99 of 48 ms
+before and 37 ms during, so the earlier 508 ms did not recur, although nothing was changed for it.
+
+The age of the message queue alone did not help the simulator's two consumers: the follower still fell 660 ms behind. The throttled
+rate was a constant, which a core that is 64 times slower never reaches. It now follows the admission window.
+
+The simple mix in a closed loop, three runs each, side by side with commit 79211f5. Every other change since then counts too.
+
+| | 79211f5 | With flow control |
+| --- | --- | --- |
+| One operation at a time: read p50, ms | 0.38, 0.41, 0.60 | 0.45, 0.54, 0.60 |
+| 4,096 in flight: 1,000 operations/s | 51, 52, 67 | 48, 52, 64 |
+| 4,096 in flight: failed requests | 0, 1,286, 15,203 | 0, 0, 0 |
+
 ## Open
 
-- The fault suite's long `overloads` form failed its only run, on five shared cores: 3.06 s of lag under `ManyKeys`, and
-  2.0 s under `LargeTxns`. Its stores of 64 MB keep under 3 MB of recent writes, and all of that load goes to one
-  region. That the consumers then read the engine is a guess.
-- Two restores beside a client that deleted absent keys had 2.5 and 2.8 s of lag, and one without it 0.56 s. The rounds were on
-  time, and no batch came from the engine. The cause is unknown.
-- A worker spends up to 280 ms in sending one 8 MB entry to two followers, and leaders counted 400 to 800 retransmissions in 30 s
-  of a run with elections. Frames that share the entry's bytes would shorten the batch.
-- The cost of the paced reads at light load was not measured against the previous server.
+- Writes run at full speed for about half a second before a feed's congestion reaches the leaders. The lag peaks at that time
+  multiplied by the ratio of the write rate to the feed's. A bound for every ratio needs a slow start, or a write's cost
+  must include its feeds.
+- The simulator has no feed threads, so it does not run the rule for their saturation.
+- The throttling has not run on a large cluster.
