@@ -86,6 +86,6 @@ The simple mix in a closed loop, three runs each, side by side with commit 79211
 
 - Writes run at full speed for about half a second before a feed's congestion reaches the leaders. The lag peaks at that time
   multiplied by the ratio of the write rate to the feed's. A bound for every ratio needs a slow start, or a write's cost
-  must include its feeds.
+  must include its feeds. Four consumers of old values, under transactions of 150 keys, lagged by 8.9 s (ten cores).
 - The simulator has no feed threads, so it does not run the rule for their saturation.
 - The throttling has not run on a large cluster.
