@@ -68,3 +68,12 @@ Read p99 reached 5 s in one run. With it, 1.5 s. The last row is one run, so tha
 In the first run with lists, one load machine completed almost nothing for 20 s, with 91% CPU use, a third of its usual
 packets, and refused connections that timed out. Its feed stayed current. A profile of the next run showed nothing, and the
 cause is unknown.
+
+## Two million replicas
+
+With 2,000,000 replicas on each of three stores, a frozen store leaves 667,000 regions to elect. On seven busy cores, with two
+workers per store, the lag was 6.5 to 7.9 s. An election costs about 22 µs, mostly in cache misses on the replicas' state. Timers
+in a hash map were slower, and were reverted.
+
+We expected more workers to divide that time. They did not: a quiet machine of 32 cores took 7.7 to 10.2 s, against 10.2 s for
+79211f5. So something other than the workers' CPU time limits it there, and that run was not profiled.

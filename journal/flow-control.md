@@ -52,12 +52,29 @@ logged polls that timed out after 1 s at the hottest store during its checkpoint
 subscribes every region again. A poll now waits a second longer while pings are answered. We did not catch the 4 s
 stall itself with logging on, so that this was its cause is a guess.
 
+## Bursts
+
+After the new elections, the rehearsal got 20 s of three or ten times its rate. The first builds had a worst lag of 8.0, 6.2,
+3.9 and 4.2 s. The last had 1.77 and 1.70 s at three times, and 2.2 s at ten times. The goal of 1 s is missed, and so is
+normal latency within 3 s.
+
+Ten minutes without a fault, at d8a686c, served 99.5% with 0.85 s of lag. Their 92 elections fell in the minutes with
+moves, of which there were 127. Stores suspected a neighbor 19 times.
+
+## One machine at twice its capacity
+
+Three stores with two million regions got 600,000 operations/s, in three alternating runs on a noisy host. 79211f5 had a
+worst lag of 0.96 to 0.98 s, and 58a4695 had 3.54, 2.31 and 1.62 s. The load generator was the limit in those runs. A
+scaled-down copy on a few cores gave 0.9 s, so the cause was not found.
+
 ## Wrong guesses
 
 - That the wake-ups of idle regions caused the collapse on the return. Pacing them helped the served share, not the lag.
 - That late consumers were limited by the engine. The stores counted 1 to 4 catch-up batches a second.
 
-## Not done
+## Not done in these steps
+
+[Election views](election-views.md) and [catch-up](catch-up.md) came later.
 
 - A worker that is stuck still silences its store after `leader_timeout`. There is no separate, longer limit.
 - A snapshot's export has no upper timestamp, so on a slow link it follows a growing region.

@@ -82,6 +82,22 @@ memory, and then locks all parts at once. Recovery takes 3.2 to 4.3 s, but on 32
   workload's other rows commit five times as much at the highest load, which doubles the p99 of other keys, and probably
   lengthens each step of the hold as well.
 
+### Against 79211f5
+
+Six stores and 40,000 regions, three alternating runs of each commit on a machine that ran nothing else, without a warm-up.
+The host took much CPU time from the second run of a6990c2.
+
+| Operations/s | Commit | Read p99, ms | Transaction p99, ms | Worst lag, ms | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 60,000 | 79211f5 | 60, 34, 28 | 70, 46, 45 | 305, 313, 328 | 0 |
+| | a6990c2 | 142, 50, 52 | 154, 58, 62 | 313, 324, 315 | 0 |
+| 150,000 | 79211f5 | 45, 29, 38 | 117, 89, 135 | 365, 338, 346 | 87, 26, 88 conflicts |
+| | a6990c2 | 51, 241, 48 | 140, 856, 114 | 354, 465, 434 | 1,123, 6,488, 541 refusals |
+
+So on this machine the old code did not collapse, and the new code has the longer tail and refuses more. The cause was not
+examined. An earlier comparison, on a noisier host, did show the collapse at 150,000: 79211f5 had 3.10, 1.65 and 3.08 s of lag and
+17,000 to 29,000 elections, and 58a4695 had 0.46 s and one.
+
 ### On a busy machine
 
 Three later runs had ten cores of a machine with a load average of 15 to 22 and a shared disk, and lasted 5, 3 and 3 s.

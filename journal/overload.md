@@ -1,5 +1,7 @@
 # Refusing overload before it starves the checks
 
+[Flow control](flow-control.md) has replaced this mechanism.
+
 **Problem.** With a fixed limit of 8,192 items in a worker's inbox, offering 400,000 operations a second to three
 stores made them suspect each other. Elections and snapshots followed, and the resolved lag passed 3 s.
 
