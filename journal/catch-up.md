@@ -78,8 +78,6 @@ state, so a pull now continues from the next source.
 - The region stalls for the transfer if W alone reaches the consumer or the timestamp service, or if a split or a move is
   in flight. A leader begins none while it depends on W.
 - If W fails and X needs a rebuild, X refuses, and the region waits for W. The alternative leaves acknowledged writes on one disk.
-- From reading, and older than this change: a snapshot of a parent releases the child's keys even if this replica
-  acknowledged the split. If the third voter has not finished its own pull of the child, one disk holds that data meanwhile.
 
 ## The end of a joint configuration
 
@@ -99,3 +97,25 @@ that. It stays true if the exit is overwritten, so nothing is rolled back. A mov
 A configuration that is still joint needs both majorities, as in every Raft. They must also reach each other, which the
 checker does not require: it reports a cut between the two halves that lasts 3 s. No protocol survives that cut at every
 moment, since one side gives up its authority before the other can know. No random seed has met it.
+
+## A split that was logged and not applied
+
+A follower acknowledged a split, missed its commit, and then installed a later snapshot of the parent, which released the
+child's keys. The third voter had missed the split and was still pulling the child. A script confirmed that only the leader's
+disk held an acknowledged write, and that the child stalled when the leader failed.
+
+The follower must apply its entry first, but only if that very entry committed.
+
+| Option | Verdict |
+| --- | --- |
+| Infer it from the offer's range, or from the child's existence | Wrong. The next leader can commit a write and then an equal split |
+| Compare the offer's position with the log | Proves it only if no election followed the split |
+| Refuse the offer until the child has two other copies | The parent stalls when the leader fails, and nothing tells the follower when to stop |
+| Keep the position of every split in the state | Complete, but a replica has 4 spare bytes, and its next size class adds 64 |
+| Keep the term of the latest change of the range | Chosen. One leader proposes at most one change in an epoch, so the term and the epoch identify the entry |
+
+Still open:
+
+- The parent splits again, in a later term, before the follower returns and before the third voter has pulled the first
+  child. The script is in `known_gaps.rs`.
+- From reading: in the same interval, a move removes the follower from the parent.

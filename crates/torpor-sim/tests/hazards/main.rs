@@ -21,4 +21,5 @@ mod region_changes;
 mod resolved_timestamps;
 mod slow_nodes;
 mod timestamp_service;
+mod unapplied_splits;
 mod verification;

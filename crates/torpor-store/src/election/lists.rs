@@ -128,7 +128,8 @@ impl Replica {
             && !context.pulls.contains(descriptor.id)
     }
 
-    /// A replica that has seen a later term or entry would probably be refused.
+    /// All listed elections from one position have the same term, the next one. Safety rests on that: a
+    /// voter compares only its applied position, and would drop its listed entry for a higher term.
     pub(super) fn can_campaign_in_list(&self, context: &Context) -> bool {
         let applied = self.get_applied();
         self.can_use_lists(context)

@@ -400,6 +400,10 @@ impl Worker {
         {
             return;
         }
+        let replica = self.replicas.get_mut(&region);
+        if replica.is_some_and(|it| it.commit_logged_split(&offer, &mut self.context)) {
+            return;
+        }
         self.take_log_if_needed(&offer);
         if let Some(pull) = self.context.pulls.pulls.get(&region) {
             if pull.should_change_source(&offer, &self.context) {
