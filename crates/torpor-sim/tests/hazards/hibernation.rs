@@ -47,24 +47,32 @@ fn follower_that_notices_a_dead_leader_last_grants_its_vote_at_once() {
 
 #[test]
 fn late_append_of_a_dead_leader_does_not_cancel_the_election() {
-    run_script(|script| {
-        let (leader, followers) = script.get_roles();
-        script.put_value("awake");
-        let appends = script.hold_messages(leader, followers, filters::APPENDS);
-        let put = script.start_put("late");
-        script.expect_message(filters::APPENDS);
-        put.cancel();
-        script.cut_power(leader);
-        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
-        script.expect_message(filters::PRE_VOTE_REQUESTS);
+    for (is_awake, filter) in
+        [(true, filters::PRE_VOTE_REQUESTS), (false, filters::CAMPAIGN_STARTS)]
+    {
+        run_script(|script| {
+            let (leader, followers) = script.get_roles();
+            if is_awake {
+                script.put_value("awake");
+            }
+            let appends = script.hold_messages(leader, followers, filters::APPENDS);
+            let put = script.start_put("late");
+            script.expect_message(filters::APPENDS);
+            put.cancel();
+            script.cut_power(leader);
+            let pre_votes = script.hold_all_messages(filter);
+            script.expect_message(filter);
 
-        script.repair(appends);
-        script.advance(10 * MILLISECOND);
-        assert!(followers.iter().all(|it| script.get_status(REGION, *it).leader == Some(leader)));
-        script.repair(pre_votes);
-        let successor = script.wait_for_new_leader(FAILOVER_TIMEOUT);
-        assert_eq!(script.read_value(successor, Freshness::Fresh).unwrap(), "late");
-    });
+            script.repair(appends);
+            script.advance(10 * MILLISECOND);
+            assert!(
+                followers.iter().all(|it| script.get_status(REGION, *it).leader == Some(leader))
+            );
+            script.repair(pre_votes);
+            let successor = script.wait_for_new_leader(FAILOVER_TIMEOUT);
+            assert_eq!(script.read_value(successor, Freshness::Fresh).unwrap(), "late");
+        });
+    }
 }
 
 #[test]

@@ -6,21 +6,27 @@ use crate::fixture::*;
 
 #[test]
 fn delayed_pre_vote_does_not_depose_a_leader_that_answers_again() {
-    run_script(|script| {
-        let (leader, followers) = script.get_roles();
-        let term = script.get_status(REGION, leader).term;
-        script.put_value("awake");
-        let pre_votes = script.hold_all_messages(filters::PRE_VOTE_REQUESTS);
-        let pause = script.inject(Fault::PauseProcess(leader));
-        let candidate = script.expect_message(filters::PRE_VOTE_REQUESTS).from;
-        assert!(followers.contains(&candidate));
-        script.repair(pause);
-        script.advance(500 * MILLISECOND);
+    for (is_awake, filter) in
+        [(true, filters::PRE_VOTE_REQUESTS), (false, filters::CAMPAIGN_STARTS)]
+    {
+        run_script(|script| {
+            let (leader, followers) = script.get_roles();
+            let term = script.get_status(REGION, leader).term;
+            if is_awake {
+                script.put_value("awake");
+            }
+            let pre_votes = script.hold_all_messages(filter);
+            let pause = script.inject(Fault::PauseProcess(leader));
+            let candidate = script.expect_message(filter).from;
+            assert!(followers.contains(&candidate));
+            script.repair(pause);
+            script.advance(500 * MILLISECOND);
 
-        script.repair(pre_votes);
-        script.advance(SECOND);
-        assert_eq!(script.get_status(REGION, candidate).term, term);
-    });
+            script.repair(pre_votes);
+            script.advance(SECOND);
+            assert_eq!(script.get_status(REGION, candidate).term, term);
+        });
+    }
 }
 
 /// Only the store with the shortest log has timestamps, so no other one campaigns by itself.
