@@ -68,9 +68,9 @@ rate, and only for work that exists.
 | A listed leader handed over to a dead store, or woke to probe a current follower | Fixed |
 | A voter that is cut from its leader and misses a move campaigns after the change has ended | Open, in `known_gaps.rs` |
 | Two consumers at one follower lag by 1.0 to 1.1 s under large puts; one lags by 0.3 s | Open, in `known_gaps.rs` |
-| Extra rounds repeat a merge's reports | Open; one seed in 1,500, without a script |
+| Extra rounds repeat a merge's reports | Within the budget since extra rounds slow down after a gap: 49 messages in 10 rounds, of 60 |
 | Under large puts, a leader's commit index trails its followers' acceptances, and the lag reaches 3.5 s | Open; one seed in 2,000, without a script |
-| With chunks of 300 bytes, a new replica is still pulling when the recovery check reads it | Open; one seed in 2,000, without a script |
+| With chunks of 300 bytes, a new replica is still pulling when the recovery check reads it | Open, in `known_gaps.rs`; one seed in 2,000 |
 
 Named feeds needed only a test consumer that acknowledges beside its reads.
 

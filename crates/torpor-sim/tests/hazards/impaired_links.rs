@@ -156,3 +156,24 @@ fn extra_rounds_add_no_entries_for_an_undecided_lock() {
         assert!(push_count <= 2 * 20, "two locks were pushed {push_count} times");
     });
 }
+
+#[test]
+fn extra_rounds_keep_the_reports_of_a_merge_within_one_exchange_per_round() {
+    let mut config = create_config(3, 36);
+    config.store_tuning.max_claims_per_round = 1;
+    run_script_with_config(config, |script| {
+        let (leader, [follower, _]) = script.get_roles();
+        script.start_merge();
+        while script.expect_message(filters::MERGE_REPORTS).from != follower {}
+        script.hold_messages(leader, follower, MESSAGES_OF_REGION);
+        script.advance(100 * MILLISECOND);
+        let start_time = script.get_time();
+        reset_sessions_repeatedly(script);
+        let round_count = (script.get_time() - start_time).as_millis() as usize / 100;
+        let message_count = script.count_raft_messages(REGION, start_time);
+        assert!(
+            message_count <= 6 * round_count,
+            "{message_count} messages in {round_count} rounds"
+        );
+    });
+}

@@ -21,3 +21,19 @@ fn follower_applies_its_committed_split_after_another_split_in_a_later_term() {
         assert_child_outlasts_leader(script, absence);
     });
 }
+
+/// A pull has one chunk in flight, and waits for a sync before each request.
+#[test]
+#[should_panic(expected = "recovery at")]
+fn replica_that_pulls_chunks_of_300_bytes_serves_in_time_for_the_recovery_check() {
+    let mut config = create_config(3, 1);
+    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
+    run_script_with_config(config, |script| {
+        script.cut_links(script.followers[0], script.get_stores());
+        let value: &str = "v".repeat(300).leak();
+        for _ in 0..1600 {
+            script.put(&get_key(REGION, 1), value).unwrap();
+        }
+        script.advance(MAX_LAG);
+    });
+}
