@@ -15,7 +15,9 @@ use crate::replica::Replica;
 
 /// Covers the detection of a failure and one election.
 pub(super) const MAX_LEADER_WAIT: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(4);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
+/// Checking a region takes a few cache misses, so polls use about a tenth of a worker at most.
+const POLL_INTERVAL_PER_REGION: Duration = Duration::from_micros(20);
 
 #[derive(Default)]
 pub(super) struct LeaderWaits {
@@ -83,7 +85,8 @@ impl Worker {
         if waits.poll_timeout().is_none_or(|time| context.now < time) {
             return;
         }
-        waits.next_poll_at = context.now + POLL_INTERVAL;
+        let interval = POLL_INTERVAL_PER_REGION * waits.requests.len() as u32;
+        waits.next_poll_at = context.now + interval.max(MIN_POLL_INTERVAL);
         let ended = waits.requests.extract_if(.., |region, requests| {
             requests[0].0.leader_deadline <= context.now
                 || !self.replicas.get(region).is_some_and(|it| it.is_changing_leader(context))
