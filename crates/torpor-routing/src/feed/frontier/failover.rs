@@ -327,8 +327,10 @@ impl Frontier {
             streams.any(|stream| stream.backlog_tick.is_some_and(|tick| !self.is_overdue(tick)));
         let is_live = span.own_ts >= self.newest_ts.saturating_sub(MAX_LIVE_LAG);
         let backlog_ticks = if is_live { LIVE_BACKLOG_STALL_TICKS } else { BACKLOG_STALL_TICKS };
-        if has_backlog && self.tick.count_since(span.progress_tick) < backlog_ticks {
-            return self.set_stall_timer(id, STALL_TICKS);
+        let remaining_ticks =
+            backlog_ticks.saturating_sub(self.tick.count_since(span.progress_tick));
+        if has_backlog && remaining_ticks > 0 {
+            return self.set_stall_timer(id, STALL_TICKS.min(remaining_ticks));
         }
         if !span.is_own_group_published {
             self.publish_own_ts(id);
