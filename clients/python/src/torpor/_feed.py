@@ -69,9 +69,9 @@ class Feed:
     def __next__(self) -> FeedBatch:
         backoff = None
         while not self._is_closed:
-            self._batches = self._batches or self._receive_batches()
+            self._batches = batches = self._batches or self._receive_batches()
             try:
-                batch = next(self._batches, None)
+                batch = next(batches, None)
             except BaseException as error:
                 # An exception ends the generator, and must not look like the end of the feed.
                 self._batches = None
@@ -105,6 +105,10 @@ class Feed:
             self._is_closed = True
             if self._call is not None:
                 self._call.cancel()
+            # Finalizing the call takes its lock. At the interpreter's exit that can deadlock,
+            # because gRPC's daemon thread is stopped while it handles the cancellation.
+            self._call = None
+        self._batches = None
 
     def _record_session(self, response: torpor_pb2.FeedResponse) -> torpor_pb2.FeedResponse:
         """A later call without the session would be a new consumer, and fence a successor."""
@@ -114,6 +118,7 @@ class Feed:
     def _receive_batches(self) -> Iterator[FeedBatch]:
         """Yields the batches of one call."""
         endpoint = self._connection.get_endpoint()
+        call = None
         try:
             if self._request.name and not self._request.request_ts:
                 # Otherwise a first call that a paused store runs late would fence this consumer.
@@ -129,8 +134,8 @@ class Feed:
         except grpc.RpcError as rpc_error:
             error = convert_rpc_error(rpc_error, endpoint.address)
         finally:
-            if self._call is not None:
-                self._call.cancel()
+            if call is not None:
+                call.cancel()
         if self._is_closed:
             return
         if isinstance(error, RETRYABLE_ERRORS):
