@@ -61,9 +61,10 @@ Single runs with default settings. The worst lag of any consumer, in seconds:
 | Views; by mistake the stores froze at several times, 5 s apart | 1.8 | 3.6 | Up to 67,000 |
 | Lists, two runs | 1.28, 1.57 | 1.46, 1.85 | 5,000 |
 | A paced catch-up, and local refusal of reads while far behind | 1.28 | 1.38 | 4,200 |
+| Log-only voters and throttling for feeds (64e019d), two runs on other machines | 1.18, 1.24 | 2.13, 2.05 | 5,900 in the first |
 
 Without pacing, the leader of the hottest region sent 17 to 24 MB/s instead of 8, on a machine that was already 93% busy.
-Read p99 reached 5 s in one run. With it, 1.5 s. The last row is one run, so that gain is not established.
+Read p99 reached 5 s in one run. With it, 1.5 s. That is one run, and the next two reached 2.9 and 5.0 s, so the gain is not established.
 
 In the first run with lists, one load machine completed almost nothing for 20 s, with 91% CPU use, a third of its usual
 packets, and refused connections that timed out. Its feed stayed current. A profile of the next run showed nothing, and the
@@ -77,3 +78,7 @@ in a hash map were slower, and were reverted.
 
 We expected more workers to divide that time. They did not: a quiet machine of 32 cores took 7.7 to 10.2 s, against 10.2 s for
 79211f5. So something other than the workers' CPU time limits it there, and that run was not profiled.
+
+A profile under load showed a quarter of the workers' time in the requests that wait for a leader, which were all checked
+every 4 ms. The interval now grows with their number. One run on twelve busy cores then took 6.8 s against 8.2 s, but at half
+the load, so the gain is not established. Each store won a steady 65,000 elections a second, and the store's return cost 2.3 s.

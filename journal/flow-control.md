@@ -61,6 +61,10 @@ normal latency within 3 s.
 Ten minutes without a fault, at d8a686c, served 99.5% with 0.85 s of lag. Their 92 elections fell in the minutes with
 moves, of which there were 127. Stores suspected a neighbor 19 times.
 
+A later run at 64e019d had 2.4 s of lag without a fault. The hottest region's leader received 13,000 requests and committed
+1,560 writes a second on a machine that was 97% busy, and synced only 14 times a second. The balancer left it there. Whether
+the throttling for feeds, which is new in that build, contributed is unknown: no counter shows it.
+
 ## One machine at twice its capacity
 
 Three stores with two million regions got 600,000 operations/s, in three alternating runs on a noisy host. 79211f5 had a
