@@ -337,6 +337,12 @@ impl Node {
         let is_admitted = self.witness.lock().admit(now, from, frame.stamp);
         if !is_admitted {
             self.update_witness(|_| {});
+            // Once the peer is verified it answers pings, so the caller would wait until its deadline.
+            for (message, _) in &frame.messages {
+                if let NodeMessage::Reply { id, .. } = message {
+                    self.transport.fail_call(*id);
+                }
+            }
         }
         is_admitted
     }

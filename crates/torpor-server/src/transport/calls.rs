@@ -49,6 +49,10 @@ impl PendingCalls {
         }
     }
 
+    pub fn fail_call(&self, id: u64) {
+        self.0.lock().waiters.remove(&id);
+    }
+
     pub fn fail_calls(&self, peer: NodeId, lane: Lane) {
         self.0.lock().waiters.retain(|_, waiter| (waiter.peer, waiter.lane) != (peer, lane));
     }

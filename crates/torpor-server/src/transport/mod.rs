@@ -181,6 +181,11 @@ impl Transport {
         self.calls.complete_call(id, reply);
     }
 
+    /// Ends the call `id` with [`CallError::NoReply`].
+    pub fn fail_call(&self, id: u64) {
+        self.calls.fail_call(id);
+    }
+
     /// Bounds the unfinished handshakes. The oldest is dropped, so idle sockets block no peer.
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
         let limit = DescriptorBudget::from_process_limit().get_auxiliary_limit();

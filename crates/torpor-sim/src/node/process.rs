@@ -205,6 +205,10 @@ impl Process {
                 }
                 if stamp.is_none_or(|stamp| self.admit(environment, packet.from, stamp, &message)) {
                     self.handle_message(environment, packet.from, message);
+                } else if let NodeMessage::Reply { id, .. } = message
+                    && let Some(driver) = self.get_runtime_driver()
+                {
+                    driver.wake_waiter(id, Err(CallError::NoReply));
                 }
             }
             (Payload::Refused { call_id: None }, _) => {
