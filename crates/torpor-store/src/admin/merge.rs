@@ -18,7 +18,7 @@ use torpor_proto::{Epoch, RegionId, ReplicaId};
 use crate::Counter;
 use crate::internal::LocalMessage;
 use crate::region::{AdminCommand, MergeSource, MergeState};
-use crate::replica::Replica;
+use crate::replica::{Activity, Replica};
 use crate::worker::{Context, Worker};
 
 /// The source's resolved timestamp stalls for at most this long, plus an election.
@@ -58,8 +58,8 @@ impl Replica {
         }
     }
 
-    /// Once a round, and after every step. Every local message waits for the log, so it also says
-    /// that its sender's state is durable.
+    /// Once a round interval, and after every step. Every local message waits for the log, so it also
+    /// says that its sender's state is durable.
     pub(super) fn check_merge(&mut self, context: &mut Context) {
         self.query_merge_source(context);
         match self.state.merge.as_deref() {
@@ -153,11 +153,19 @@ impl Replica {
     }
 
     /// A replica that is cut from its leader misses the merge's end, and would relay in every round.
-    fn relay_to_leader(&self, leader: Peer, body: RegionBody, context: &mut Context) {
-        if context.liveness.is_answering(leader.store) {
-            context.counters.increment(Counter::RegionMessages);
-            context.send(leader.store, self.address_message(leader, body));
+    /// A slow log sync releases the local messages of many rounds at once, of which one is relayed.
+    fn relay_to_leader(&mut self, leader: Peer, body: RegionBody, context: &mut Context) {
+        if !context.liveness.is_answering(leader.store) {
+            return;
         }
+        if let Activity::Awake(awake) = &mut self.activity {
+            if context.now < awake.next_merge_relay_at {
+                return;
+            }
+            awake.next_merge_relay_at = context.now + context.get_rounds(1) / 2;
+        }
+        context.counters.increment(Counter::RegionMessages);
+        context.send(leader.store, self.address_message(leader, body));
     }
 
     pub(crate) fn handle_merge_report(

@@ -144,7 +144,7 @@ impl Replica {
 
     /// Once a round, on every awake replica.
     pub(crate) fn check_changes(&mut self, context: &mut Context) {
-        if self.state.merge.is_some() {
+        if self.state.merge.is_some() && context.is_retry_round {
             self.check_merge(context);
         }
         if self.is_leader() {

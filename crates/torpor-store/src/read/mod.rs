@@ -53,8 +53,6 @@ pub(crate) struct PendingReads {
     /// The gets whose request for a read index has not left the worker, by key hash, each with the
     /// term that the request carries.
     pub unsent_gets: FxHashMap<u32, (ReadId, Term)>,
-    /// Extra rounds before this time repeat no request.
-    next_repeat_at: MonotonicTime,
 }
 
 type Tokens = SmallVec<[Token; 1]>;
@@ -322,12 +320,6 @@ impl Worker {
     pub(crate) fn check_pending_reads(&mut self) {
         let (now, interval) = (self.context.now, self.context.get_rounds(1));
         let reads = &mut self.context.reads.reads;
-        let next_repeat_at = &mut self.context.reads.next_repeat_at;
-        let is_repeat_due = now >= *next_repeat_at;
-        if is_repeat_due {
-            // The margin is for the jitter of the regular rounds.
-            *next_repeat_at = (*next_repeat_at + interval).max(now + interval / 2);
-        }
         reads.shrink_to(2 * reads.len() + 256);
         let slow_reads = reads.iter().filter(|(_, read)| now - read.started_at >= interval);
         let mut slow_reads: Vec<_> =
@@ -335,7 +327,7 @@ impl Worker {
         slow_reads.sort_unstable();
         for (id, region, age) in slow_reads {
             if age < self.get_timeout_rounds(id) * interval {
-                if is_repeat_due {
+                if self.context.is_retry_round {
                     self.with_replica(region, |replica, context| {
                         replica.repeat_confirmation_request(id, context)
                     });

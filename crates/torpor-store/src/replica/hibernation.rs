@@ -112,6 +112,7 @@ impl Replica {
             pipeline,
             unknown_peer: None,
             log_only: None,
+            next_merge_relay_at: Default::default(),
         }));
         context.awake_regions.insert(self.get_region_id());
         context.dirty_regions.insert(self.get_region_id());

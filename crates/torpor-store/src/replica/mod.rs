@@ -163,6 +163,8 @@ pub(crate) struct Awake {
     pub unknown_peer: Option<Peer>,
     /// Present while the replica has its state and log, and not yet its data.
     pub log_only: Option<Box<LogOnly>>,
+    /// A follower relays no message about a merge before this time.
+    pub next_merge_relay_at: MonotonicTime,
 }
 
 impl FollowerLink {

@@ -72,6 +72,9 @@ pub(crate) struct Context {
     /// The time that the store has run without its pauses, as of the latest round.
     pub running_time: Duration,
     pub last_round_at: MonotonicTime,
+    /// Extra rounds can be milliseconds apart, so only one round in each interval repeats requests.
+    pub is_retry_round: bool,
+    pub next_retry_round_at: MonotonicTime,
     pub liveness: Arc<Liveness>,
     /// The timestamp of the latest round. No write at or below it is appended any more.
     pub round_ts: Timestamp,
@@ -133,6 +136,8 @@ impl Context {
             now,
             running_time: Duration::ZERO,
             last_round_at: now,
+            is_retry_round: false,
+            next_retry_round_at: MonotonicTime::default(),
             liveness,
             round_ts: Timestamp::ZERO,
             newest_ts: Timestamp::ZERO,

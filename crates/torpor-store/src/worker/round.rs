@@ -26,13 +26,26 @@ pub(super) struct MemoryUse {
     recent_write_bytes: usize,
 }
 
+impl Context {
+    fn record_round_start(&mut self) {
+        let (now, interval) = (self.now, self.get_rounds(1));
+        self.last_round_at = now;
+        self.is_retry_round = now >= self.next_retry_round_at;
+        if self.is_retry_round {
+            // The margin is for the jitter of the regular rounds.
+            self.next_retry_round_at =
+                (self.next_retry_round_at + interval).max(now + interval / 2);
+        }
+    }
+}
+
 impl Worker {
     /// Takes the round's timestamp and hands over the claim changes in one step, so that every claim
     /// that stands after this round is a barrier for that timestamp.
     pub(super) fn run_round(&mut self, round: RoundInput, liveness: Arc<Liveness>) {
         let elapsed =
             round.running_time - mem::replace(&mut self.context.running_time, round.running_time);
-        self.context.last_round_at = self.context.now;
+        self.context.record_round_start();
         self.context.round_ts = round.round_ts;
         self.context.placement_contact = round.placement_contact;
         self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
