@@ -73,6 +73,19 @@ It also took the receiver's own view of the third voter, which is wrong just aft
 Another seed lost 6 s of a transfer when its source paused. A cursor is valid at every replica that has applied the pulled
 state, so a pull now continues from the next source.
 
+### Disaster recovery and operators
+
+| Case | Finding |
+| --- | --- |
+| W is the only survivor, and has old data | The gap was right. But the recovered record stood just after the base, below the dropped entries. A crash in the next checkpoint replayed them onto it, and **the replay panicked**. A script reproduced that. The record now follows the last entry |
+| W has dropped its data | The region is refused, as a script now checks |
+| The placement service is recovered | From reading: a stopped store left W out of its inventory, for the sake of rollbacks. A lock that only W held then expired without a gap, even if another region had committed its part. A running store listed W, so the plan and the run could also disagree. Both now list and mark it, and only a rollback skips it |
+| `node remove` and `--replaces` | They counted every running store, so removing X left one disk with the data. Stores now report their log-only voters. One that reaches no other voter is left out, since it would block every replacement after a disaster |
+| `ok-to-stop` | It refused through W's lag, once that exceeded 2 s. It now uses the report too |
+| Drain, `verify` | Right already: W commits no move, and is reported as unchecked |
+
+`node remove` still counts a running store whose voter is merely behind.
+
 ### What remains
 
 - The region stalls for the transfer if W alone reaches the consumer or the timestamp service, or if a split or a move is

@@ -68,7 +68,7 @@ rate, and only for work that exists.
 | A listed leader handed over to a dead store, or woke to probe a current follower | Fixed |
 | A voter that is cut from its leader and misses a move campaigns after the change has ended | Open, in `known_gaps.rs` |
 | Two consumers at one follower lag by 1.0 to 1.1 s under large puts; one lags by 0.3 s | Open, in `known_gaps.rs` |
-| Extra rounds repeated a merge's reports | Fixed: one round in each interval retries, for reads and merges |
+| Extra rounds repeated a merge's reports | Slower extra rounds after a gap left 49 messages in 10 rounds, of 60. Now only one round in each interval retries, for reads and merges |
 | A paused store sent a burst of merge reports, which had queued behind its log sync | Fixed: a follower relays at most one in half a round |
 | A cross-region write timed out although both regions had leaders. A cut had lost a greeting, so the coordinator's witness dropped two lock replies, and the pings that followed succeeded | Fixed: a dropped reply fails its call. A dropped request still waits for its deadline. TCP cannot lose a greeting alone |
 | Under large puts, a leader's commit index trails its followers' acceptances, and the lag reaches 3.5 s | Open; one seed in 2,000, without a script |

@@ -34,6 +34,8 @@ pub struct ReplicaInventory {
     pub log_end: LogPosition,
     /// A snapshot may have left versions that the log lacks. Only a stopped store reports this.
     pub has_unlogged_versions: bool,
+    /// Its descriptor, log and locks are valid, but it lacks data.
+    pub is_log_only: bool,
     pub size_bytes: u64,
     /// The locks at `log_end` that write.
     pub locks: Vec<LockInventory>,

@@ -178,6 +178,8 @@ pub struct StoreReport {
     pub resolved_lag_ms: u64,
     /// The conflict count of the store's most contended key.
     pub max_conflict_count: u64,
+    /// The voters that have a log without its data, and that reach another voter.
+    pub log_only_count: u64,
 }
 
 /// A request that any member answers, by itself or through the leader.

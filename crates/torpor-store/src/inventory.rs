@@ -19,7 +19,13 @@ impl Worker {
     pub fn take_inventory(&self) -> Inventory {
         let mut inventory = Inventory::default();
         for replica in self.replicas.values() {
-            add_replica(&mut inventory, &replica.state, replica.get_applied(), &[]);
+            add_replica(
+                &mut inventory,
+                &replica.state,
+                replica.get_applied(),
+                &[],
+                replica.is_log_only(),
+            );
         }
         inventory
     }
@@ -32,6 +38,7 @@ pub(crate) fn add_replica(
     state: &RegionState,
     applied: LogPosition,
     unapplied_entries: &[Entry],
+    is_log_only: bool,
 ) {
     let (mut locks, mut newest_ts) = (state.locks.clone(), state.summary.newest_commit_ts);
     for entry in unapplied_entries.iter().filter(|entry| !entry.data.is_empty()) {
@@ -66,6 +73,7 @@ pub(crate) fn add_replica(
             term: unapplied_entries.last().map_or(applied.term, |entry| entry.term),
         },
         has_unlogged_versions: false,
+        is_log_only,
         size_bytes: state.get_estimated_bytes(),
         locks: locks.iter().filter_map(describe_lock).collect(),
     });
@@ -159,7 +167,7 @@ mod tests {
 
         let mut inventory = Inventory::default();
         let position = LogPosition { index: LogIndex(10), term: Term(2) };
-        add_replica(&mut inventory, &state, position, &entries);
+        add_replica(&mut inventory, &state, position, &entries, false);
         let replica = &inventory.replicas[0];
         let attempts = Vec::from_iter(replica.locks.iter().map(|lock| lock.attempt));
         assert_eq!(attempts, [applied.attempt, unapplied.attempt]);

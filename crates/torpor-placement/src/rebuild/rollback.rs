@@ -26,7 +26,7 @@ pub fn plan_rollback(
 ) -> Result<BTreeMap<NodeId, KeptReplicas>, Error> {
     // A learner cannot campaign, so it could not bring back the voters.
     let list_voters = |store: NodeId| {
-        let replicas = inventories[&store].replicas.iter();
+        let replicas = inventories[&store].replicas.iter().filter(|it| !it.is_log_only);
         replicas.filter(move |it| it.descriptor.voters.iter().any(|voter| voter.store == store))
     };
     let mut candidates = Vec::from_iter(inventories.keys().copied().flat_map(list_voters));
@@ -90,6 +90,7 @@ mod tests {
             },
             log_end: LogPosition { index: LogIndex(index), term: Term(1) },
             has_unlogged_versions: false,
+            is_log_only: false,
             size_bytes: 0,
             locks: Vec::new(),
         };
@@ -127,6 +128,17 @@ mod tests {
             let plan = plan_rollback(&inventories).unwrap();
             assert_eq!(Vec::from_iter(plan.values().map(KeptReplicas::len)), expected);
         }
+    }
+
+    #[test]
+    fn log_only_replica_is_not_kept_even_with_the_most_recent_log() {
+        let mut inventories = create_inventories(&[&[(1, "", "", 1, 9)], &[(1, "", "", 1, 5)]]);
+        inventories.get_mut(&NodeId(4)).unwrap().replicas[0].is_log_only = true;
+        let plan = plan_rollback(&inventories).unwrap();
+        assert_eq!(Vec::from_iter(plan.values().map(KeptReplicas::len)), [0, 1]);
+
+        inventories.remove(&NodeId(5));
+        assert!(plan_rollback(&inventories).is_err());
     }
 
     #[test]

@@ -41,6 +41,7 @@ fn create_replica(id: u64, epoch: u32, range: [&'static str; 2], txns: &[u8]) ->
         descriptor,
         log_end: FIRST_POSITION,
         has_unlogged_versions: false,
+        is_log_only: false,
         size_bytes: 1,
         locks,
     }

@@ -23,6 +23,7 @@ const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
 /// It does not count while the resolved timestamp of one of its replicas is older than this.
 const MAX_CAUGHT_UP_LAG_MS: u64 = 2000;
 const UNAVAILABLE_DEFECT: &str = "not available";
+const LOG_ONLY_DEFECT: &str = "one of its replicas waits for its snapshot";
 const MIN_SETTING_DURATION: Duration = Duration::from_secs(1);
 const MAX_SETTING_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -116,15 +117,24 @@ fn describe_store_defect(store: NodeId, liveness: Liveness) -> Option<&'static s
         _ if liveness.has_lagging_voters(store) || lag_ms > MAX_CAUGHT_UP_LAG_MS => {
             Some("its replicas are catching up")
         }
+        _ if has_log_only_replica(store, liveness) => Some(LOG_ONLY_DEFECT),
         Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some("it has just returned"),
     }
 }
 
-/// A removed store can never join again, so its regions must have a majority without it.
+fn has_log_only_replica(store: NodeId, liveness: Liveness) -> bool {
+    liveness.get_latest_report(store).is_some_and(|report| report.log_only_count > 0)
+}
+
+/// A removed store can never join again, so its regions must have a majority with data without it.
 pub(super) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<String> {
-    let is_usable =
-        |other| context.liveness.is_up(other) && find_present_store(other, context).is_ok();
-    describe_majority_loss(&[id].into(), is_usable, context)
+    let get_defect = |other| {
+        if !context.liveness.is_up(other) || find_present_store(other, context).is_err() {
+            return Some(UNAVAILABLE_DEFECT);
+        }
+        has_log_only_replica(other, context.liveness).then_some(LOG_ONLY_DEFECT)
+    };
+    describe_loss_by_defects(&[id].into(), get_defect, context)
 }
 
 /// Says which regions on `stopped` would be left with fewer than two usable voters, if any.

@@ -1,13 +1,15 @@
 //! A voter that its majority needs takes the log before the data of its snapshot.
 
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::operator::OperatorRequest;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::{NodeId, RegionId, Timestamp};
-use torpor_routing::Freshness;
+use torpor_routing::{Freshness, RecoveryReport, VerifyOptions};
 use torpor_sim::{ClusterConfig, FaultId, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
+use crate::slow_nodes::check_stop;
 
 const LOG_SUFFIXES: MessageFilter = MessageFilter {
     name: "LOG_SUFFIXES",
@@ -22,8 +24,12 @@ struct Faults {
 
 /// The first follower misses "new", and then forms the majority without receiving a chunk.
 fn start_log_only(script: &mut Script) -> Faults {
+    let cut = script.make_snapshot_necessary(script.followers[0]);
+    start_log_only_after_cut(script, cut)
+}
+
+fn start_log_only_after_cut(script: &mut Script, cut: FaultId) -> Faults {
     let [follower, absent] = script.followers;
-    let cut = script.make_snapshot_necessary(follower);
     let chunks = script.hold_messages(NodeSet::ALL, follower, filters::SNAPSHOT_CHUNKS);
     let absence = script.cut_links(absent, script.get_stores());
     script.repair(cut);
@@ -89,7 +95,8 @@ fn log_only_replica_serves_no_read_even_after_restarts() {
             assert_eq!(script.read_value(follower, Freshness::Fresh), None);
         }
         let inventory = script.copy_disk(follower).take_inventory();
-        assert!(inventory.replicas.iter().all(|replica| replica.descriptor.id != REGION));
+        let replica = inventory.replicas.iter().find(|replica| replica.descriptor.id == REGION);
+        assert!(replica.unwrap().is_log_only);
 
         script.repair(faults.chunks);
         assert_has_all_writes(script, follower);
@@ -312,4 +319,92 @@ fn log_only_replica_that_missed_a_collected_deletion_drops_only_its_data() {
         assert_has_all_writes(script, follower);
         assert_eq!(script.get(&deleted_key, follower), Ok(None));
     });
+}
+
+#[test]
+fn operator_commands_do_not_count_a_log_only_replica() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let ([follower, returning], faults) = (script.followers, make_follower_log_only(script));
+        script.repair(faults.absence);
+        script.advance(2 * MAX_LAG);
+        let report = script.verify_replicas(VerifyOptions::default());
+        assert_eq!(Vec::from_iter(report.unchecked_replicas.iter().map(|it| it.store)), [follower]);
+        assert_ne!(check_stop(script, returning), [""; 0]);
+        let error = script.operate(OperatorRequest::Remove(returning)).unwrap_err();
+        assert!(error.to_string().contains("waits for its snapshot"), "{error}");
+
+        script.repair(faults.chunks);
+        script.advance(2 * MAX_LAG);
+        assert_eq!(check_stop(script, returning), [""; 0]);
+    });
+}
+
+/// Loses the leader and the second follower, and recovers their regions. The callers omit the final
+/// checks, which do not model a recovery.
+fn recover_from_first_follower(script: &mut Script) -> RecoveryReport {
+    let (lost, client) = ([script.leader, script.followers[1]], script.get_clients()[0]);
+    for store in lost {
+        script.cut_power(store);
+    }
+    // This ends its feed, which does not expect a gap.
+    script.restart_node(script.consumer);
+    script.advance(17 * SECOND);
+    script.execute(client, async move |session| {
+        session.get_router().recover_regions(&lost, 10 * SECOND).await.unwrap()
+    })
+}
+
+#[test]
+fn gap_of_a_log_only_survivor_starts_at_its_data_and_its_log_stays_replayable() {
+    for is_restarted in [false, true] {
+        let config = ClusterConfig { checkpoint_interval: 3600 * SECOND, ..create_config(6, 1) };
+        let script = &mut Script::new(config);
+        let survivor = script.followers[0];
+        let cut = script.cut_links(survivor, script.get_stores());
+        let missed_ts = script.put_value("missed");
+        script.advance(3 * SECOND);
+        let faults = start_log_only_after_cut(script, cut);
+        for _ in 0..5 {
+            script.put_value("logged");
+        }
+        if is_restarted {
+            restart_after_checkpoint(script, survivor);
+        }
+
+        let report = recover_from_first_follower(script);
+        assert_eq!(report.refused_regions, []);
+        assert!(report.gaps[0].spans[0].from_ts < missed_ts, "{report:?}");
+        script.repair(faults.chunks);
+        // A crash in a checkpoint replays the dropped entries onto the recovered record.
+        script.start_checkpoint(survivor);
+        for _ in 0..400 {
+            script.advance(MILLISECOND / 4);
+            script.flush_engine(survivor);
+            assert!(!script.copy_disk(survivor).take_inventory().replicas[0].is_log_only);
+        }
+        script.restart_node(survivor);
+        script.advance(MAX_LAG);
+        for voter in script.inspect_replica(REGION, survivor).unwrap().0.voters {
+            assert_eq!(script.read_value(voter.store, Freshness::Fresh).unwrap(), "old");
+        }
+        script.put_value("recovered");
+    }
+}
+
+#[test]
+fn log_only_survivor_without_data_is_refused() {
+    let config =
+        ClusterConfig { worker_counts: vec![2; 6], region_count: 1, ..create_collection_config() };
+    let script = &mut Script::new(config);
+    let survivor = script.followers[0];
+    let cut = script.make_snapshot_necessary(survivor);
+    script.delete_key(get_key(REGION, 2));
+    script.advance(15 * SECOND);
+    let faults = start_log_only_after_cut(script, cut);
+    script.repair(faults.chunks);
+    script.wait_for_count("replicas_discarded", MAX_LAG);
+
+    let report = recover_from_first_follower(script);
+    assert_eq!((report.gaps.len(), report.refused_regions.len()), (0, 1), "{report:?}");
+    assert_eq!(script.read_value(survivor, Freshness::Fresh), None);
 }

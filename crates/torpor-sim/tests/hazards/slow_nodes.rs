@@ -168,7 +168,7 @@ fn requests_complete_soon_after_the_election_that_follows_a_freeze() {
     }
 }
 
-fn check_stop(script: &mut Script, store: NodeId) -> Vec<String> {
+pub fn check_stop(script: &mut Script, store: NodeId) -> Vec<String> {
     let client = script.consumer;
     script
         .execute(client, async move |session| {

@@ -22,7 +22,7 @@ impl Script {
         })
     }
 
-    fn verify_replicas(&mut self, options: VerifyOptions) -> VerifyReport {
+    pub fn verify_replicas(&mut self, options: VerifyOptions) -> VerifyReport {
         let verification = self.start_verification(options);
         self.wait_for_task(verification).unwrap()
     }

@@ -511,6 +511,7 @@ impl Control {
         running.counts.leader_count += report.counts.leader_count;
         running.counts.awake_replica_count += report.counts.awake_replica_count;
         running.counts.awake_leader_count += report.counts.awake_leader_count;
+        running.counts.log_only_count += report.counts.log_only_count;
         running.counts.max_conflict_count =
             running.counts.max_conflict_count.max(report.counts.max_conflict_count);
         let replicas = running.slowest.take().into_iter().chain(report.slowest);

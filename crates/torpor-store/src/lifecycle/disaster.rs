@@ -70,10 +70,11 @@ impl Worker {
         {
             return;
         }
+        let last_index = replica.wake(&mut self.context).group.get_last_index();
         let previous = self.unload_replica(region).expect("the replica was just found");
         let term = Term(previous.get_term().0 + RECOVERY_TERM_STEP);
-        // One index further, so that replaying the log prefers this record to the previous one.
-        let applied = LogPosition { index: previous.get_applied().index.next(), term };
+        // Past every entry, so that replaying the log prefers this record, and applies no dropped entry.
+        let applied = LogPosition { index: last_index.next(), term };
         let Replica { id, mut state, resolved_ts, reported_epoch, .. } = *previous;
         state.range_change = RangeChange::for_epoch(descriptor.epoch);
         state.descriptor = descriptor;

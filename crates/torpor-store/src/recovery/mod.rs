@@ -144,15 +144,18 @@ impl Recovery {
         let mut inventory = Inventory { last_region_id, ..Inventory::default() };
         for (region, record) in &self.records {
             let unapplied_entries = self.logs.get(region).map_or(&[][..], |log| &log.entries);
-            add_replica(&mut inventory, &record.state, record.applied, unapplied_entries);
+            let is_log_only = self.log_only_replicas.contains_key(region);
+            add_replica(
+                &mut inventory,
+                &record.state,
+                record.applied,
+                unapplied_entries,
+                is_log_only,
+            );
             let import_bound = self.get_import_bound(*region);
             inventory.newest_ts = inventory.newest_ts.max(import_bound);
             let replica = inventory.replicas.last_mut().expect("the replica was just added");
             replica.has_unlogged_versions = import_bound > record.state.get_complete_ts();
-            // A rollback must not continue from it.
-            if self.log_only_replicas.contains_key(region) {
-                inventory.replicas.pop();
-            }
         }
         inventory
     }

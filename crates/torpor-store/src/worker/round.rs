@@ -143,7 +143,7 @@ impl Worker {
         let unsent_floor_ts = (excess_bytes.filter(|bytes| *bytes < tuning.unsent_write_bytes))
             .and_then(|_| context.feeds.find_oldest_live_cursor(context.round_ts))
             .unwrap_or(Timestamp::MAX);
-        let mut awake_leader_count = 0;
+        let (mut awake_leader_count, mut log_only_count) = (0, 0);
         let regions = Vec::from_iter(context.awake_regions.iter().copied());
         context.expired_writes.drop_all();
         self.visit_prefetched(
@@ -164,6 +164,8 @@ impl Worker {
                 replica.try_hibernate(context);
                 if let Some(awake) = replica.get_awake() {
                     awake_leader_count += u64::from(replica.is_leader());
+                    log_only_count +=
+                        u64::from(replica.is_log_only() && replica.has_answering_majority(context));
                     memory_use.log_tail_bytes += awake.group.get_tail_bytes();
                     memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
                 }
@@ -175,6 +177,7 @@ impl Worker {
             leader_count: context.leader_count,
             awake_replica_count: context.awake_regions.len() as u64,
             awake_leader_count,
+            log_only_count,
             max_conflict_count: self
                 .list_contended_keys()
                 .first()
