@@ -125,10 +125,18 @@ The follower must apply its entry first, but only if that very entry committed.
 | Compare the offer's position with the log | Proves it only if no election followed the split |
 | Refuse the offer until the child has two other copies | The parent stalls when the leader fails, and nothing tells the follower when to stop |
 | Keep the position of every split in the state | Complete, but a replica has 4 spare bytes, and its next size class adds 64 |
-| Keep the term of the latest change of the range | Chosen. One leader proposes at most one change in an epoch, so the term and the epoch identify the entry |
+| Keep the term of the latest change of the range | Built in 2ec9452, and removed. It fails if the parent splits again in a later term, or moves away from the follower |
+| Begin no further change until the child has two copies | The next leader can be the voter without the child, which cannot tell a missing child from one that moved. It needs a query across stores and workers |
+| Take the proof from the child's offers | Only the failed leader may have the child, so the parent would wait for it |
+| Commit a split only with an empty entry after it | Chosen. It needs no new state, message or format |
 
-Still open:
+The leader appends that entry, the confirmation, once a majority holds the split, and keeps its commit index below the split
+until a majority holds both. A new leader that inherits a split confirms its own first entry likewise. So two consecutive
+entries of one term, from the split on, prove its commit, and before any replica applies a split, two complete replicas
+have that proof on disk. They use it before a snapshot of a later epoch, and before their removal. If the follower fails
+without the confirmation, the split is not applied, so the third voter pulls the whole range and applies it from its log.
 
-- The parent splits again, in a later term, before the follower returns and before the third voter has pulled the first
-  child. The script is in `known_gaps.rs`.
-- From reading: in the same interval, a move removes the follower from the parent.
+Delaying only the leader's apply is not enough: a follower would apply the split, and a restarted leader could lack the proof.
+
+The cost is one more round trip and sync for each split, during which the region appends nothing. It was not measured. A
+split that a leader of release 0.1.0 committed has no confirmation until its next entry.

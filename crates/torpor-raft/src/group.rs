@@ -36,11 +36,19 @@ pub enum Outgoing {
     },
 }
 
+/// See [`RaftGroup::require_confirmation`].
+#[derive(Clone, Copy)]
+struct UnconfirmedEntry {
+    index: LogIndex,
+    confirmation_index: LogIndex,
+}
+
 pub struct RaftGroup {
     raft: Raft<LogTail>,
     /// The hard state of the newest [`LogAppend`].
     written_hard_state: HardState,
     has_unsent_proposals: bool,
+    unconfirmed_entry: Option<UnconfirmedEntry>,
 }
 
 impl RaftGroup {
@@ -68,7 +76,12 @@ impl RaftGroup {
         raft.term = state.hard_state.term.0;
         raft.vote = state.hard_state.vote.map_or(INVALID_ID, |vote| vote.0.into());
         raft.raft_log.commit_to(state.commit.0);
-        Self { raft, written_hard_state: state.hard_state, has_unsent_proposals: false }
+        Self {
+            raft,
+            written_hard_state: state.hard_state,
+            has_unsent_proposals: false,
+            unconfirmed_entry: None,
+        }
     }
 
     /// Makes a new group the leader of its term again. The caller guarantees that this process led
@@ -243,6 +256,34 @@ impl RaftGroup {
         assert!(self.raft.append_entry(&mut [entry]), "max_uncommitted_size is unlimited");
         self.has_unsent_proposals = true;
         self.get_last_index()
+    }
+
+    /// On the leader, keeps the commit index below the uncommitted entry at `index` until a majority can
+    /// prove its commit. Once a majority holds the current log, the leader appends an empty entry, the
+    /// confirmation, and both commit together. The caller proposes nothing meanwhile.
+    pub fn require_confirmation(&mut self, index: LogIndex) {
+        assert!(index > self.get_commit().index, "entry {index} is already committed");
+        let confirmation_index = self.get_last_index().next();
+        self.unconfirmed_entry = Some(UnconfirmedEntry { index, confirmation_index });
+    }
+
+    /// `raft-rs` has no limit for the commit index, so this lowers it before any caller can read it.
+    fn withhold_unconfirmed_commit(&mut self) {
+        let Some(UnconfirmedEntry { index, confirmation_index }) = self.unconfirmed_entry else {
+            return;
+        };
+        let commit_index = LogIndex(self.raft.raft_log.committed);
+        if !self.is_leader() || commit_index >= confirmation_index {
+            self.unconfirmed_entry = None;
+        } else if commit_index >= index {
+            self.raft.raft_log.committed = index.0 - 1;
+            for message in &mut self.raft.msgs {
+                message.commit = message.commit.min(index.0 - 1);
+            }
+            if self.get_last_index() < confirmation_index {
+                self.propose(Bytes::new());
+            }
+        }
     }
 
     /// On the leader, assumes that everything in flight to `follower` was lost, and probes it.
@@ -426,6 +467,7 @@ impl RaftGroup {
     /// Reports that the log write, or the snapshot, that ended at `position` is durable.
     pub fn handle_persisted(&mut self, position: LogPosition) {
         self.raft.on_persist_entries(position.index.0, position.term.0);
+        self.withhold_unconfirmed_commit();
         self.report_applied();
     }
 
@@ -484,5 +526,6 @@ impl RaftGroup {
 
     fn step(&mut self, message: Message) {
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
+        self.withhold_unconfirmed_commit();
     }
 }

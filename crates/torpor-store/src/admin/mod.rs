@@ -3,6 +3,7 @@
 mod membership;
 mod merge;
 mod sizing;
+mod split_confirmation;
 mod transfer;
 
 use smallvec::SmallVec;
@@ -124,7 +125,7 @@ impl Replica {
             RegionAction::Split { key, child } => {
                 let range = &self.state.descriptor.range;
                 if key > range.start && range.ends_after(&key) {
-                    self.propose_admin(AdminCommand::Split { key, child }, context);
+                    self.propose_split(key, child, context);
                 }
             }
             RegionAction::Merge { source } => self.prepare_merge(*source, context),

@@ -94,7 +94,7 @@ impl Worker {
             return;
         };
         if is_removed {
-            self.remove_replica(region);
+            self.try_remove_replica(region);
         } else if epoch > replica.reported_epoch {
             replica.reported_epoch = epoch;
             self.context.dirty_regions.insert(region);

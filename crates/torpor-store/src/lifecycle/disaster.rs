@@ -6,7 +6,7 @@ use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Epoch, ReplicaId, Term, Timestamp};
 use torpor_raft::HardState;
 
-use crate::region::{HeldData, RangeChange, RegionRecord};
+use crate::region::{HeldData, RegionRecord};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -76,7 +76,7 @@ impl Worker {
         // Past every entry, so that replaying the log prefers this record, and applies no dropped entry.
         let applied = LogPosition { index: last_index.next(), term };
         let Replica { id, mut state, resolved_ts, reported_epoch, .. } = *previous;
-        state.range_change = RangeChange::for_epoch(descriptor.epoch);
+        state.range_epoch = descriptor.epoch;
         state.descriptor = descriptor;
         // An interrupted snapshot can have left versions that the summary does not cover.
         state.summary.newest_commit_ts = state.summary.newest_commit_ts.max(gap_ts);

@@ -18,7 +18,7 @@ mod vacancy;
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{Peer, RegionDescriptor};
-use torpor_proto::{KeyRange, RegionId, Timestamp};
+use torpor_proto::{Epoch, KeyRange, RegionId, Timestamp};
 use torpor_raft::DurableState;
 
 pub(crate) use self::checkpoint::Checkpoints;
@@ -171,6 +171,19 @@ impl Worker {
             self.context.counters.increment(Counter::ReplicasRemoved);
             self.replace_with_tombstone(region, Tombstone::Removed(replica.id));
         }
+    }
+
+    /// Removes a replica whose removal another node has reported. Returns `false` if it must apply a
+    /// split first. The directory then reports the removal again.
+    pub(crate) fn try_remove_replica(&mut self, region: RegionId) -> bool {
+        let (replica, context) = (self.replicas.get_mut(&region), &mut self.context);
+        if replica.is_some_and(|it| it.commit_confirmed_splits(Epoch(u32::MAX), context)) {
+            context.doubts.add(region, context.now);
+            context.doubts.expedite(context.now);
+            return false;
+        }
+        self.remove_replica(region);
+        true
     }
 
     /// Takes a replica out of the worker. The caller takes over its hold on its covered range.

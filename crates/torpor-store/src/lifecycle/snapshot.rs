@@ -400,8 +400,8 @@ impl Worker {
         {
             return;
         }
-        let replica = self.replicas.get_mut(&region);
-        if replica.is_some_and(|it| it.commit_logged_split(&offer, &mut self.context)) {
+        let (replica, epoch) = (self.replicas.get_mut(&region), offer.state.descriptor.epoch);
+        if replica.is_some_and(|it| it.commit_confirmed_splits(epoch, &mut self.context)) {
             return;
         }
         self.take_log_if_needed(&offer);

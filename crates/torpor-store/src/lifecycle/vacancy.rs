@@ -5,7 +5,6 @@ use std::time::Duration;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId};
 
-use super::Offer;
 use crate::region::{AdminCommand, Tombstone};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
@@ -47,32 +46,6 @@ impl Replica {
         let (index, entry) =
             entries.find(|(_, entry)| AdminCommand::from_entry(entry).is_some())?;
         Some(LogPosition { index, term: entry.term })
-    }
-
-    /// Returns whether `offer` proves the commit of a split that this replica has logged and not applied.
-    ///
-    /// The offer must then wait for that split. It would release the child's keys, of which this replica
-    /// may hold one of only two copies.
-    pub(super) fn commit_logged_split(&mut self, offer: &Offer, context: &mut Context) -> bool {
-        let range_change = offer.state.range_change;
-        let Some(awake) = self.get_awake().filter(|awake| {
-            awake.log_only.is_none() && self.state.descriptor.epoch < range_change.epoch
-        }) else {
-            return false;
-        };
-        let append = awake.group.get_unapplied_append();
-        let mut entries = (append.first_index.0..).map(LogIndex).zip(append.entries);
-        let Some((index, entry)) = entries.find(|(_, entry)| {
-            matches!(AdminCommand::from_entry(entry), Some(AdminCommand::Split { .. }))
-                && range_change.proves_commit(entry)
-        }) else {
-            return false;
-        };
-        // The split's proposer may not know that its term has ended.
-        let term = offer.leader_term.unwrap_or(offer.applied.term);
-        self.update_group(context, |group| group.observe_term(term));
-        self.observe_commit(LogPosition { index, term: entry.term }, context);
-        true
     }
 
     /// This log holds the committed entry that ends `epoch`. So its first unapplied change, which is

@@ -233,7 +233,7 @@ impl Recovery {
         let (mut batch, mut children) = (WriteBatch::default(), Vec::new());
         log.commit = log.commit.max(index);
         for (index, entry) in log.take_committed_entries() {
-            let effects = record.state.apply_entry(index, &entry);
+            let effects = record.state.apply_entry(index, &entry.data);
             batch.writes.extend(effects.write);
             batch.retry_records.extend(effects.record);
             let child = effects.change.and_then(|change| change.child);

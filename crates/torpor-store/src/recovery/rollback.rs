@@ -8,7 +8,7 @@ use torpor_raft::HardState;
 
 use super::{Recovery, RecoveryError};
 use crate::lifecycle::RECOVERY_TERM_STEP;
-use crate::region::{LogItem, RangeChange, RegionRecord, Tombstone};
+use crate::region::{LogItem, RegionRecord, Tombstone};
 
 impl Recovery {
     /// Returns the log record that restarts the `kept` replicas in a new epoch, and drops all others.
@@ -44,7 +44,7 @@ impl Recovery {
         let record = &self.records[&region];
         let (mut state, mut index) = (record.state.clone(), record.applied.index);
         for entry in self.logs.get(&region).into_iter().flat_map(|log| &log.entries) {
-            state.apply_entry(index.next(), entry);
+            state.apply_entry(index.next(), &entry.data);
             if state.descriptor.epoch != record.state.descriptor.epoch {
                 break;
             }
@@ -65,7 +65,7 @@ fn start_recovery_epoch(record: &RegionRecord) -> Result<Box<RegionRecord>, Reco
             replica = id;
         }
     }
-    (state.descriptor.epoch, state.range_change) = (epoch, RangeChange::for_epoch(epoch));
+    (state.descriptor.epoch, state.range_epoch) = (epoch, epoch);
     (state.descriptor.replica_move, state.merge) = (None, None);
     let term = Term(record.applied.term.0 + RECOVERY_TERM_STEP);
     // One index further, so that replaying the log prefers this record to the previous one.

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use torpor_proto::message::DataSummary;
 use torpor_proto::raft::Entry;
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
-use torpor_proto::{Epoch, Key, KeyRange, RegionId, Term, codec};
+use torpor_proto::{Epoch, Key, KeyRange, RegionId, codec};
 
 use super::{Command, RegionState};
 
@@ -76,48 +76,6 @@ pub(crate) enum MergeState {
     Frozen { target: RegionId },
 }
 
-/// Identifies the entry that last changed a region's range.
-///
-/// It is encoded as one integer with `epoch` in the lower half. Release 0.1.0 stored only that half.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "u64", into = "u64")]
-pub(crate) struct RangeChange {
-    /// The first epoch with the current range.
-    pub epoch: Epoch,
-    /// The lower half of the entry's term, or 0 if no entry is known. Only a recovery raises the upper
-    /// half, and it resets this record.
-    truncated_term: u32,
-}
-
-impl RangeChange {
-    fn new(epoch: Epoch, term: Term) -> Self {
-        Self { epoch, truncated_term: term.0 as u32 }
-    }
-
-    pub fn for_epoch(epoch: Epoch) -> Self {
-        Self::new(epoch, Term(0))
-    }
-
-    /// Returns whether `entry` is this change, or precedes it in the log of the leader that proposed it.
-    pub fn proves_commit(self, entry: &Entry) -> bool {
-        entry.term.0 as u32 == self.truncated_term
-            && codec::decode_shared::<(Epoch, Command)>(&entry.data)
-                .is_ok_and(|(epoch, _)| epoch < self.epoch)
-    }
-}
-
-impl From<u64> for RangeChange {
-    fn from(encoded: u64) -> Self {
-        Self { epoch: Epoch(encoded as u32), truncated_term: (encoded >> 32) as u32 }
-    }
-}
-
-impl From<RangeChange> for u64 {
-    fn from(change: RangeChange) -> Self {
-        u64::from(change.truncated_term) << 32 | u64::from(change.epoch.0)
-    }
-}
-
 /// What an [`AdminCommand`] did.
 pub(crate) struct Change {
     pub previous: Shape,
@@ -153,15 +111,15 @@ impl RegionState {
 
     /// Returns whether the region had its current range in `epoch`.
     pub fn has_range_of(&self, epoch: Epoch) -> bool {
-        (self.range_change.epoch..=self.descriptor.epoch).contains(&epoch)
+        (self.range_epoch..=self.descriptor.epoch).contains(&epoch)
     }
 
-    pub(super) fn apply_admin(&mut self, command: AdminCommand, term: Term) -> Change {
+    pub(super) fn apply_admin(&mut self, command: AdminCommand) -> Change {
         let mut change = Change { previous: self.get_shape(), child: None, absorbed_region: None };
         let merge = self.merge.take().map(|merge| *merge);
         let next_merge = match (command, merge) {
             (AdminCommand::Split { key, child }, None) => {
-                change.child = Some(self.split(key, child, term));
+                change.child = Some(self.split(key, child));
                 None
             }
             (AdminCommand::SetPeers { voters, replica_move }, None) => {
@@ -172,7 +130,7 @@ impl RegionState {
             (AdminCommand::PrepareMerge(source), None) => Some(MergeState::Prepared(source)),
             (AdminCommand::CommitMerge(summary), Some(MergeState::Prepared(source))) => {
                 change.absorbed_region = Some(source.id);
-                self.absorb(source, summary, term);
+                self.absorb(source, summary);
                 None
             }
             (AdminCommand::RollBackMerge, Some(MergeState::Prepared(source))) => {
@@ -193,9 +151,9 @@ impl RegionState {
     }
 
     /// Each side gets its part of every lock, and the newest timestamps of the whole.
-    fn split(&mut self, key: Key, child_id: RegionId, term: Term) -> RegionState {
+    fn split(&mut self, key: Key, child_id: RegionId) -> RegionState {
         self.descriptor.epoch.0 += 1;
-        self.range_change = RangeChange::new(self.descriptor.epoch, term);
+        self.range_epoch = self.descriptor.epoch;
         self.summary.written_bytes = self.get_estimated_bytes() / 2;
         self.summary.measured_bytes = 0;
         // A merge adds the counts, so repeated splits and merges would otherwise double them.
@@ -211,9 +169,9 @@ impl RegionState {
         child
     }
 
-    fn absorb(&mut self, source: MergeSource, summary: DataSummary, term: Term) {
+    fn absorb(&mut self, source: MergeSource, summary: DataSummary) {
         self.descriptor.epoch = Epoch(self.descriptor.epoch.max(source.epoch).0 + 1);
-        self.range_change = RangeChange::new(self.descriptor.epoch, term);
+        self.range_epoch = self.descriptor.epoch;
         self.descriptor.range.end = source.end_key;
         let own = &mut self.summary;
         own.newest_commit_ts = own.newest_commit_ts.max(summary.newest_commit_ts);
@@ -221,31 +179,5 @@ impl RegionState {
         own.measured_bytes += summary.measured_bytes;
         own.written_bytes += summary.written_bytes;
         own.deleted_key_count += summary.deleted_key_count;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn range_change_decodes_from_an_epoch_alone() {
-        let change: RangeChange = codec::decode(&codec::encode(&Epoch(u32::MAX))).unwrap();
-        assert_eq!((change.epoch, change.truncated_term), (Epoch(u32::MAX), 0));
-    }
-
-    #[test]
-    fn range_change_proves_only_earlier_entries_of_its_term() {
-        let change: RangeChange =
-            codec::decode(&codec::encode(&RangeChange::new(Epoch(5), Term(7)))).unwrap();
-        for (epoch, term, expected) in [(4, 7, true), (3, 7, true), (5, 7, false), (4, 6, false)] {
-            let split = AdminCommand::Split { key: "k".into(), child: RegionId(2) };
-            let data = codec::encode(&(Epoch(epoch), Command::Admin(Box::new(split)))).into();
-            assert_eq!(
-                change.proves_commit(&Entry { term: Term(term), data }),
-                expected,
-                "epoch {epoch}, term {term}"
-            );
-        }
     }
 }

@@ -5,7 +5,7 @@ mod lock;
 mod record;
 mod state;
 
-pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, RangeChange, Shape};
+pub(crate) use self::admin::{AdminCommand, Change, MergeSource, MergeState, Shape};
 pub(crate) use self::lock::Lock;
 #[cfg(test)]
 pub(crate) use self::lock::LockContent;

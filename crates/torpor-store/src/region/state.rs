@@ -6,18 +6,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 use torpor_proto::message::DataSummary;
-use torpor_proto::raft::Entry;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::txn::{
     AttemptId, CommittedWrite, ContentHash, Outcome, RecordedOutcome, RetryKey, RetryRecord,
     find_mutation,
 };
-use torpor_proto::{Epoch, LogIndex, Term, Timestamp, codec};
+use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
-use super::{AdminCommand, Change, Lock, MergeState, RangeChange};
+use super::{AdminCommand, Change, Lock, MergeState};
 
 /// The content of a log entry, after the epoch in which it was proposed. The order of the variants is
 /// part of the stored format.
@@ -74,7 +74,8 @@ pub(crate) struct Effects {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RegionState {
     pub descriptor: RegionDescriptor,
-    pub range_change: RangeChange,
+    /// The epoch in which the range last changed.
+    pub range_epoch: Epoch,
     /// Every later `Write`, `Record` and `Lock` in the log is above its `newest_commit_ts`.
     pub summary: DataSummary,
     pub merge: Option<Box<MergeState>>,
@@ -107,9 +108,8 @@ impl Effects {
 
 impl RegionState {
     pub fn new(descriptor: RegionDescriptor) -> Self {
-        let (range_change, summary) =
-            (RangeChange::for_epoch(descriptor.epoch), DataSummary::default());
-        Self { descriptor, range_change, summary, merge: None, locks: ThinVec::new() }
+        let (range_epoch, summary) = (descriptor.epoch, DataSummary::default());
+        Self { descriptor, range_epoch, summary, merge: None, locks: ThinVec::new() }
     }
 
     pub fn get_estimated_bytes(&self) -> u64 {
@@ -135,18 +135,18 @@ impl RegionState {
     }
 
     /// Applies the data of a log entry. A new leader's entry is empty, and has no effect.
-    pub fn apply_entry(&mut self, index: LogIndex, entry: &Entry) -> Effects {
-        if entry.data.is_empty() {
+    pub fn apply_entry(&mut self, index: LogIndex, data: &Bytes) -> Effects {
+        if data.is_empty() {
             return Effects::default();
         }
         let region = self.descriptor.id;
-        let (epoch, command): (Epoch, Command) = codec::decode_shared(&entry.data)
+        let (epoch, command): (Epoch, Command) = codec::decode_shared(data)
             .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
         assert_eq!(epoch, self.descriptor.epoch, "epoch of entry {index} of region {region}");
-        self.apply(command, entry.term)
+        self.apply(command)
     }
 
-    fn apply(&mut self, command: Command, term: Term) -> Effects {
+    fn apply(&mut self, command: Command) -> Effects {
         let effects = match command {
             Command::UnhashedWrite { write, first_try_ms } => {
                 Effects::for_write(write, first_try_ms, None)
@@ -178,10 +178,9 @@ impl RegionState {
                     summary.deleted_key_count.saturating_sub(measurement.deleted_key_count);
                 Effects::default()
             }
-            Command::Admin(command) => Effects {
-                change: Some(Box::new(self.apply_admin(*command, term))),
-                ..Effects::default()
-            },
+            Command::Admin(command) => {
+                Effects { change: Some(Box::new(self.apply_admin(*command))), ..Effects::default() }
+            }
         };
         self.summarize(&effects);
         effects

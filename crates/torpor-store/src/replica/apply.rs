@@ -1,7 +1,7 @@
 //! Applies committed entries, and releases what waited for them.
 
+use bytes::Bytes;
 use torpor_proto::LogIndex;
-use torpor_proto::raft::Entry;
 
 use super::{Activity, Replica};
 use crate::Counter;
@@ -28,7 +28,7 @@ impl Replica {
             awake.empty_entry_count =
                 if entry.data.is_empty() { awake.empty_entry_count.saturating_add(1) } else { 0 };
             // Applying a change can commit or append more, which must be written first.
-            if self.apply_entry(index, &entry, context) {
+            if self.apply_entry(index, &entry.data, context) {
                 self.wake(context).touch(region, context);
                 break;
             }
@@ -53,9 +53,9 @@ impl Replica {
     }
 
     /// Returns whether the entry changed the region.
-    fn apply_entry(&mut self, index: LogIndex, entry: &Entry, context: &mut Context) -> bool {
+    fn apply_entry(&mut self, index: LogIndex, data: &Bytes, context: &mut Context) -> bool {
         let region = self.get_region_id();
-        let effects = self.state.apply_entry(index, entry);
+        let effects = self.state.apply_entry(index, data);
         // A pull's source may lack this entry. Its chunks could then restore a version whose deletion
         // has been collected here, or write to keys that this replica no longer holds.
         if effects.write.is_some() || effects.change.is_some() {

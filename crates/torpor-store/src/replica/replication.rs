@@ -112,6 +112,7 @@ impl Replica {
         // The preferred leader may have lost the region to a fault that the checks do not show.
         let preferred_store = self.state.descriptor.voters[0].store;
         context.sessions.delay_returns(preferred_store, context.config.tuning.leader_return_delay);
+        self.confirm_inherited_split();
         self.take_leader_role(LogIndex(0), context);
     }
 

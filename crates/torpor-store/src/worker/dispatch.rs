@@ -68,7 +68,12 @@ impl Worker {
             Some(replica) if replica.id > message.to => return,
             Some(replica) if replica.is_replaced_by_recovery(from.replica) => return,
             // A store gets a new replica of a region only after its old one has been removed.
-            Some(replica) if replica.id < message.to => self.remove_replica(region),
+            Some(replica) if replica.id < message.to => {
+                let is_removed = self.try_remove_replica(region);
+                if !is_removed {
+                    return;
+                }
+            }
             Some(replica) if !message.body.is_snapshot_data() => {
                 return replica.handle_message(from, message.body, context);
             }
