@@ -77,6 +77,8 @@ fn parent_elects_a_leader_after_a_vacancy_although_no_survivor_has_applied_the_s
         script.hold_messages(leader, other, filters::COMMIT_NOTICES);
         script.start_split();
         script.expect_message(filters::APPEND_ACCEPTANCES);
+        // The second acceptance is for the split's confirmation.
+        script.expect_message(filters::APPEND_ACCEPTANCES);
         script.hold_messages(leader, other, filters::ALL);
         script.wait_for_count("splits", SECOND);
         script.cut_links(leader, other);

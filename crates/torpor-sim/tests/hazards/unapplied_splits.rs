@@ -1,6 +1,8 @@
-//! A follower has logged a split, and is offered a later snapshot of the parent.
+//! A follower has logged a split, and is offered a later snapshot of the parent, or removed from it.
 
+use torpor_proto::RegionId;
 use torpor_proto::message::NodeMessage;
+use torpor_proto::region::RegionAction;
 use torpor_sim::{Fault, FaultId, Links, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -14,17 +16,30 @@ const CHUNKS_OF_CHILD: MessageFilter = MessageFilter {
     },
 };
 
+/// The last entry that the first follower acknowledges.
+#[derive(Clone, Copy, PartialEq)]
+enum LastEntry {
+    Split,
+    Confirmation,
+}
+
 /// The first follower acknowledges a write and a split, and misses the split's commit. The second misses
 /// both, and pulls only the parent, which continues in a new term. Returns the first one's absence.
-pub fn miss_commit_of_split(script: &mut Script) -> FaultId {
+fn miss_commit_of_split(script: &mut Script, last_entry: LastEntry) -> FaultId {
     let (leader, [follower, lagging]) = script.get_roles();
     let cut = script.cut_links(lagging, script.get_stores());
     script.put(&get_key(REGION, SPLIT_KEY_INDEX), "new").unwrap();
     script.advance(SECOND);
     script.start_split();
     script.expect_message(filters::APPEND_ACCEPTANCES);
+    if last_entry == LastEntry::Confirmation {
+        script.expect_message(filters::APPEND_ACCEPTANCES);
+    }
     let commit_cut = script.inject(Fault::CutLinks(Links::one_way(leader, follower)));
-    script.wait_for_count("splits", SECOND);
+    match last_entry {
+        LastEntry::Split => script.advance(50 * MILLISECOND),
+        LastEntry::Confirmation => script.wait_for_count("splits", SECOND),
+    }
     let absence = script.cut_power(follower);
     script.advance(100 * MILLISECOND);
     script.restart_node(leader);
@@ -33,17 +48,22 @@ pub fn miss_commit_of_split(script: &mut Script) -> FaultId {
     script.repair(cut);
     script.put_value("later");
     script.advance(MAX_LAG);
-    assert_eq!(script.get_count("splits"), 1);
+    if last_entry == LastEntry::Confirmation {
+        assert_eq!(script.get_count("splits"), 1);
+    }
     absence
 }
 
-pub fn assert_child_outlasts_leader(script: &mut Script, absence: FaultId) {
+fn restore_follower(script: &mut Script, absence: FaultId) {
     let follower = script.followers[0];
     script.advance(MAX_LAG);
     script.repair(absence);
     script.advance(MAX_LAG);
     assert!(!script.is_behind(follower));
+}
 
+fn assert_child_outlasts_leader(script: &mut Script) {
+    let follower = script.followers[0];
     script.cut_power(script.leader);
     script.advance(MAX_LAG);
     let value = script.get(&get_key(REGION, SPLIT_KEY_INDEX), follower);
@@ -53,9 +73,41 @@ pub fn assert_child_outlasts_leader(script: &mut Script, absence: FaultId) {
 #[test]
 fn follower_applies_its_committed_split_before_a_snapshot_of_the_parent() {
     run_script_with_config(create_config(3, 1), |script| {
-        let absence = miss_commit_of_split(script);
-        assert_child_outlasts_leader(script, absence);
+        let absence = miss_commit_of_split(script, LastEntry::Confirmation);
+        restore_follower(script, absence);
+        assert_child_outlasts_leader(script);
     });
+}
+
+#[test]
+fn follower_applies_its_committed_split_after_another_split_in_a_later_term() {
+    for last_entry in [LastEntry::Split, LastEntry::Confirmation] {
+        run_script_with_config(create_config(3, 1), |script| {
+            let absence = miss_commit_of_split(script, last_entry);
+            let (key, child) = (get_key(REGION, 2), RegionId(CHILD.0 + 1));
+            script.send_action(REGION, RegionAction::Split { key, child });
+            script.wait_for_count("splits", SECOND);
+            restore_follower(script, absence);
+            assert_child_outlasts_leader(script);
+        });
+    }
+}
+
+#[test]
+fn follower_applies_its_committed_split_before_its_removal_from_the_parent() {
+    for last_entry in [LastEntry::Split, LastEntry::Confirmation] {
+        run_script_with_config(create_config(6, 1), |script| {
+            let (follower, absence) =
+                (script.followers[0], miss_commit_of_split(script, last_entry));
+            let to = script.start_move(REGION, follower);
+            script.wait_for_move(REGION, to);
+            script.advance(MAX_LAG);
+            script.repair(absence);
+            script.advance(2 * MAX_LAG);
+            assert!(script.inspect_replica(REGION, follower).is_none());
+            assert_child_outlasts_leader(script);
+        });
+    }
 }
 
 /// The next leader commits a write, and then an equal split.
