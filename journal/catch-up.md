@@ -140,3 +140,5 @@ Delaying only the leader's apply is not enough: a follower would apply the split
 
 The cost is one more round trip and sync for each split, during which the region appends nothing. It was not measured. A
 split that a leader of release 0.1.0 committed has no confirmation until its next entry.
+
+Seeds 0 to 399 violated no safety property. One failed the recovery check during a pull of 300-byte chunks, as in `known_gaps.rs`.
