@@ -199,6 +199,12 @@ impl WriteBuffer {
         partition.iterate_versions(&bounds).next().map(|(key, version)| decode(key, version))
     }
 
+    /// Sorts the whole partition of `version_key`, so that later reads do not search its unsorted versions.
+    pub fn sort_partition(&self, version_key: &[u8]) {
+        let all_versions = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
+        drop(read_sorted(&self.partitions[self.find_partition(version_key)], &all_versions));
+    }
+
     /// Returns the first version key in `bounds`. It sorts whole partitions, so that a caller that
     /// steps through them does not search their unsorted versions at each step.
     pub fn find_first_key(&self, bounds: &Bounds) -> Option<EngineKey> {

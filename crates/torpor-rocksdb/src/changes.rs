@@ -196,6 +196,7 @@ impl View<'_> {
         let commit_ts = get_commit_ts(key);
         self.iterate_buffers()
             .filter(|buffer| buffer.may_have_versions(commit_ts.previous(), commit_ts))
+            .inspect(|buffer| buffer.sort_partition(key))
             .find_map(|buffer| buffer.find_version(key, decode_exact)?)
     }
 

@@ -154,21 +154,24 @@ impl Database {
     }
 
     /// Returns the first version at or above `version_key`, if it is of the same row.
-    pub fn find_version(
-        &self,
+    /// It opens `cursor` if that is `None`. Calls with the same `tier` can share it.
+    pub fn find_version<'a>(
+        &'a self,
         version_key: &[u8],
         tier: ReadTier,
+        cursor: &mut Option<Cursor<'a>>,
     ) -> Result<Option<Version>, CacheMiss> {
-        let mut options = ReadOptions::default();
-        options.set_read_tier(tier);
-        options.set_prefix_same_as_start(true);
-        let mut iterator = self.db.raw_iterator_opt(options);
-        iterator.seek(version_key);
+        let cursor = cursor.get_or_insert_with(|| {
+            let mut options = ReadOptions::default();
+            options.set_read_tier(tier);
+            options.set_prefix_same_as_start(true);
+            Cursor { iterator: self.db.raw_iterator_opt(options), directory: self.get_directory() }
+        });
+        cursor.iterator.seek(version_key);
         let is_incomplete = |error: rocksdb::Error| error.kind() == ErrorKind::Incomplete;
-        if tier != ReadTier::All && iterator.status().is_err_and(is_incomplete) {
+        if tier != ReadTier::All && cursor.iterator.status().is_err_and(is_incomplete) {
             return Err(CacheMiss);
         }
-        let cursor = Cursor { iterator, directory: self.get_directory() };
         Ok(cursor.get_version(get_row_prefix(version_key)))
     }
 

@@ -134,7 +134,8 @@ impl Export<'_> {
         let row_prefix =
             (position.first() == Some(&VERSION_SPACE)).then(|| get_row_prefix(position))?;
         let version_key = append_timestamp(row_prefix, self.point.history_ts);
-        let oldest_needed = self.view.find_version(&version_key, ReadTier::All).ok()??;
+        let oldest_needed =
+            self.view.find_version(&version_key, ReadTier::All, &mut None).ok()??;
         (oldest_needed.commit_ts > get_commit_ts(position)).then(|| row_prefix.into())
     }
 

@@ -38,7 +38,9 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::{RecordedOutcome, RetryKey};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
-use torpor_store::engine::{CacheMiss, ChangePage, Engine, FlushBacklog, Version, WriteBatch};
+use torpor_store::engine::{
+    CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, Version, WriteBatch,
+};
 
 use crate::background::BackgroundThread;
 pub use crate::background::lower_thread_priority;
@@ -111,7 +113,11 @@ impl RocksEngine {
         tier: ReadTier,
     ) -> Result<Option<Version>, CacheMiss> {
         let read_at = |timestamp| {
-            self.storage.open_view().find_version(&encode_version_key(key, timestamp), tier)
+            self.storage.open_view().find_version(
+                &encode_version_key(key, timestamp),
+                tier,
+                &mut None,
+            )
         };
         let newest = self.storage.row_cache.get_newest(key).or_else(|permit| {
             let newest = read_at(Timestamp::MAX)?;
@@ -174,6 +180,10 @@ impl Engine for RocksEngine {
 
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
         self.read_version(key, read_ts, ReadTier::BlockCache)
+    }
+
+    fn open_history_reader(&self, read_ts: Timestamp) -> HistoryReader<'_> {
+        self.storage.open_view().into_history_reader(read_ts)
     }
 
     fn prefetch_keys(&self, keys: &mut dyn Iterator<Item = &[u8]>) {

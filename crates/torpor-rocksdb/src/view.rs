@@ -7,15 +7,17 @@ use std::sync::Arc;
 use rocksdb::ReadTier;
 use torpor_proto::txn::RetryRecord;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
-use torpor_store::engine::{CacheMiss, Version};
+use torpor_store::engine::{CacheMiss, HistoryReader, Version};
 
 use crate::buffer::WriteBuffer;
+use crate::cursor::Cursor;
 use crate::database::{Database, Family};
 use crate::error::OrAbort;
 use crate::filter::AtomicCollectionPoint;
 use crate::format::{
     Bounds, EngineKey, REGION_SPACE, RETRY_SPACE, VERSION_SPACE, decode_region_key,
-    decode_retry_record, decode_row_key, decode_version, get_first_try_ms, get_row_prefix,
+    decode_retry_record, decode_row_key, decode_version, encode_version_key, get_first_try_ms,
+    get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket};
 use crate::span_points::SharedSpanPoints;
@@ -41,7 +43,7 @@ fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Ve
     versions.into_iter().flatten().max_by_key(|version| version.commit_ts)
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
     pub fn iterate_buffers(&self) -> impl DoubleEndedIterator<Item = &WriteBuffer> {
         self.layers.buffers.iter().map(|buffer| &**buffer)
     }
@@ -59,6 +61,7 @@ impl View<'_> {
         &self,
         version_key: &[u8],
         tier: ReadTier,
+        cursor: &mut Option<Cursor<'a>>,
     ) -> Result<Option<Version>, CacheMiss> {
         let buffers = self.iterate_buffers();
         let buffered =
@@ -69,7 +72,18 @@ impl View<'_> {
         {
             return Ok(buffered);
         }
-        Ok(pick_newest([buffered, self.database.find_version(version_key, tier)?]))
+        Ok(pick_newest([buffered, self.database.find_version(version_key, tier, cursor)?]))
+    }
+
+    /// All keys share one iterator, and bypass the row cache, which has only newest versions.
+    pub fn into_history_reader(self, read_ts: Timestamp) -> HistoryReader<'a> {
+        let mut cursor = None;
+        Box::new(move |key| {
+            let version_key = encode_version_key(key, read_ts);
+            self.iterate_buffers().for_each(|buffer| buffer.sort_partition(&version_key));
+            self.find_version(&version_key, ReadTier::All, &mut cursor)
+                .expect("only a cached read can miss")
+        })
     }
 
     /// Lists the visible rows of `buffer`. They are copied in chunks of growing length, so that a short

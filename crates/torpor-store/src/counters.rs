@@ -119,6 +119,8 @@ pub enum Counter {
     FeedFrames,
     /// Feed batches read from the change index.
     FeedCatchUpBatches,
+    /// Rounds in which a worker throttled writes, because it could not keep up with a live feed.
+    FeedCongestedRounds,
 }
 
 impl Counter {

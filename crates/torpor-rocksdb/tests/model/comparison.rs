@@ -94,6 +94,18 @@ pub fn collect_region_records(engine: &dyn Engine) -> Vec<(RegionId, Vec<u8>)> {
 }
 
 pub fn compare_point_reads(generator: &mut Generator, engine: &dyn Engine, model: &dyn Engine) {
+    let read_ts = generator.generate_read_ts();
+    let mut get_version = engine.open_history_reader(read_ts);
+    for _ in 0..8 {
+        let key = generator.generate_key();
+        let expected = model.get(&key, read_ts);
+        assert_eq!(
+            keep_needed(engine, get_version(&key)),
+            expected,
+            "history of {key:?} at {read_ts:?}"
+        );
+    }
+    drop(get_version);
     for _ in 0..8 {
         let (key, read_ts) = (generator.generate_key(), generator.generate_read_ts());
         let expected = model.get(&key, read_ts);

@@ -68,6 +68,8 @@ pub enum FlushBacklog {
     Critical,
 }
 
+pub type HistoryReader<'a> = Box<dyn FnMut(&[u8]) -> Option<Version> + 'a>;
+
 /// No method returns an error: an implementation that meets corrupt data or a failed write stops
 /// the process, with a message that names the file.
 pub trait Engine: Send + Sync {
@@ -96,6 +98,12 @@ pub trait Engine: Send + Sync {
 
     /// Is [`Self::get`] without disk I/O.
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss>;
+
+    /// Returns [`Self::get`] at `read_ts`, for several keys that probably have newer versions. It may
+    /// miss writes that follow this call.
+    fn open_history_reader(&self, read_ts: Timestamp) -> HistoryReader<'_> {
+        Box::new(move |key| self.get(key, read_ts))
+    }
 
     /// A hint that gets of `keys` follow, so that their misses in the CPU's cache can overlap.
     fn prefetch_keys(&self, _keys: &mut dyn Iterator<Item = &[u8]>) {}

@@ -6,7 +6,8 @@ use torpor_proto::feed::{FeedBatch, SubscriptionId};
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, RegionId, Timestamp};
 
-use super::selection::{Selection, add_old_values};
+use super::old_values::{OldValueCache, WriteWithOldValues, read_old_values};
+use super::selection::Selection;
 use crate::engine::{ChangePage, Engine};
 use crate::io::Token;
 
@@ -38,6 +39,7 @@ pub(crate) struct CatchUp {
     pub(super) selection: Arc<Selection>,
     pub(super) intervals: Vec<Interval>,
     pub(super) byte_limit: usize,
+    pub(super) old_value_cache: Option<Arc<OldValueCache>>,
 }
 
 #[derive(Debug)]
@@ -63,6 +65,7 @@ impl CatchUp {
         let mut reader = Reader {
             engine,
             selection: &self.selection,
+            old_value_cache: self.old_value_cache.as_deref(),
             remaining_bytes: self.byte_limit.min(MAX_CATCH_UP_BYTES),
             incomplete_commits: &mut result.incomplete_commits,
         };
@@ -100,6 +103,7 @@ fn count_page_bytes(page: &ChangePage) -> usize {
 struct Reader<'a> {
     engine: &'a dyn Engine,
     selection: &'a Selection,
+    old_value_cache: Option<&'a OldValueCache>,
     remaining_bytes: usize,
     incomplete_commits: &'a mut Vec<Timestamp>,
 }
@@ -142,11 +146,15 @@ impl Reader<'_> {
                 page.writes.truncate(index);
                 break;
             }
-            let write = Arc::make_mut(&mut page.writes[index]);
-            if !add_old_values(write, self.engine) {
+            let WriteWithOldValues { write, is_complete } = match self.old_value_cache {
+                Some(cache) => cache.get_or_read(&page.writes[index], self.engine),
+                None => read_old_values(&page.writes[index], self.engine),
+            };
+            if !is_complete {
                 self.incomplete_commits.push(write.commit_ts);
             }
             byte_count += write.count_bytes();
+            page.writes[index] = write;
         }
         byte_count
     }
@@ -192,7 +200,8 @@ mod tests {
         let intervals =
             vec![Interval { region, range, from, to, newest_commit_ts: to, recent_writes }];
         let (subscription, token) = (SubscriptionId(1), Token(1));
-        CatchUp { subscription, token, selection, intervals, byte_limit }.run(engine)
+        CatchUp { subscription, token, selection, intervals, byte_limit, old_value_cache: None }
+            .run(engine)
     }
 
     fn list_old_values(result: &CatchUpResult) -> Vec<Option<&[u8]>> {

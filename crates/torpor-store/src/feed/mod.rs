@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod history_size;
+mod old_values;
 mod recent_writes;
 mod selection;
 mod subscription;
@@ -19,6 +20,7 @@ use torpor_proto::{Error, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::catch_up::{CatchUp, CatchUpResult};
 pub(crate) use self::history_size::count_history_bytes;
+use self::old_values::OldValueCache;
 pub(crate) use self::recent_writes::{ExpiredWrites, RecentWrites};
 use self::selection::Selection;
 use self::subscription::{PollState, Source, Subscription};
@@ -38,6 +40,8 @@ pub(crate) struct Feeds {
     /// As of the latest round, a live feed lags because this store reads or encodes its changes too slowly.
     pub is_congested: bool,
     pub is_thread_saturated: bool,
+    /// Exists while several subscriptions have old values.
+    old_value_cache: Option<Arc<OldValueCache>>,
 }
 
 impl Feeds {
@@ -76,7 +80,7 @@ impl Feeds {
                     id.0, poll.sequence
                 ))
             })?;
-        subscription.record_poll(now);
+        subscription.record_poll(now, self.is_thread_saturated);
         Ok(subscription)
     }
 }
@@ -122,6 +126,15 @@ impl Worker {
         feeds.is_congested = feeds.subscriptions.values().any(|it| {
             it.has_live_backlog(now) && (feeds.is_thread_saturated || it.is_limited_by_engine())
         });
+        if feeds.is_congested {
+            self.context.counters.increment(Counter::FeedCongestedRounds);
+        }
+        let old_value_feed_count =
+            feeds.subscriptions.values().filter(|it| it.selection.filter.has_old_values).count();
+        let cache_bytes = self.context.config.tuning.recent_write_bytes / 4;
+        feeds.old_value_cache = (old_value_feed_count > 1).then(|| {
+            feeds.old_value_cache.take().unwrap_or_else(|| OldValueCache::new(cache_bytes).into())
+        });
         for id in Vec::from_iter(feeds.subscriptions.keys().copied()) {
             self.answer_poll(id);
         }
@@ -148,6 +161,7 @@ impl Worker {
             selection,
             intervals,
             byte_limit,
+            old_value_cache: context.feeds.old_value_cache.clone(),
         }));
     }
 

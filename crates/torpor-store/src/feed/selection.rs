@@ -8,10 +8,6 @@ use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
 use crate::engine::Engine;
 
-/// The old values of one transaction can have 10 GiB. A frame carries about this many bytes of them,
-/// and the consumer reads the others.
-const MAX_INLINE_OLD_VALUE_BYTES: usize = 4 << 20;
-
 #[derive(Debug)]
 pub(super) struct Selection {
     /// Sorted and disjoint.
@@ -68,23 +64,4 @@ impl Selection {
         };
         writes.filter_map(select).collect()
     }
-}
-
-/// Adds the version that precedes each mutation. `write` is at or below the region's resolved
-/// timestamp, so no earlier version is still a lock. The caller checks the collection point
-/// afterwards, because a collected version would read as an absent key.
-///
-/// Returns `false` if it has stopped at `MAX_INLINE_OLD_VALUE_BYTES`, before the last mutation.
-pub(super) fn add_old_values(write: &mut CommittedWrite, engine: &dyn Engine) -> bool {
-    let mut byte_count = 0;
-    for key in write.mutations.iter().map(|mutation| mutation.key()) {
-        if byte_count >= MAX_INLINE_OLD_VALUE_BYTES {
-            return false;
-        }
-        if let Some(value) = engine.get(key, write.commit_ts.previous()).and_then(|it| it.value) {
-            byte_count += key.len() + value.len();
-            write.old_values.push((key.clone(), value));
-        }
-    }
-    true
 }

@@ -84,7 +84,8 @@ pub(super) struct Subscription {
     frame_from_ts: Timestamp,
     /// Since then every frame has been full, and the first of them was live.
     backlog_since: Option<MonotonicTime>,
-    /// Decaying sums over the full frames: from a poll to its frame, and from there to the next poll.
+    /// Sums since the last frame that was not full: from a poll to its frame, and from there to the
+    /// next poll. They do not decay, because a slow ordered consumer polls quickly between its pauses.
     engine_time: Duration,
     consumer_time: Duration,
     ceiling: Timestamp,
@@ -121,37 +122,48 @@ impl Subscription {
         let duration = now - std::mem::replace(&mut self.last_poll_at, now);
         // The poll after a full frame waits for no round.
         if self.full_frame_bytes.is_some() {
-            self.engine_time = self.engine_time * 3 / 4 + duration;
+            self.engine_time += duration;
         }
-        let max_lag = if self.backlog_since.is_some() { MAX_BACKLOG_LAG } else { MAX_LIVE_LAG };
-        let is_live = self.frame_from_ts >= self.frame.newest_ts.saturating_sub(max_lag);
-        self.backlog_since =
-            (self.frame.has_more && is_live).then(|| self.backlog_since.unwrap_or(now));
+        if !self.frame.has_more {
+            (self.engine_time, self.consumer_time) = Default::default();
+        }
+        let is_live =
+            self.frame_from_ts >= self.frame.newest_ts.saturating_sub(self.get_max_live_lag());
+        // A feed that approaches from history is gaining, and needs no throttling.
+        let is_catching_up = self.full_frame_bytes.is_some() && self.backlog_since.is_none();
+        self.backlog_since = (self.frame.has_more && is_live && !is_catching_up)
+            .then(|| self.backlog_since.unwrap_or(now));
         let writes = self.frame.batches.iter().flat_map(|batch| &batch.writes);
         self.full_frame_bytes =
             self.frame.has_more.then(|| writes.map(|write| write.count_bytes()).sum());
         std::mem::take(&mut self.frame)
     }
 
-    pub fn record_poll(&mut self, now: MonotonicTime) {
+    pub fn record_poll(&mut self, now: MonotonicTime, is_thread_saturated: bool) {
         let is_prompt = |frame_bytes| {
             let transfer_time = Duration::from_micros((frame_bytes / TRANSFER_BYTES_PER_US) as u64);
             now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY + transfer_time
         };
-        self.frame_factor = match self.full_frame_bytes.is_some_and(is_prompt) {
+        // Larger frames do not help a saturated thread, and would hide the feed's backlog.
+        let may_grow = !is_thread_saturated && self.full_frame_bytes.is_some_and(is_prompt);
+        self.frame_factor = match may_grow {
             true => MAX_FRAME_FACTOR.min(2 * self.frame_factor),
             false => self.frame_factor.div_ceil(2),
         };
-        if self.full_frame_bytes.is_some() {
-            self.consumer_time = self.consumer_time * 3 / 4 + (now - self.last_poll_at);
-        }
+        self.consumer_time += now - self.last_poll_at;
         self.next_sequence += 1;
         self.last_poll_at = now;
     }
 
+    fn get_max_live_lag(&self) -> Duration {
+        if self.backlog_since.is_some() { MAX_BACKLOG_LAG } else { MAX_LIVE_LAG }
+    }
+
     pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
         let timestamps = self.cursors.values().map(|cursor| cursor.sent_ts);
-        timestamps.filter(|sent_ts| *sent_ts >= round_ts.saturating_sub(MAX_LIVE_LAG)).min()
+        timestamps
+            .filter(|sent_ts| *sent_ts >= round_ts.saturating_sub(self.get_max_live_lag()))
+            .min()
     }
 
     /// Is false for a consumer that has stopped polling, and for one that reads history.

@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_STARTS_PER_FLUSH: usize = 1024;
 /// A throttled class admits one window in this time: by default about 2,000 small writes a second.
 const THROTTLED_WINDOW_DURATION: Duration = Duration::from_millis(512);
+/// Many feeds can be slower than that rate, so each round of [`Congestion::Feeds`] lowers it further.
+const MAX_THROTTLE_DIVISOR: u32 = 8;
 /// Longer than a busy worker's batch, which would otherwise start only one request.
 const MAX_THROTTLED_BURST: Duration = Duration::from_millis(50);
 /// About 7 KB, or a dozen keys. [`Congestion::Storage`] does not throttle such writes.
@@ -84,6 +86,8 @@ pub(crate) struct AdmissionControl {
     pub has_backlog: bool,
     /// As of the latest round.
     pub neighbor_congestion: Congestion,
+    /// Divides the throttled rate.
+    throttle_divisor: u32,
 }
 
 impl AdmissionControl {
@@ -106,6 +110,7 @@ impl AdmissionControl {
             batch_permits: Vec::new(),
             has_backlog: false,
             neighbor_congestion: Congestion::None,
+            throttle_divisor: 1,
         }
     }
 
@@ -192,6 +197,16 @@ impl Worker {
         }
     }
 
+    /// Is called once a round.
+    pub(super) fn update_throttle_divisor(&mut self) {
+        let congestion = self.get_congestion().max(self.context.admission.neighbor_congestion);
+        let divisor = &mut self.context.admission.throttle_divisor;
+        *divisor = match congestion {
+            Congestion::Feeds => MAX_THROTTLE_DIVISOR.min(*divisor + 1),
+            Congestion::None | Congestion::Storage => 1,
+        };
+    }
+
     pub(super) fn get_congestion(&self) -> Congestion {
         let Context { feeds, admission, engine, .. } = &self.context;
         if feeds.is_congested {
@@ -239,8 +254,10 @@ impl Worker {
         if throttled_cost > 0 {
             let share =
                 throttled_cost as f64 / self.context.config.tuning.admission_window.0 as f64;
+            let window_duration =
+                THROTTLED_WINDOW_DURATION * self.context.admission.throttle_divisor;
             let time = &mut self.context.admission.throttle_times[class as usize];
-            *time = self.context.now.max(*time) + THROTTLED_WINDOW_DURATION.mul_f64(share);
+            *time = self.context.now.max(*time) + window_duration.mul_f64(share);
         }
         let estimator = self.context.admission.estimators.get(class as usize).cloned();
         let client = pending.request.client;

@@ -80,6 +80,7 @@ impl Worker {
         self.check_doubts();
         self.check_hand_overs();
         self.send_feed_frames();
+        self.update_throttle_divisor();
         self.context.shrink_buffers();
         let report = RoundReport {
             congestion: self.get_congestion(),
