@@ -10,13 +10,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::transport::Channel;
 use torpor_api::v1;
 use torpor_api::v1::torpor_client::TorporClient;
 use torpor_client::{
-    Client, ClientConfig, Error, ErrorCode, Key, KeyRange, Mutation, NodeRole, ScanOptions,
-    Timestamp, Value,
+    Client, ClientConfig, Error, ErrorCode, FeedEvent, FeedOptions, Key, KeyRange, Mutation,
+    NodeRole, ScanOptions, Timestamp, Value,
 };
 
 use super::ZONE;
@@ -30,6 +30,7 @@ const SMALL_VALUE_BYTES: usize = 100;
 const MULTI_GET_KEY_COUNT: usize = 30;
 const IMPORT_ROW_COUNT: usize = 3_000_000;
 const CONCURRENT_IMPORT_COUNT: usize = 4;
+const LATE_FEED_COUNT: usize = 3;
 const FAILURE_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(
@@ -77,10 +78,26 @@ pub enum OverloadCase {
     MultiGets,
     /// 160 `Feed` calls that start 100 MB behind, and read one message a second.
     SlowFeeds,
+    /// 1,000 transactions of 150 keys in flight, with four consumers of old values.
+    OldValues,
+    /// 1,000 transactions of 10 keys in flight, with 31 consumers.
+    ManyFeeds,
+    /// 200 transactions of 150 keys a second, with three consumers of old values that must not cause
+    /// throttling: a slow one, a hung one, and one that replays history.
+    LateFeeds,
 }
 
 impl OverloadCase {
     pub const NAMES: &[&str] = <Self as strum::VariantNames>::VARIANTS;
+
+    /// Returns the number of consumers whose lag is measured.
+    pub(super) fn get_consumer_count(self) -> usize {
+        match self {
+            Self::OldValues => 4,
+            Self::ManyFeeds => 31,
+            _ => 1,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -193,13 +210,14 @@ impl LoadGenerator {
             LargeValues | UnaryLargeValues => Arrivals { rate: 250, ..none },
             LargeBurst => Arrivals { rate: 30, burst_count: 500, ..none },
             LargeTxns => Arrivals { in_flight_count: 32, ..none },
-            ManyKeys => Arrivals { in_flight_count: 1000, ..none },
+            ManyKeys | OldValues | ManyFeeds => Arrivals { in_flight_count: 1000, ..none },
             ManyRegions => Arrivals { in_flight_count: 200, ..none },
             ScanBurst => Arrivals { burst_count: 1000, ..none },
             QueueHead => Arrivals { rate: 20, burst_count: 2000, ..none },
             Import | Restore => Arrivals { burst_count: 1, ..none },
             Imports => Arrivals { burst_count: CONCURRENT_IMPORT_COUNT as u32, ..none },
             SlowFeeds => Arrivals { burst_count: 160, ..none },
+            LateFeeds => Arrivals { rate: 200, burst_count: LATE_FEED_COUNT as u32, ..none },
         };
         let [in_flight_count, burst_count, rate] = [in_flight_count, burst_count, rate]
             .map(|count| (f64::from(count) * scale).ceil() as u32);
@@ -253,6 +271,13 @@ impl LoadGenerator {
         }
     }
 
+    /// Starts at a random one of a million rows.
+    fn create_adjacent_puts(&self, region_index: usize, row_count: usize) -> Vec<Mutation> {
+        let first_row = rand::random_range(0..1_000_000 / row_count) * row_count;
+        let rows = first_row..first_row + row_count;
+        rows.map(|row| self.create_put(region_index, row, SMALL_VALUE_BYTES)).collect()
+    }
+
     fn create_put_request(&self, index: usize, value_bytes: usize) -> v1::PutRequest {
         let (key, value) = (format_row_key(index, index), self.create_value(value_bytes));
         v1::PutRequest { key, value, ..Default::default() }
@@ -286,6 +311,13 @@ impl LoadGenerator {
                 ))
                 .await;
             }
+            LateFeeds if index < LATE_FEED_COUNT => {
+                return timeout_at(end_time, Box::pin(self.read_feed_late(index)))
+                    .await
+                    .unwrap_or(Ok(()));
+            }
+            OldValues | LateFeeds => return write(self.create_adjacent_puts(index, 150)).await,
+            ManyFeeds => return write(self.create_adjacent_puts(index, 10)).await,
             ManyRegions => {
                 return write(Vec::from_iter(
                     (0..REGION_COUNT)
@@ -375,6 +407,22 @@ impl LoadGenerator {
                     }),
                     _ => Ok(()),
                 });
+            }
+        }
+        Ok(())
+    }
+
+    /// Consumer 0 pauses after each resolved timestamp, 1 hangs, and 2 resumes after 5 s.
+    async fn read_feed_late(&self, index: usize) -> Result<(), Error> {
+        let options = FeedOptions { has_old_values: true, ..FeedOptions::default() };
+        let mut feed = self.client.subscribe(options).await?;
+        let resume_time = Instant::now() + Duration::from_secs(5);
+        while let Some(event) = feed.try_next().await? {
+            match (event, index) {
+                (FeedEvent::Resolved(_), 0) => sleep(Duration::from_secs(2)).await,
+                (FeedEvent::Resolved(_), 1) => std::future::pending().await,
+                (FeedEvent::Resolved(_), _) => sleep_until(resume_time).await,
+                _ => {}
             }
         }
         Ok(())

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use serde::Serialize;
 use tempfile::TempDir;
+use tokio::sync::oneshot;
 use torpor_client::{
     Client, ClientConfig, FeedEvent, FeedOptions, KeyRange, ScanOptions, Timestamp,
 };
@@ -59,6 +60,8 @@ pub struct OverloadResult {
     pub elections: u64,
     pub leader_transfers: u64,
     pub suspicions: u64,
+    /// Summed over the stores.
+    pub feed_congested_rounds: u64,
     pub peak_store_mb: u64,
     pub probe_before: Latencies,
     pub probe_during: Latencies,
@@ -85,8 +88,10 @@ impl Lag {
     }
 }
 
-async fn follow_feed(client: &Client, lag: &Mutex<Lag>) -> Result<()> {
-    let mut feed = client.subscribe(FeedOptions::default()).await?;
+async fn follow_feed(client: &Client, case: OverloadCase, lag: &Mutex<Lag>) -> Result<()> {
+    let has_old_values = case == OverloadCase::OldValues;
+    let mut feed =
+        client.subscribe(FeedOptions { has_old_values, ..FeedOptions::default() }).await?;
     lag.lock().resolved_ts = Some(feed.get_start_ts());
     while let Some(event) = feed.try_next().await? {
         if let FeedEvent::Resolved(resolved_ts) = event {
@@ -96,6 +101,24 @@ async fn follow_feed(client: &Client, lag: &Mutex<Lag>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+struct Consumer {
+    _thread: LocalThread<Client>,
+    result: oneshot::Receiver<Result<()>>,
+    lag: Arc<Mutex<Lag>>,
+}
+
+impl Consumer {
+    async fn start(config: ClientConfig, case: OverloadCase) -> Result<Self> {
+        let connect = async move || Ok(Client::connect(config).await?);
+        let thread = LocalThread::start("bench-feed".into(), connect).await?;
+        let lag = Arc::<Mutex<Lag>>::default();
+        let thread_lag = lag.clone();
+        let result =
+            thread.spawn(async move |client| follow_feed(&client, case, &thread_lag).await).await;
+        Ok(Self { _thread: thread, result, lag })
+    }
 }
 
 /// Gives each store one of `cores`, and the other processes the rest. Returns false if none is left.
@@ -130,12 +153,10 @@ async fn run_case(
     let is_pinned = pin_processes(cluster, cores)?;
     let config = ClientConfig { zone: Some(ZONE.into()), ..cluster.get_client_config() };
     let generator = LoadGenerator::prepare_case(&config, case, backup_directory).await?;
-    let (lag, consumer_config) = (Arc::<Mutex<Lag>>::default(), config.clone());
-    let connect = async move || Ok(Client::connect(consumer_config).await?);
-    let (consumer, consumer_lag) =
-        (LocalThread::start("bench-feed".into(), connect).await?, lag.clone());
-    let mut feed_result =
-        consumer.spawn(async move |client| follow_feed(&client, &consumer_lag).await).await;
+    let mut consumers = Vec::new();
+    for _ in 0..case.get_consumer_count() {
+        consumers.push(Consumer::start(config.clone(), case).await?);
+    }
     let send_probe = async move |client: &Client, index: usize| {
         let key = format_key(index % REGION_COUNT, "probe");
         // A restore allows no other writer.
@@ -162,9 +183,15 @@ async fn run_case(
     // The last probes have half of their period to finish.
     tokio::time::sleep(RECOVERY_DURATION + PROBE_DURATION * 3 / 2).await;
     cluster.check_nodes()?;
-    feed_result.try_recv().unwrap_or(Ok(()))?;
-    let max_lag_ms = lag.lock().update_max_ms();
-    let max_lag_at_ms = lag.lock().max_time.map_or(0, |time| (time - start_time).as_millis());
+    let (mut max_lag_ms, mut max_lag_time) = (0, None);
+    for consumer in &mut consumers {
+        consumer.result.try_recv().unwrap_or(Ok(()))?;
+        let mut lag = consumer.lag.lock();
+        if lag.update_max_ms() > max_lag_ms {
+            (max_lag_ms, max_lag_time) = (lag.max_ms, lag.max_time);
+        }
+    }
+    let max_lag_at_ms = max_lag_time.map_or(0, |time| (time - start_time).as_millis());
     let mut peak_bytes = 0;
     for node in cluster.nodes.get_nodes().iter().filter(|node| node.role == Role::Store) {
         peak_bytes = peak_bytes.max(read_peak_resident_bytes(node.pid)?);
@@ -184,6 +211,7 @@ async fn run_case(
         elections: get_increase("torpor_elections_total"),
         leader_transfers: get_increase("torpor_transfers_total"),
         suspicions: get_increase("torpor_suspicions_total"),
+        feed_congested_rounds: get_increase("torpor_feed_congested_rounds_total"),
         peak_store_mb: peak_bytes / 1_000_000,
         probe_before: probe.summarize(&[start_time - PROBE_DURATION..start_time]),
         probe_during: probe.summarize(&[start_time..end_time]),
