@@ -82,10 +82,37 @@ The simple mix in a closed loop, three runs each, side by side with commit 79211
 | 4,096 in flight: 1,000 operations/s | 51, 52, 67 | 48, 52, 64 |
 | 4,096 in flight: failed requests | 0, 1,286, 15,203 | 0, 0, 0 |
 
+## Costly feeds
+
+Four consumers of old values lagged by 8.9 s, and the late reaction was blamed. A profile showed another cause: 37% of the
+stores' CPU time went to searching up to 1,024 unsorted versions of a write buffer's partition. Each get sorted only its own
+row, so the next key searched them again. Guessing before that profile, at iterators and repeated reads, had only reached 4.3 s.
+
+Worst lag of any consumer in seconds. Each figure is one run of 8 s, at load averages of 17 to 29.
+
+| Changes | `old-values` | `many-feeds` |
+| --- | --- | --- |
+| None | 9.9 | 6.3 |
+| All but sorting the whole partition | 4.4, 4.2 | 2.8, 2.7 |
+| Only sorting, and one iterator for each write | 3.3 | |
+| All but sharing old values between consumers | 1.8 | |
+| All but the falling throttled rate | 2.5 | 4.8, also unsorted |
+| All but keeping frames small on a saturated thread | | 5.6, also unsorted |
+| All | 1.2 | 2.5 |
+
+Keeping a live feed's writes for 6 s instead of 3 came last, with sorting for reads of the change index. Sixteen consumers of
+old values had 5.4 and 6.9 s before those two, and 5.0 s after.
+
+By the code, a replaying consumer could cause throttling in its last 3 s, and a slow ordered one between its pauses. Both
+rules were changed, but `late-feeds` had no congested round with either version. `slow-feeds` had none with the new rules.
+
 ## Open
 
 - Writes run at full speed for about half a second before a feed's congestion reaches the leaders. The lag peaks at that time
   multiplied by the ratio of the write rate to the feed's. A bound for every ratio needs a slow start, or a write's cost
-  must include its feeds. Four consumers of old values, under transactions of 150 keys, lagged by 8.9 s (ten cores).
+  must include its feeds. Sixteen consumers of old values lag by 5.0 s.
+- `many-feeds` had 2.2, 5.3 and 6.1 s at load averages of 32 to 49, with peaks 6 to 9 s into the load. Those runs were not profiled.
+- By the code, a slow consumer can still cause throttling until it is 6 s behind: if engine reads take a third of its time,
+  or while other consumers saturate the feed thread.
 - The simulator has no feed threads, so it does not run the rule for their saturation.
 - The throttling has not run on a large cluster.
