@@ -46,6 +46,8 @@ What the first builds got wrong:
   rehearsal, one such store took back 1,700 leaderships a second while it was still catching up.
 - With all three stores on probation, a leader that could not commit was elected again (seed 1546). A stall now ranks
   below an absence.
+- When the timestamp service returned, the first store with a timestamp campaigned, because it had also been the last
+  one to get one before the outage (seed 201482). A store's own outage now clears that evidence.
 
 Two failing seeds were not about elections. In 941, resolves overtook timestamps in a worker's queues, so 600 writes
 requested new ones for seconds. In 2877, writes that waited for a lock had left the admission window, and one release

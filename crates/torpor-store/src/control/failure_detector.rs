@@ -181,8 +181,12 @@ impl FailureDetector {
 
     /// A timestamp is only as fresh as its request, which took `latency`.
     pub fn handle_timestamp(&mut self, latency: Duration) {
-        self.last_timestamp_at =
-            self.last_timestamp_at.max(self.running_time.saturating_sub(latency));
+        let requested_at = self.running_time.saturating_sub(latency);
+        // After an outage of its own, this store has no evidence that a neighbor is worse off.
+        if requested_at >= self.last_timestamp_at + self.tuning.get_response_timeout() {
+            self.neighbors.values_mut().for_each(|neighbor| neighbor.starved_since = None);
+        }
+        self.last_timestamp_at = self.last_timestamp_at.max(requested_at);
     }
 
     pub fn start_round(&mut self, has_new_timestamp: bool, decision_wait: Duration) {
