@@ -136,6 +136,8 @@ answer rising from 0.03 to 1.15 s, with the process at over one core. The holder
 other threads, so reservations expired, the queue admitted fewer, and more refused threads ran. Now at most 32 threads call for
 the same keys, and the others sleep in order. The old client fell from 235 a second with one thread to 122 and 61 with
 1,000, half of which committed nothing. The new one rose in all four runs, from 93-137 to 113-273, and every thread committed.
+That limit was for each `Client`, so 400 threads with 25 of them still fell from 140 to 45 a second, and 20 threads committed
+nothing in 10 s. With one limit for the process it was 146 a second, and every thread committed (one run each, busy).
 
 **A dead client's reservations** were granted in turn, and each expired after 0.5 s. A leader is not told of a closed
 connection. So at an expiry it answers `Busy` to that connection's queued reservations, and live callers resend them. After

@@ -34,6 +34,8 @@ def test_threads_above_the_call_limit_wait_in_the_client():
         reserver.reserve_keys([b"cold"])
         with pytest.raises(ContendedError, match="hot"):
             reserver.reserve_keys([b"hot"])
+        with pytest.raises(ContendedError):
+            Reserver(connection).reserve_keys([b"hot"])
 
         connection.timeout = 60
         tasks += [pool.submit(reserver.reserve_keys, [b"hot"]) for _ in range(10)]

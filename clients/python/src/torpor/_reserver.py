@@ -5,6 +5,7 @@ import os
 import threading
 from collections import deque
 from collections.abc import Iterator
+from typing import ClassVar
 
 from torpor._connection import Connection
 from torpor._errors import ContendedError
@@ -16,11 +17,13 @@ MAX_CALLS_PER_KEY_SET = 32
 
 
 class Reserver:
+    # All clients share the queues, because they share the interpreter lock.
+    _lock = threading.Lock()
+    # One event for each thread, in order of arrival. The first MAX_CALLS_PER_KEY_SET are set.
+    _queues: ClassVar[dict[frozenset[bytes], deque[threading.Event]]] = {}
+
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
-        self._lock = threading.Lock()
-        # One event for each thread, in order of arrival. The first MAX_CALLS_PER_KEY_SET are set.
-        self._queues: dict[frozenset[bytes], deque[threading.Event]] = {}
         # Has `first_try_ms` if the thread's previous reservation was refused.
         self._refusal = threading.local()
 
