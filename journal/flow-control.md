@@ -71,6 +71,11 @@ Three stores with two million regions got 600,000 operations/s, in three alterna
 worst lag of 0.96 to 0.98 s, and 58a4695 had 3.54, 2.31 and 1.62 s. The load generator was the limit in those runs. A
 scaled-down copy on a few cores gave 0.9 s, so the cause was not found.
 
+With enough load threads and 45 s, 79211f5 reached 33 to 36 s, and 64e019d 28.8, 1.4 and 14.0 s. Two of those runs stayed
+below 2 s for 10 and 25 s, and then fell behind for good. Served requests take eight times as long as on 79211f5. Neither was
+profiled. Two guesses for the lag: the consumer shares its process with the load, and a feed that is 6 s behind no longer
+throttles writes.
+
 ## Wrong guesses
 
 - That the wake-ups of idle regions caused the collapse on the return. Pacing them helped the served share, not the lag.
