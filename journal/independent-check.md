@@ -70,3 +70,39 @@ old, a missing row, a duplicate feed event and so on. The intended check rejecte
   the code otherwise means a malformed request, and this one succeeds after the client looks up the region again.
 - One final read was not made, because the recorder had not yet reconnected to a restarted store. The key's other two
   replicas were read.
+
+## Repeated at commit 190c305
+
+Another model that wrote none of the code wrote a new recorder and checker. **At this commit it found no violation** of the
+promises above.
+
+**Method.** Six stores with default settings and 600 initial regions ran under faults for 240 s. The load was contended
+transfers and phantom transactions through the Python runner, blind and conditional writes, `Batch`, resent commits, and
+fresh, past and bounded-staleness reads and scans at every store. Ordered, per-region, initial-scan and two-shard named feeds
+ran beside two `torpor feed` processes. The ordered and named gRPC feeds resumed from checkpoints. A store, the placement
+leader or a zone was killed or paused, or a store was stopped, one fault at a time. Once, every node was killed. The checker
+compares a final replay of the feed with the requests and their outcomes, and then every read and feed with that replay.
+The history was also corrupted in 14 ways, and the intended check rejected each.
+
+| | |
+| --- | --- |
+| Commits | 88,832, with 4,500 transfers and 776 known only from the feed |
+| Transactions whose outcome was returned more than once | 7,255 |
+| Reads | 104,298 |
+| Ordered feed transactions compared | 1,011,538, in 322 subscriptions |
+| Acknowledgements of a replaced consumer | 112, all fenced |
+| Faults | 39 |
+| Completed splits, merges, moves and leader transfers | 132, 105, 81, 71 |
+| Largest lag at eight consumers, counted as above | 1.16 s |
+| Region messages and wake-ups in 5 s without writes, with all stores up and with one down | 0 |
+| `torpor verify` | 623 regions, none divergent or unchecked |
+| Load average, with cluster and recorder on four of 32 cores | 24 to 56 |
+
+**Findings.** Three runs on an earlier build, with 179,755 commits, had no wrong answer either. Two of them failed the lag
+check, with 4.3 and 5.7 s at the Python consumers, while `torpor feed` stayed below 1.3 s. The second of those timed the
+recorder's garbage collections, and each stall coincided with one. The final run disabled that collector, and kept the
+limit and the workload.
+
+**Not covered:** network partitions, overlapping faults in several zones, loss of unsynced writes, old or damaged disks, clock
+steps, TLS, bulk commands, disaster recovery, compact delivery, sharding by transaction, the Rust transaction runner, and
+overload or scale. The load was about 800 successful operations a second.
