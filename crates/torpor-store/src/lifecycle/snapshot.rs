@@ -85,6 +85,14 @@ impl Offer {
         !self.state.descriptor.range.is_empty() && !self.state.get_covered_range().is_empty()
     }
 
+    /// Raft needs a voter, and replica IDs that are distinct and not 0.
+    fn has_valid_members(&self) -> bool {
+        let descriptor = &self.state.descriptor;
+        let list_ids = || descriptor.list_peers().map(|peer| peer.replica);
+        !descriptor.voters.is_empty()
+            && list_ids().all(|id| id.0 != 0 && list_ids().filter(|it| *it == id).count() == 1)
+    }
+
     pub(super) fn is_for_voter(&self) -> bool {
         self.state.descriptor.has_voter(self.recipient)
     }
@@ -390,6 +398,7 @@ impl Worker {
         let region = offer.state.descriptor.id;
         if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.config.store)
             || !offer.has_valid_range()
+            || !offer.has_valid_members()
         {
             return;
         }
