@@ -86,3 +86,13 @@ Named feeds needed only a test consumer that acknowledges beside its reads.
 | `write_uses_timestamp_below_newest_commit` | It survived every script and 100 seeds, since the lock table orders conflicting writes. A lock can still overtake a write whose *condition* it meets |
 | `released_read_span_records_no_timestamp` | The lock table makes it redundant. Without both, serializability fails |
 | `survivor_answers_replaced_replica` | It survived. The script now delivers a delayed append to the survivor |
+
+## Unused seeds at 190c305
+
+Of the seeds 300,000 to 303,999, seven fail. None was diagnosed.
+
+| Checker | Seeds |
+| --- | --- |
+| P5 | 300135, 300608, 301019, 303514 |
+| P4 | 301456, with 3.13 s |
+| Recovery | 301792 (a read), 302956 (throughput in an overload) |
