@@ -56,7 +56,7 @@ impl Replica {
     pub(super) fn is_caught_up(&self, peer: Peer, context: &Context) -> bool {
         self.get_awake().is_some_and(|awake| {
             let matched_index = awake.group.get_matched_index(peer.replica);
-            !context.liveness.is_suspected(peer.store)
+            !context.env.liveness.is_suspected(peer.store)
                 && self.find_log_only_follower(context) != Some(peer.replica)
                 && matched_index > LogIndex(0)
                 && matched_index.0 + MAX_LEARNER_LAG >= awake.group.get_commit().index.0
@@ -89,7 +89,7 @@ impl Replica {
             }
             MovePhase::Leaving if !self.can_begin_change(context) => {}
             MovePhase::Leaving => {
-                context.counters.increment(Counter::Moves);
+                context.output.counters.increment(Counter::Moves);
                 self.propose_move(None, context);
             }
         }

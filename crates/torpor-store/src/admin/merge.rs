@@ -41,7 +41,7 @@ impl Replica {
             && target.range.end == source.range.start
             && source.replica_move.is_none()
             && source.voters.iter().all(|voter| target.find_peer(voter.store).is_some())
-            && target.voters.iter().all(|voter| !context.liveness.is_suspected(voter.store));
+            && target.voters.iter().all(|voter| !context.env.liveness.is_suspected(voter.store));
         if !is_mergeable {
             return;
         }
@@ -53,7 +53,7 @@ impl Replica {
         };
         self.propose_admin(AdminCommand::PrepareMerge(source), context);
         if let Some(administration) = self.get_administration() {
-            administration.merge_deadline = Some(context.now + MERGE_TIMEOUT);
+            administration.merge_deadline = Some(context.env.now + MERGE_TIMEOUT);
             administration.merge_ready_voters.clear();
         }
     }
@@ -64,12 +64,13 @@ impl Replica {
         self.query_merge_source(context);
         match self.state.merge.as_deref() {
             Some(&MergeState::Frozen { target }) => {
-                context.doubts.add(self.get_region_id(), context.now);
-                context.send_local_after_sync(target, LocalMessage::SourceFrozen);
+                context.doubts.add(self.get_region_id(), context.env.now);
+                context.output.send_local_after_sync(target, LocalMessage::SourceFrozen);
             }
             Some(MergeState::Prepared(_)) => {
                 let deadline = self.get_administration().and_then(|it| it.merge_deadline);
-                if deadline.is_none_or(|deadline| context.now >= deadline) && self.can_append() {
+                if deadline.is_none_or(|deadline| context.env.now >= deadline) && self.can_append()
+                {
                     self.roll_back_merge(context);
                 }
             }
@@ -85,15 +86,16 @@ impl Replica {
             Some(MergeState::RolledBack(source)) => (source, true),
             Some(MergeState::Frozen { .. }) | None => return,
         };
-        let local_voter = source.voters.iter().find(|voter| voter.store == context.config.store);
+        let local_voter =
+            source.voters.iter().find(|voter| voter.store == context.env.config.store);
         let source_replica = local_voter.expect("both regions are on the same stores").replica;
         let (target, source_epoch) = (self.get_region_id(), source.epoch);
         let query = MergeQuery { target, source_epoch, source_replica, is_rolled_back };
-        context.send_local_after_sync(source.id, LocalMessage::MergeQuery(query));
+        context.output.send_local_after_sync(source.id, LocalMessage::MergeQuery(query));
     }
 
     fn roll_back_merge(&mut self, context: &mut Context) {
-        context.counters.increment(Counter::MergeRollbacks);
+        context.output.counters.increment(Counter::MergeRollbacks);
         self.propose_admin(AdminCommand::RollBackMerge, context);
     }
 
@@ -155,17 +157,16 @@ impl Replica {
     /// A replica that is cut from its leader misses the merge's end, and would relay in every round.
     /// A slow log sync releases the local messages of many rounds at once, of which one is relayed.
     fn relay_to_leader(&mut self, leader: Peer, body: RegionBody, context: &mut Context) {
-        if !context.liveness.is_answering(leader.store) {
+        if !context.env.liveness.is_answering(leader.store) {
             return;
         }
         if let Activity::Awake(awake) = &mut self.activity {
-            if context.now < awake.next_merge_relay_at {
+            if context.env.now < awake.next_merge_relay_at {
                 return;
             }
-            awake.next_merge_relay_at = context.now + context.get_rounds(1) / 2;
+            awake.next_merge_relay_at = context.env.now + context.env.get_rounds(1) / 2;
         }
-        context.counters.increment(Counter::RegionMessages);
-        context.send(leader.store, self.address_message(leader, body));
+        context.output.send(leader.store, self.address_message(leader, body));
     }
 
     pub(crate) fn handle_merge_report(
@@ -218,7 +219,7 @@ impl Worker {
         if let Some(status) = status {
             let message =
                 LocalMessage::SourceStatus { merge: (source, query.source_epoch), status };
-            self.context.send_local_after_sync(query.target, message);
+            self.context.output.send_local_after_sync(query.target, message);
         }
     }
 }

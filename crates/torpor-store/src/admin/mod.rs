@@ -75,7 +75,8 @@ impl Replica {
     /// A change blocks the log, and with it the resolution of locks. So a region whose resolved
     /// timestamp is late begins none, or a sequence of changes could stall it for any time.
     fn can_begin_change(&mut self, context: &Context) -> bool {
-        let min_ts = context.round_ts.saturating_sub(context.config.tuning.get_response_timeout());
+        let min_ts =
+            context.env.round_ts.saturating_sub(context.env.config.tuning.get_response_timeout());
         self.can_append()
             && self.get_resolved_ts(&context.sessions) >= min_ts
             && self.can_commit_change(context)
@@ -145,7 +146,7 @@ impl Replica {
 
     /// Once a round, on every awake replica.
     pub(crate) fn check_changes(&mut self, context: &mut Context) {
-        if self.state.merge.is_some() && context.is_retry_round {
+        if self.state.merge.is_some() && context.env.is_retry_round {
             self.check_merge(context);
         }
         if self.is_leader() {
@@ -159,7 +160,7 @@ impl Replica {
     pub(crate) fn handle_change(&mut self, index: LogIndex, change: Change, context: &mut Context) {
         let Change { previous, child, absorbed_region } = change;
         let region = self.get_region_id();
-        context.log.items.push(LogItem::Applied { region, index });
+        context.output.log.items.push(LogItem::Applied { region, index });
         let is_proposer = self.get_pipeline().is_some_and(|pipeline| {
             pipeline.administration.pending.take_if(|pending| pending.0 == index).is_some()
         });
@@ -170,15 +171,15 @@ impl Replica {
             self.hand_off_child(child, is_proposer, context);
         }
         if let Some(source) = absorbed_region {
-            context.counters.increment(Counter::Merges);
-            context.send_local_after_sync(source, LocalMessage::Absorbed);
+            context.output.counters.increment(Counter::Merges);
+            context.output.send_local_after_sync(source, LocalMessage::Absorbed);
         }
         if let Activity::Awake(awake) = &mut self.activity {
             if self.state.descriptor.range != previous.descriptor.range {
                 awake.recent_writes = RecentWrites::new(self.state.summary.newest_commit_ts);
             }
             if let Some(pipeline) = &mut awake.pipeline {
-                pipeline.start_epoch(&self.state, context.now);
+                pipeline.start_epoch(&self.state, context.env.now);
             }
         }
         self.apply_membership(context);
@@ -189,16 +190,15 @@ impl Replica {
     /// Followers otherwise learn of a commit only with the next append or round.
     fn send_change_notice(&self, context: &mut Context) {
         for link in self.get_links() {
-            context.counters.increment(Counter::RegionMessages);
             let notice = RegionBody::CommitNotice(self.get_applied());
-            context.send(link.peer.store, self.address_message(link.peer, notice));
+            context.output.send(link.peer.store, self.address_message(link.peer, notice));
         }
     }
 
     /// The child leaves after the sync, so that recovery applies the parent's entries, which hold its
     /// data, wherever it finds the child.
     fn hand_off_child(&mut self, state: RegionState, is_leader: bool, context: &mut Context) {
-        context.counters.increment(Counter::Splits);
+        context.output.counters.increment(Counter::Splits);
         context.coverage.add(&state.descriptor.range);
         context.checkpoints.handoff_count += 1;
         let child = state.descriptor.id;
@@ -215,6 +215,6 @@ impl Replica {
             is_leader,
             leader,
         };
-        context.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
+        context.output.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
     }
 }

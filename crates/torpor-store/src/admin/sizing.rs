@@ -126,7 +126,7 @@ impl Replica {
     }
 
     fn needs_measurement(&self, context: &Context) -> bool {
-        let (summary, tuning) = (&self.state.summary, &context.config.tuning);
+        let (summary, tuning) = (&self.state.summary, &context.env.config.tuning);
         let estimated_bytes = self.state.get_estimated_bytes();
         let changed_bytes = summary.written_bytes + ASSUMED_ROW_BYTES * summary.deleted_key_count;
         let may_be_too_large =
@@ -145,20 +145,20 @@ impl Replica {
         let applied_index = self.get_applied().index;
         let is_going_idle = self.is_past_hibernation_delay(context);
         let Some(sizing) = self.get_sizing() else { return };
-        sizing.next_measurement_at.take_if(|time| !needs_measurement || context.now >= *time);
+        sizing.next_measurement_at.take_if(|time| !needs_measurement || context.env.now >= *time);
         let should_measure = needs_measurement && sizing.is_idle();
         sizing.is_measuring |= should_measure;
         let (started_at, start_index) = sizing.window_start;
-        let elapsed = context.now - started_at;
+        let elapsed = context.env.now - started_at;
         if elapsed >= RATE_WINDOW || is_going_idle {
             let entry_count = (applied_index.0 - start_index.0) as f64;
             let write_rate = (entry_count / elapsed.max(RATE_WINDOW).as_secs_f64()) as u32;
             let size_class = get_size_class(size_bytes);
-            sizing.window_start = (context.now, applied_index);
+            sizing.window_start = (context.env.now, applied_index);
             if std::mem::replace(&mut sizing.reported_size_class, size_class) != size_class
-                || write_rate >= MIN_REPORTED_RATE.min(context.config.tuning.split_write_rate)
+                || write_rate >= MIN_REPORTED_RATE.min(context.env.config.tuning.split_write_rate)
             {
-                let is_too_busy = write_rate > context.config.tuning.split_write_rate;
+                let is_too_busy = write_rate > context.env.config.tuning.split_write_rate;
                 let split_key = if is_too_busy { self.find_load_split_key() } else { None };
                 self.send_report(
                     Some(RegionStatistics { size_bytes, write_rate, split_key }),
@@ -167,14 +167,15 @@ impl Replica {
             }
         }
         if should_measure {
-            context.counters.increment(Counter::Measurements);
-            context.run_task(Job::Measure(MeasureJob {
+            context.output.counters.increment(Counter::Measurements);
+            let job = MeasureJob {
                 region: self.get_region_id(),
                 epoch: self.state.descriptor.epoch,
                 range: self.state.descriptor.range.clone(),
                 summary: self.state.summary,
-                sample_bytes: (context.config.tuning.split_bytes / MAX_SAMPLES as u64).max(1),
-            }));
+                sample_bytes: (context.env.config.tuning.split_bytes / MAX_SAMPLES as u64).max(1),
+            };
+            context.output.run_task(Job::Measure(job), context.env.now);
         }
     }
 
@@ -200,8 +201,8 @@ impl Replica {
         }
         let size_bytes = measurement.measured_bytes;
         // Without a `Measure` entry the region stays due, so a request that is lost is repeated.
-        if size_bytes > context.config.tuning.split_bytes && split_key.is_some() {
-            sizing.next_measurement_at = Some(context.now + SPLIT_REQUEST_TIMEOUT);
+        if size_bytes > context.env.config.tuning.split_bytes && split_key.is_some() {
+            sizing.next_measurement_at = Some(context.env.now + SPLIT_REQUEST_TIMEOUT);
             self.send_report(
                 Some(RegionStatistics { size_bytes, write_rate: 0, split_key }),
                 context,

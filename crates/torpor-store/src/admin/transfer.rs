@@ -36,15 +36,15 @@ impl Replica {
         candidates
             .filter(|voter| voter.replica != self.id && self.can_succeed(*voter, context))
             .min_by_key(|voter| {
-                (Some(*voter) == failed_successor, context.liveness.find_probation(voter.store))
+                (Some(*voter) == failed_successor, context.env.liveness.find_probation(voter.store))
             })
     }
 
     /// The leader stops appending, so that the successor's log can equal its own.
     pub(super) fn start_transfer(&mut self, successor: Peer, context: &mut Context) {
-        context.counters.increment(Counter::Transfers);
+        context.output.counters.increment(Counter::Transfers);
         self.fail_unappended_requests("is handing over leadership", context);
-        let deadline = context.now + context.get_rounds(TRANSFER_TIMEOUT_ROUNDS);
+        let deadline = context.env.now + context.env.get_rounds(TRANSFER_TIMEOUT_ROUNDS);
         if let Some(administration) = self.get_administration() {
             administration.transfer = Some(Transfer { successor, deadline, is_requested: false });
         }
@@ -63,9 +63,9 @@ impl Replica {
         }
         let transfer = self.get_administration().and_then(|it| it.transfer.as_mut());
         if transfer.is_some_and(|transfer| !mem::replace(&mut transfer.is_requested, true)) {
-            context.counters.increment(Counter::RegionMessages);
             let message = RaftMessage { term: applied.term, body: RaftBody::TimeoutNow };
             context
+                .output
                 .send(successor.store, self.address_message(successor, RegionBody::Raft(message)));
         }
     }
@@ -73,10 +73,11 @@ impl Replica {
     /// Once a round: ends a transfer that timed out, or starts one to the preferred leader.
     pub(super) fn check_transfer(&mut self, context: &mut Context) {
         if let Some(administration) = self.get_administration()
-            && let Some(transfer) = administration.transfer.take_if(|it| context.now >= it.deadline)
+            && let Some(transfer) =
+                administration.transfer.take_if(|it| context.env.now >= it.deadline)
         {
             administration.failed_successor = Some(transfer.successor);
-            let delay = context.config.tuning.leader_return_delay;
+            let delay = context.env.config.tuning.leader_return_delay;
             context.sessions.delay_returns(transfer.successor.store, delay);
             return;
         }

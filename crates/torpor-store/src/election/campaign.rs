@@ -17,7 +17,7 @@ use crate::worker::Context;
 
 impl Replica {
     pub(crate) fn get_view(&self, context: &Context) -> View {
-        context.elections.voter_sets.get_view(&self.state.descriptor, &context.liveness)
+        context.elections.voter_sets.get_view(&self.state.descriptor, &context.env.liveness)
     }
 
     pub(super) fn may_campaign(&self) -> bool {
@@ -28,8 +28,11 @@ impl Replica {
     fn needs_campaign(&self, trigger: Trigger, context: &mut Context) -> bool {
         // The view judges this store by the old voters, which such a replica does not need.
         if let Some(exit) = self.find_joint_exit().filter(|_| self.may_campaign()) {
-            return context.liveness.status.health.can_follow()
-                && exit.voters.iter().any(|voter| context.liveness.can_replicate_to(voter.store))
+            return context.env.liveness.status.health.can_follow()
+                && exit
+                    .voters
+                    .iter()
+                    .any(|voter| context.env.liveness.can_replicate_to(voter.store))
                 && !self.has_trusted_leader(LogPosition::default(), context);
         }
         let trigger = if self.state.descriptor.is_joint() { Trigger::Required } else { trigger };
@@ -46,7 +49,7 @@ impl Replica {
 
     /// Starts the timer if the region needs an election. It wakes nothing yet.
     pub(crate) fn reconcile(&self, context: &mut Context) {
-        let (region, status) = (self.get_region_id(), &context.liveness.status);
+        let (region, status) = (self.get_region_id(), &context.env.liveness.status);
         // Every view has such a replica rest, and this spares most replicas the lookup.
         if self.get_claimant().is_some_and(|store| status.find_link(store) == Some(LinkState::Good))
             && self.state.merge.is_none()
@@ -54,7 +57,7 @@ impl Replica {
             return;
         }
         if self.is_in_doubt(context) {
-            context.doubts.add(region, context.now);
+            context.doubts.add(region, context.env.now);
         }
         if !self.is_leader()
             && !context.elections.timers.contains(region)
@@ -63,8 +66,8 @@ impl Replica {
             let (deadline, kind) = match (self.get_rank_delay(None, context), self.get_awake()) {
                 // Requests wait for the regions that are awake, so those go first.
                 (Duration::ZERO, Some(_)) => (MonotonicTime::default(), TimerKind::Waiting),
-                (delay, None) if !delay.is_zero() => (context.now + delay, TimerKind::Yielding),
-                (delay, _) => (context.now + delay, TimerKind::Waiting),
+                (delay, None) if !delay.is_zero() => (context.env.now + delay, TimerKind::Yielding),
+                (delay, _) => (context.env.now + delay, TimerKind::Waiting),
             };
             context.elections.timers.schedule(region, deadline, kind, Trigger::Timeout);
         }
@@ -72,22 +75,22 @@ impl Replica {
 
     /// Gives another replica `delay` to win its election and to claim this one.
     pub(crate) fn postpone_campaign(&self, delay: Duration, context: &mut Context) {
-        let deadline = context.now + delay + self.get_rank_delay(None, context);
+        let deadline = context.env.now + delay + self.get_rank_delay(None, context);
         context.elections.timers.schedule(
             self.get_region_id(),
             deadline,
             TimerKind::Waiting,
             Trigger::Timeout,
         );
-        context.doubts.add(self.get_region_id(), context.now);
+        context.doubts.add(self.get_region_id(), context.env.now);
     }
 
     /// A turn includes a pre-vote and a vote with the nearest voter.
     fn get_turn_duration(&self, context: &Context) -> Duration {
         let voters = self.state.descriptor.voters.iter();
-        let neighbors = voters.filter_map(|voter| context.liveness.find_answering(voter.store));
+        let neighbors = voters.filter_map(|voter| context.env.liveness.find_answering(voter.store));
         let round_count = neighbors.map(|neighbor| neighbor.round_trip_rounds).min().unwrap_or(0);
-        context.config.tuning.election_duration + context.get_rounds(round_count.min(4))
+        context.env.config.tuning.election_duration + context.env.get_rounds(round_count.min(4))
     }
 
     /// Returns the time for the turns of the better-ranked voters, other than the leader and `loser`.
@@ -121,16 +124,18 @@ impl Replica {
         let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
         // It would lose, and force the others to campaign, which restarts its catch-up.
         let is_catching_up = context.pulls.contains(region)
-            && self.get_claimant().is_some_and(|leader| context.liveness.can_replicate_to(leader));
+            && self
+                .get_claimant()
+                .is_some_and(|leader| context.env.liveness.can_replicate_to(leader));
         let kind = if is_catching_up { TimerKind::Waiting } else { TimerKind::Campaigning };
         context.elections.timers.schedule(
             region,
-            context.now + retry_delay,
+            context.env.now + retry_delay,
             kind,
             Trigger::Timeout,
         );
         if !is_catching_up {
-            context.counters.increment(Counter::Campaigns);
+            context.output.counters.increment(Counter::Campaigns);
             self.wake(context).objecting_voters.clear();
             self.adopt_joint_exit(context);
             self.update_group(context, |group| group.campaign());
@@ -148,7 +153,7 @@ impl Replica {
         let mut others = self.state.descriptor.list_peers().filter(|it| {
             self.state.descriptor.can_lead(it.replica) && !awake.objecting_voters.contains(it)
         });
-        if !others.any(|peer| context.liveness.can_replicate_to(peer.store)) {
+        if !others.any(|peer| context.env.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
         }
     }
@@ -158,7 +163,7 @@ impl Replica {
         if self.get_awake().is_some_and(|awake| awake.group.is_pre_candidate()) {
             context.elections.timers.schedule(
                 self.get_region_id(),
-                context.now,
+                context.env.now,
                 TimerKind::Waiting,
                 Trigger::Timeout,
             );
@@ -168,7 +173,7 @@ impl Replica {
     /// Returns whether this replica has a leader that a candidate whose log ends at `last` must not depose.
     pub(super) fn has_trusted_leader(&self, last: LogPosition, context: &Context) -> bool {
         let leader =
-            if self.is_leader() { Some(context.config.store) } else { self.get_claimant() };
+            if self.is_leader() { Some(context.env.config.store) } else { self.get_claimant() };
         // A leader whose peers have all been replaced gets no verdict that would depose it.
         let is_superseded = last.term > self.get_newest_term();
         !is_superseded && leader.is_some_and(|store| self.get_view(context).is_trusted(store))
@@ -182,12 +187,14 @@ impl Replica {
         context: &mut Context,
     ) -> bool {
         // The vote itself needs a sync, so a stalled store's pre-vote would only start a hopeless term.
-        if self.has_trusted_leader(last, context) || !context.liveness.status.health.can_follow() {
-            context.counters.increment(Counter::PreVotesIgnored);
-            if last.index < self.get_applied().index && context.liveness.status.health.can_follow()
+        if self.has_trusted_leader(last, context)
+            || !context.env.liveness.status.health.can_follow()
+        {
+            context.output.counters.increment(Counter::PreVotesIgnored);
+            if last.index < self.get_applied().index
+                && context.env.liveness.status.health.can_follow()
             {
-                context.counters.increment(Counter::RegionMessages);
-                context.send(
+                context.output.send(
                     candidate.store,
                     self.address_message(candidate, RegionBody::CandidateOutdated),
                 );
@@ -197,13 +204,13 @@ impl Replica {
         let group = &self.wake(context).group;
         if !group.is_log_up_to_date(last) && !group.is_candidate() && self.may_campaign() {
             // The candidate cannot win this vote, and this may be the only replica that can win.
-            context.counters.increment(Counter::ForcedCampaigns);
+            context.output.counters.increment(Counter::ForcedCampaigns);
             // A fitter candidate keeps its turn, since it may still get the third vote.
             let view = self.get_view(context);
             let is_fitter =
-                view.get_fitness(candidate.store) < view.get_fitness(context.config.store);
-            let deadline =
-                context.now + self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
+                view.get_fitness(candidate.store) < view.get_fitness(context.env.config.store);
+            let deadline = context.env.now
+                + self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
             context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }
         true

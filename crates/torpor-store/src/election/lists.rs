@@ -57,15 +57,15 @@ impl Context {
             let event = ControlEvent::SendElections { to, list };
             match step {
                 ElectionStep::RequestPreVote | ElectionStep::GrantPreVote => {
-                    self.send_to_control(event)
+                    self.output.send_to_control(event)
                 }
-                _ => self.send_to_control_after_sync(event),
+                _ => self.output.send_to_control_after_sync(event),
             }
         }
     }
 
     fn add_election_item(&mut self, to: NodeId, step: ElectionStep, item: ElectionItem) {
-        self.counters.increment(Counter::RegionMessages);
+        self.output.counters.increment(Counter::RegionMessages);
         self.elections.lists.outgoing.entry((to, step)).or_default().push(item);
     }
 }
@@ -77,7 +77,7 @@ impl Worker {
         if list.step == ElectionStep::RequestPreVote {
             let context = &mut self.context;
             context.elections.timers.yield_until =
-                context.now + context.config.tuning.election_duration;
+                context.env.now + context.env.config.tuning.election_duration;
         }
         self.visit_prefetched(
             &list.items,
@@ -105,7 +105,7 @@ impl Worker {
         let context = &mut self.context;
         let hand_overs = &mut context.elections.lists.hand_overs;
         while let Some((_, region)) =
-            hand_overs.pop_front_if(|(deadline, _)| *deadline <= context.now)
+            hand_overs.pop_front_if(|(deadline, _)| *deadline <= context.env.now)
         {
             if let Some(replica) = self.replicas.get(&region).filter(|it| it.is_leader())
                 && let Some(link) = replica.find_preferred_link()
@@ -113,7 +113,7 @@ impl Worker {
                 context.sessions.add_displaced_region(link.peer.store, region);
                 context
                     .sessions
-                    .delay_returns(link.peer.store, context.config.tuning.leader_return_delay);
+                    .delay_returns(link.peer.store, context.env.config.tuning.leader_return_delay);
             }
         }
     }
@@ -141,13 +141,13 @@ impl Replica {
         let voter =
             self.state.descriptor.find_peer(voter).expect("the view has the region's voters");
         self.start_list_timer(context);
-        context.counters.increment(Counter::Campaigns);
+        context.output.counters.increment(Counter::Campaigns);
         self.send_election_item(voter, ElectionStep::RequestPreVote, context);
     }
 
     /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
     fn start_list_timer(&self, context: &mut Context) {
-        let deadline = context.now + context.config.tuning.get_response_timeout();
+        let deadline = context.env.now + context.env.config.tuning.get_response_timeout();
         context.elections.timers.schedule(
             self.get_region_id(),
             deadline,
@@ -168,8 +168,8 @@ impl Replica {
         let link =
             self.find_preferred_link().filter(|link| link.is_accepting && !self.is_behind(link));
         let Some(link) = link.filter(|_| self.can_use_lists(context)) else { return false };
-        context.counters.increment(Counter::Transfers);
-        let deadline = context.now + context.config.tuning.get_response_timeout();
+        context.output.counters.increment(Counter::Transfers);
+        let deadline = context.env.now + context.env.config.tuning.get_response_timeout();
         context.elections.lists.hand_overs.push_back((deadline, self.get_region_id()));
         self.send_election_item(link.peer, ElectionStep::HandOver, context);
         true
@@ -203,7 +203,7 @@ impl Replica {
         let phase = (term == self.get_term()).then_some(self.get_list_phase());
         let is_campaigning = phase.is_some() && context.elections.timers.contains(item.region);
         let vote = HardState { term, vote: Some(from.replica) };
-        let timeout = context.config.tuning.get_response_timeout();
+        let timeout = context.env.config.tuning.get_response_timeout();
         match step {
             ElectionStep::HandOver if phase.is_some() && self.can_campaign_in_list(context) => {
                 self.campaign_in_list(from, true, context);
@@ -229,12 +229,12 @@ impl Replica {
                 return Some(ElectionStep::GrantVote);
             }
             ElectionStep::RefuseVote if is_campaigning => {
-                context.elections.timers.require_campaign(self.get_region_id(), context.now);
+                context.elections.timers.require_campaign(self.get_region_id(), context.env.now);
             }
             ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
                 self.enter_list_phase(ListPhase::Elected, self.get_hard_state(), context);
                 for &voter in self.state.descriptor.voters.iter() {
-                    if context.liveness.can_replicate_to(voter.store) {
+                    if context.env.liveness.can_replicate_to(voter.store) {
                         self.send_election_item(voter, ElectionStep::Append, context);
                     }
                 }
@@ -296,8 +296,8 @@ impl Replica {
         let entries =
             vec![Entry { term: hard_state.term, data: Default::default() }; count as usize];
         let append = LogAppend { hard_state, commit, first_index, entries };
-        context.log.items.push(LogItem::Append { region, append });
-        context.dirty_regions.insert(region);
+        context.output.log.items.push(LogItem::Append { region, append });
+        context.regions.dirty.insert(region);
     }
 
     /// Applies the committed entries up to `commit` on a hibernated replica. The caller knows that all

@@ -38,8 +38,8 @@ impl Worker {
         let mut regions =
             self.context.elections.voter_sets.take_stale_regions(MAX_RECONCILED_REGIONS);
         if regions.len() == MAX_RECONCILED_REGIONS {
-            self.context.needs_extra_round = true;
-            regions.extend(&self.context.awake_regions);
+            self.context.output.needs_extra_round = true;
+            regions.extend(&self.context.regions.awake);
         }
         self.visit_prefetched(
             &regions,
@@ -51,7 +51,8 @@ impl Worker {
     }
 
     pub(crate) fn run_election_timers(&mut self) {
-        let (now, max_campaigns) = (self.context.now, self.context.config.tuning.max_campaigns);
+        let (now, max_campaigns) =
+            (self.context.env.now, self.context.env.config.tuning.max_campaigns);
         let due = self.context.elections.timers.take_due(now, max_campaigns);
         self.visit_prefetched(
             &due,

@@ -8,7 +8,6 @@ use torpor_proto::NodeId;
 use torpor_proto::check::ReplicaQuery;
 use torpor_proto::message::{RegionBody, RegionMessage};
 
-use crate::Counter;
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -23,7 +22,7 @@ impl Replica {
     /// Each campaign repeats the offer of a snapshot, until the voter exists.
     pub(crate) fn handle_missing_voter(&mut self, context: &mut Context) {
         if self.may_campaign() && self.get_claim().is_none() {
-            let deadline = context.now + context.config.tuning.election_duration;
+            let deadline = context.env.now + context.env.config.tuning.election_duration;
             context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }
     }
@@ -41,9 +40,8 @@ impl Worker {
             None => !self.tombstones.get(&region).is_some_and(|it| it.has_removed(to)),
         };
         if is_missing {
-            self.context.counters.increment(Counter::RegionMessages);
             let body = RegionBody::ReplicaMissing;
-            self.context.send(asker, RegionMessage { region, from: to, to: from, body });
+            self.context.output.send(asker, RegionMessage { region, from: to, to: from, body });
         }
     }
 }

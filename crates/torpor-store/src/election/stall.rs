@@ -12,8 +12,8 @@ impl Replica {
     /// hear it.
     pub(crate) fn check_commit_progress(&mut self, context: &mut Context) {
         let mut links = self.get_links().iter();
-        let can_commit = context.liveness.status.health.can_follow()
-            && links.any(|link| context.liveness.can_replicate_to(link.peer.store));
+        let can_commit = context.env.liveness.status.health.can_follow()
+            && links.any(|link| context.env.liveness.can_replicate_to(link.peer.store));
         let may_step_down =
             self.is_leader() && (can_commit || !self.has_answering_majority(context));
         let Activity::Awake(awake) = &mut self.activity else { return };
@@ -22,22 +22,22 @@ impl Replica {
         // A frozen source waits for a message, which a store on probation may never get. Its target's
         // leader may already have used up most of the time.
         let is_frozen_on_probation = self.state.is_frozen()
-            && context.liveness.status.probation == Some(Probation::AfterStall);
+            && context.env.liveness.status.probation == Some(Probation::AfterStall);
         let is_waiting = may_step_down && (has_uncommitted_entry || is_frozen_on_probation);
         if !is_waiting || awake.commit_progress.0 != commit_index {
-            awake.commit_progress = (commit_index, context.running_time);
+            awake.commit_progress = (commit_index, context.env.running_time);
         }
         let timeout = if is_frozen_on_probation {
-            context.get_rounds(4)
+            context.env.get_rounds(4)
         } else {
-            context.config.tuning.get_stall_timeout()
+            context.env.config.tuning.get_stall_timeout()
         };
-        if context.running_time - awake.commit_progress.1 > timeout {
-            context.counters.increment(Counter::StalledLeaders);
+        if context.env.running_time - awake.commit_progress.1 > timeout {
+            context.output.counters.increment(Counter::StalledLeaders);
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
-            context.needs_extra_round = true;
+            context.output.needs_extra_round = true;
             self.update_group(context, |group| group.step_down());
-            self.postpone_campaign(context.config.tuning.get_response_timeout(), context);
+            self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
         }
     }
 }

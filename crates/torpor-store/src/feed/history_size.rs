@@ -12,9 +12,9 @@ impl Context {
     pub(crate) fn measure_history(&mut self, token: Token, timestamps: Vec<Timestamp>) {
         if timestamps.len() > MAX_SHARDS as usize || !timestamps.is_sorted() {
             let message = format!("expected at most {MAX_SHARDS} timestamps, in ascending order");
-            return self.reply(token, Err(Error::InvalidArgument(message)));
+            return self.output.reply(token, Err(Error::InvalidArgument(message)));
         }
-        self.run_task(Job::MeasureHistory { token, timestamps });
+        self.output.run_task(Job::MeasureHistory { token, timestamps }, self.env.now);
     }
 }
 

@@ -40,6 +40,7 @@ pub(crate) struct Feeds {
     /// As of the latest round, a live feed lags because this store reads or encodes its changes too slowly.
     pub is_congested: bool,
     pub is_thread_saturated: bool,
+    pub expired_writes: ExpiredWrites,
     /// Exists while several subscriptions have old values.
     old_value_cache: Option<Arc<OldValueCache>>,
 }
@@ -89,26 +90,26 @@ impl Context {
     fn send_frame(&mut self, id: SubscriptionId, token: Token) {
         let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
         subscription.poll_state = PollState::Answered;
-        subscription.frame.is_isolated = self.liveness.status.links.is_empty();
-        let frame = Box::new(subscription.take_frame(self.now));
-        self.counters.increment(Counter::FeedFrames);
-        self.reply(token, Ok(Response::Feed(frame)));
+        subscription.frame.is_isolated = self.env.liveness.status.links.is_empty();
+        let frame = Box::new(subscription.take_frame(self.env.now));
+        self.output.counters.increment(Counter::FeedFrames);
+        self.output.reply(token, Ok(Response::Feed(frame)));
     }
 }
 
 impl Worker {
     pub(crate) fn handle_feed_poll(&mut self, token: Token, mut poll: FeedPoll) {
         let (id, is_immediate) = (poll.subscription, poll.is_immediate);
-        if self.context.liveness.status.health == Health::Stopping {
-            let message = format!("store {} is stopping", self.context.config.store);
-            return self.context.reply(token, Err(Error::Unavailable(message)));
+        if self.context.env.liveness.status.health == Health::Stopping {
+            let message = format!("store {} is stopping", self.context.env.config.store);
+            return self.context.output.reply(token, Err(Error::Unavailable(message)));
         }
-        match self.context.feeds.admit_poll(&mut poll, self.context.now) {
+        match self.context.feeds.admit_poll(&mut poll, self.context.env.now) {
             Ok(subscription) => {
-                subscription.apply_poll(poll, &self.replicas, &*self.context.engine);
+                subscription.apply_poll(poll, &self.replicas, &*self.context.env.engine);
                 subscription.poll_state = PollState::AwaitingRound(token);
             }
-            Err(error) => return self.context.reply(token, Err(error)),
+            Err(error) => return self.context.output.reply(token, Err(error)),
         }
         if is_immediate {
             self.answer_poll(id);
@@ -117,7 +118,7 @@ impl Worker {
 
     /// Once a round: answers the waiting polls, and drops the abandoned subscriptions.
     pub(crate) fn send_feed_frames(&mut self) {
-        let (now, subscriptions) = (self.context.now, &mut self.context.feeds.subscriptions);
+        let (now, subscriptions) = (self.context.env.now, &mut self.context.feeds.subscriptions);
         subscriptions.retain(|_, subscription| {
             !matches!(subscription.poll_state, PollState::Answered)
                 || now - subscription.last_poll_at < SUBSCRIPTION_TIMEOUT
@@ -127,11 +128,11 @@ impl Worker {
             it.has_live_backlog(now) && (feeds.is_thread_saturated || it.is_limited_by_engine())
         });
         if feeds.is_congested {
-            self.context.counters.increment(Counter::FeedCongestedRounds);
+            self.context.output.counters.increment(Counter::FeedCongestedRounds);
         }
         let old_value_feed_count =
             feeds.subscriptions.values().filter(|it| it.selection.filter.has_old_values).count();
-        let cache_bytes = self.context.config.tuning.recent_write_bytes / 4;
+        let cache_bytes = self.context.env.config.tuning.recent_write_bytes / 4;
         feeds.old_value_cache = (old_value_feed_count > 1).then(|| {
             feeds.old_value_cache.take().unwrap_or_else(|| OldValueCache::new(cache_bytes).into())
         });
@@ -147,22 +148,23 @@ impl Worker {
         let (intervals, byte_limit) = subscription.build_frame(&Source {
             replicas: &self.replicas,
             sessions: &context.sessions,
-            config: &context.config,
-            worker_index: context.worker_index,
+            config: &context.env.config,
+            worker_index: context.output.worker_index,
         });
         if intervals.is_empty() {
             return context.send_frame(id, token);
         }
         subscription.poll_state = PollState::AwaitingCatchUp;
         let selection = Arc::clone(&subscription.selection);
-        context.run_task(Job::CatchUp(CatchUp {
+        let job = CatchUp {
             subscription: id,
             token,
             selection,
             intervals,
             byte_limit,
             old_value_cache: context.feeds.old_value_cache.clone(),
-        }));
+        };
+        context.output.run_task(Job::CatchUp(job), context.env.now);
     }
 
     pub(crate) fn handle_catch_up_result(&mut self, result: CatchUpResult) {
@@ -175,7 +177,7 @@ impl Worker {
             subscription.drop_region(region, error);
         }
         for batch in result.batches {
-            context.counters.increment(Counter::FeedCatchUpBatches);
+            context.output.counters.increment(Counter::FeedCatchUpBatches);
             subscription.advance_cursor(batch);
         }
         context.send_frame(result.subscription, result.token);

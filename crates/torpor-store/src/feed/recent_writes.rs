@@ -125,10 +125,10 @@ impl Replica {
             ..2.0 => 4,
             _ => 0,
         };
-        let current_ts = context.round_ts.max(self.state.summary.newest_commit_ts);
+        let current_ts = context.env.round_ts.max(self.state.summary.newest_commit_ts);
         awake.recent_writes.drop_through(
-            current_ts.saturating_sub(context.get_rounds(round_count)).min(unsent_floor_ts),
-            &mut context.expired_writes,
+            current_ts.saturating_sub(context.env.get_rounds(round_count)).min(unsent_floor_ts),
+            &mut context.feeds.expired_writes,
         );
     }
 }

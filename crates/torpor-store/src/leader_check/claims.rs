@@ -41,7 +41,7 @@ impl Replica {
             indexes,
             empty_entry_count: if is_applied { self.get_empty_entry_count() } else { 0 },
         };
-        context.counters.increment(Counter::Claims);
+        context.output.counters.increment(Counter::Claims);
         context.sessions.send_claim(neighbor, self.get_region_id(), Some(claim));
     }
 
@@ -70,9 +70,8 @@ impl Replica {
             return;
         }
         for FollowerLink { peer, .. } in self.get_links() {
-            if context.liveness.can_replicate_to(peer.store) {
-                context.counters.increment(Counter::RegionMessages);
-                context.send(
+            if context.env.liveness.can_replicate_to(peer.store) {
+                context.output.send(
                     peer.store,
                     self.address_message(*peer, RegionBody::CommitNotice(commit)),
                 );
@@ -90,7 +89,7 @@ impl Replica {
         let Some(claim) = claim.filter(|claim| claim.recipient == self.id) else {
             if self.get_claimant() == Some(from) {
                 // In this order the former leader has no rank, so it adds no delay.
-                self.postpone_campaign(context.config.tuning.election_duration, context);
+                self.postpone_campaign(context.env.config.tuning.election_duration, context);
                 self.set_claim(None, context);
             }
             return;
@@ -102,7 +101,7 @@ impl Replica {
         let held = self.get_claim();
         let newest_term = self.get_newest_term();
         if claim.term < newest_term {
-            context.counters.increment(Counter::ClaimRejections);
+            context.output.counters.increment(Counter::ClaimRejections);
             let verdict = Verdict { region, term: newest_term, accepted_at: None };
             return context.sessions.send_verdict(from, verdict);
         }
@@ -156,7 +155,7 @@ impl Replica {
     /// leader counts no round that this store examines from now on.
     pub(crate) fn revoke_claim(&mut self, superseding_term: Term, context: &mut Context) {
         if let Some(store) = self.get_claimant() {
-            context.counters.increment(Counter::ClaimRejections);
+            context.output.counters.increment(Counter::ClaimRejections);
             let region = self.get_region_id();
             let verdict = Verdict { region, term: superseding_term, accepted_at: None };
             context.sessions.send_verdict(store, verdict);

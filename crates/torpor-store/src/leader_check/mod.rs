@@ -23,7 +23,7 @@ impl Worker {
         let neighbor = input.neighbor;
         if input.is_reset {
             self.close_session(neighbor);
-            self.context.sessions.open(neighbor, self.context.leader_count > 0);
+            self.context.sessions.open(neighbor, self.context.regions.leader_count > 0);
         }
         self.visit_prefetched(
             &input.deltas.claims,
@@ -58,7 +58,7 @@ impl Worker {
 
     /// Adds the next chunk of claims to each new session.
     pub(crate) fn announce_unsent_claims(&mut self) {
-        let limit = self.context.config.tuning.max_claims_per_round;
+        let limit = self.context.env.config.tuning.max_claims_per_round;
         for (neighbor, region) in self.context.sessions.take_unsent_regions(limit) {
             self.with_replica(region, |replica, context| replica.announce_claim(neighbor, context));
         }

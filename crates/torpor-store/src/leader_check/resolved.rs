@@ -82,7 +82,7 @@ impl Replica {
         let Activity::Awake(awake) = &mut self.activity else { return };
         let barriers = &mut awake.barriers;
         let is_changed =
-            own_indexes.is_some_and(|indexes| barriers.announce(context.round_ts, indexes));
+            own_indexes.is_some_and(|indexes| barriers.announce(context.env.round_ts, indexes));
         if let Some(attachment) = leader_attachment {
             barriers.confirm(attachment.get_watermark(&context.sessions));
         }
@@ -96,7 +96,8 @@ impl Replica {
         self.resolved_ts = self.resolved_ts.max(self.state.clamp_below_locks(barrier_ts));
         // A follower ignores a claim while its replica does not exist, or does not know this one.
         for link in self.get_links() {
-            if is_changed || (!link.is_accepting && context.liveness.is_answering(link.peer.store))
+            if is_changed
+                || (!link.is_accepting && context.env.liveness.is_answering(link.peer.store))
             {
                 self.announce_claim(link.peer.store, context);
             }

@@ -32,8 +32,6 @@ enum Phase {
 pub(crate) struct Checkpoints {
     phase: Phase,
     pub handoff_count: usize,
-    /// Every task holds a clone.
-    pub task_guard: Arc<()>,
     /// The guard of the tasks that began before the current checkpoint.
     previous_task_guard: Arc<()>,
     /// Each with the sequence of the log record that released it, in ascending order.
@@ -54,9 +52,9 @@ impl Context {
     /// The caller is the only holder of `ranges`, and stays so until they are deleted.
     pub(super) fn schedule_deletion(&mut self, ranges: Vec<KeyRange>) {
         for range in ranges {
-            self.log.items.push(LogItem::Release(range.clone()));
-            self.checkpoints.released.push((self.log.get_next_sequence(), range));
-            self.checkpoints.request_at.get_or_insert(self.now + DELETION_DELAY);
+            self.output.log.items.push(LogItem::Release(range.clone()));
+            self.checkpoints.released.push((self.output.log.get_next_sequence(), range));
+            self.checkpoints.request_at.get_or_insert(self.env.now + DELETION_DELAY);
         }
     }
 }
@@ -66,10 +64,10 @@ impl Worker {
         let checkpoints = &mut self.context.checkpoints;
         assert!(checkpoints.phase == Phase::Idle, "a checkpoint is already running");
         checkpoints.phase = Phase::AwaitingHandoffs;
-        checkpoints.previous_task_guard = mem::take(&mut checkpoints.task_guard);
+        checkpoints.previous_task_guard = mem::take(&mut self.context.output.task_guard);
         let count = checkpoints.released.partition_point(|(at, _)| *at <= truncated_sequence);
         checkpoints.deletable.extend(checkpoints.released.drain(..count).map(|(_, range)| range));
-        let next_request_at = checkpoints.request_at.unwrap_or(self.context.now);
+        let next_request_at = checkpoints.request_at.unwrap_or(self.context.env.now);
         checkpoints.request_at = (!checkpoints.released.is_empty()).then_some(next_request_at);
     }
 
@@ -78,18 +76,18 @@ impl Worker {
         let context = &mut self.context;
         let checkpoints = &mut context.checkpoints;
         match checkpoints.phase {
-            Phase::Idle if checkpoints.request_at.is_some_and(|time| time <= context.now) => {
+            Phase::Idle if checkpoints.request_at.is_some_and(|time| time <= context.env.now) => {
                 // The request follows the sync, so the release is in the segments that are truncated.
                 checkpoints.request_at = None;
-                context.log.after_sync.actions.push(WorkerAction::RequestCheckpoint);
+                context.output.log.after_sync.actions.push(WorkerAction::RequestCheckpoint);
             }
             Phase::AwaitingHandoffs if checkpoints.handoff_count == 0 => {
                 checkpoints.phase = Phase::AwaitingSync;
-                self.context.log.after_sync.checkpoint = Some(self.collect_dirty_records());
+                self.context.output.log.after_sync.checkpoint = Some(self.collect_dirty_records());
             }
             Phase::AwaitingTasks if Arc::strong_count(&checkpoints.previous_task_guard) == 1 => {
                 checkpoints.phase = Phase::AwaitingFinish;
-                context.actions.push(WorkerAction::CheckpointReady);
+                context.output.actions.push(WorkerAction::CheckpointReady);
             }
             _ => {}
         }
@@ -101,7 +99,7 @@ impl Worker {
         self.log_import_bounds();
         self.context.log_followers_again();
         let context = &mut self.context;
-        let regions = mem::replace(&mut context.dirty_regions, context.awake_regions.clone());
+        let regions = mem::replace(&mut context.regions.dirty, context.regions.awake.clone());
         let encode_record = |region| {
             let stored = match self.replicas.get(&region) {
                 Some(replica) => {
@@ -119,8 +117,8 @@ impl Worker {
     }
 
     pub(crate) fn write_checkpoint_records(&mut self, records: Vec<(RegionId, Vec<u8>)>) {
-        self.context.engine_batch.region_records = records;
-        self.context.flush_engine_batch();
+        self.context.output.engine_batch.region_records = records;
+        self.context.output.flush_engine_batch(&*self.context.env.engine);
         self.context.checkpoints.phase = Phase::AwaitingTasks;
     }
 
@@ -128,7 +126,7 @@ impl Worker {
         self.context.checkpoints.phase = Phase::Idle;
         let ranges = mem::take(&mut self.context.checkpoints.deletable);
         if !ranges.is_empty() {
-            self.context.run_task(Job::Delete(ranges));
+            self.context.output.run_task(Job::Delete(ranges), self.context.env.now);
         }
     }
 }

@@ -50,7 +50,11 @@ impl Replica {
 
     pub(crate) fn send_report(&self, statistics: Option<RegionStatistics>, context: &mut Context) {
         let descriptor = self.state.descriptor.clone();
-        context.region_reports.push(RegionReport { descriptor, replica: self.id, statistics });
+        context.output.region_reports.push(RegionReport {
+            descriptor,
+            replica: self.id,
+            statistics,
+        });
     }
 
     pub(crate) fn is_in_doubt(&self, context: &Context) -> bool {
@@ -58,9 +62,9 @@ impl Replica {
             // The stores can answer although their replicas have long been replaced.
             self.get_links()
                 .iter()
-                .any(|link| link.is_accepting && context.liveness.is_answering(link.peer.store))
+                .any(|link| link.is_accepting && context.env.liveness.is_answering(link.peer.store))
         } else {
-            self.get_claimant().is_some_and(|store| context.liveness.can_replicate_to(store))
+            self.get_claimant().is_some_and(|store| context.env.liveness.can_replicate_to(store))
         };
         !has_leader || self.state.is_frozen()
     }
@@ -70,8 +74,8 @@ impl Worker {
     /// Once a round. A store without timestamps cannot reach the directory either.
     pub(crate) fn check_doubts(&mut self) {
         let context = &mut self.context;
-        if context.liveness.status.health == Health::NoTimestamps
-            || context.doubts.check_at.take_if(|time| *time <= context.now).is_none()
+        if context.env.liveness.status.health == Health::NoTimestamps
+            || context.doubts.check_at.take_if(|time| *time <= context.env.now).is_none()
         {
             return;
         }
@@ -83,7 +87,7 @@ impl Worker {
             self.replicas[region].report_descriptor(context);
             context.doubts.next_region = *region;
         }
-        context.doubts.check_at = (!regions.is_empty()).then_some(context.now + DOUBT_DELAY);
+        context.doubts.check_at = (!regions.is_empty()).then_some(context.env.now + DOUBT_DELAY);
         context.doubts.regions = regions;
     }
 
@@ -97,7 +101,7 @@ impl Worker {
             self.try_remove_replica(region);
         } else if epoch > replica.reported_epoch {
             replica.reported_epoch = epoch;
-            self.context.dirty_regions.insert(region);
+            self.context.regions.dirty.insert(region);
         }
     }
 }

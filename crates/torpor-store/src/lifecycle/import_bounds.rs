@@ -18,7 +18,7 @@ impl Context {
         let bound = self.pulls.import_bounds.entry(region).or_default();
         if max_commit_ts > *bound {
             *bound = max_commit_ts;
-            self.log.items.push(LogItem::ImportBound { region, max_commit_ts });
+            self.output.log.items.push(LogItem::ImportBound { region, max_commit_ts });
         }
         *bound
     }
@@ -35,7 +35,7 @@ impl Worker {
             };
             if is_needed {
                 context.pulls.import_bounds.insert(region, max_commit_ts);
-                context.log.items.push(LogItem::ImportBound { region, max_commit_ts });
+                context.output.log.items.push(LogItem::ImportBound { region, max_commit_ts });
             }
         }
     }

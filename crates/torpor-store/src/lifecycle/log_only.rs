@@ -69,7 +69,7 @@ impl Replica {
     }
 
     fn mark_log_only(&mut self, data: HeldData, context: &mut Context) {
-        let log_only = LogOnly { data, blocked_term: None, request_offer_at: context.now };
+        let log_only = LogOnly { data, blocked_term: None, request_offer_at: context.env.now };
         self.wake(context).log_only = Some(Box::new(log_only));
         context.pulls.log_only_replicas.regions.insert(self.get_region_id());
     }
@@ -87,7 +87,7 @@ impl Replica {
         let (region, base) = (self.get_region_id(), self.get_applied().index);
         let previous_range = self.find_held_range();
         self.mark_log_only(data, context);
-        context.log.items.push(LogItem::HeldData { region, base, data });
+        context.output.log.items.push(LogItem::HeldData { region, base, data });
         self.replace_hold(previous_range, context);
     }
 
@@ -107,27 +107,28 @@ impl Replica {
         });
         let descriptor = mem::replace(&mut self.state, offer.state.clone()).descriptor;
         let record = Box::new(self.get_record());
-        context.log.items.push(LogItem::Applied { region, index });
+        context.output.log.items.push(LogItem::Applied { region, index });
         if let Some(data) = held_data {
-            context.counters.increment(Counter::LogOnlyStarts);
-            context.log.items.push(LogItem::LogOnly(record, data));
+            context.output.counters.increment(Counter::LogOnlyStarts);
+            context.output.log.items.push(LogItem::LogOnly(record, data));
             self.mark_log_only(data, context);
         } else {
-            context.counters.increment(Counter::Snapshots);
-            context.log.items.push(LogItem::Snapshot(record));
+            context.output.counters.increment(Counter::Snapshots);
+            context.output.log.items.push(LogItem::Snapshot(record));
             self.wake(context).log_only = None;
         }
         self.log_unapplied_entries(context);
         let awake = self.wake(context);
         awake.empty_entry_count = 0;
         awake.recent_writes = RecentWrites::new(offer.state.summary.newest_commit_ts);
-        awake.last_active_at = context.now;
+        awake.last_active_at = context.env.now;
         self.replace_hold(previous_range, context);
         let covered_range = self.state.get_covered_range();
         self.handle_new_shape(Shape { descriptor, covered_range }, context);
         let peer = leader.filter(|_| held_data.is_none()).unwrap_or(offer.source);
-        context.counters.increment(Counter::RegionMessages);
-        context.send_after_sync(peer.store, self.address_message(peer, RegionBody::ReplicaCreated));
+        context
+            .output
+            .send_after_sync(peer.store, self.address_message(peer, RegionBody::ReplicaCreated));
         self.reconcile(context);
     }
 
@@ -190,8 +191,7 @@ impl Replica {
     }
 
     fn send_to_peer(&self, peer: Peer, body: RegionBody, context: &mut Context) {
-        context.counters.increment(Counter::RegionMessages);
-        context.send(peer.store, self.address_message(peer, body));
+        context.output.send(peer.store, self.address_message(peer, body));
     }
 
     /// The leader sees no need for a snapshot, so a log-only replica asks for offers itself. A newer one
@@ -199,19 +199,19 @@ impl Replica {
     fn request_offers(&mut self, context: &mut Context) {
         let source = context.pulls.find_offer(self.get_region_id()).map(|offer| offer.source);
         let has_source = source.is_some_and(|source| {
-            context.liveness.can_replicate_to(source.store)
+            context.env.liveness.can_replicate_to(source.store)
                 && self.find_leader().is_none_or(|leader| leader == source)
         });
         let Some(log_only) = &mut self.wake(context).log_only else { return };
         if (has_source && log_only.blocked_term.is_none())
-            || context.now < log_only.request_offer_at
+            || context.env.now < log_only.request_offer_at
         {
             return;
         }
-        log_only.request_offer_at = context.now + context.get_rounds(OFFER_REQUEST_ROUNDS);
+        log_only.request_offer_at = context.env.now + context.env.get_rounds(OFFER_REQUEST_ROUNDS);
         let unknown_peer = self.get_awake().and_then(|awake| awake.unknown_peer);
         for peer in self.state.descriptor.list_peers().chain(unknown_peer) {
-            if peer.replica != self.id && context.liveness.can_replicate_to(peer.store) {
+            if peer.replica != self.id && context.env.liveness.can_replicate_to(peer.store) {
                 // It may not know that the base is committed.
                 self.send_to_peer(peer, RegionBody::CommitNotice(self.get_applied()), context);
                 self.send_to_peer(peer, RegionBody::ReplicaMissing, context);
@@ -284,8 +284,8 @@ impl Worker {
             && tombstone.is_none_or(|it| it.admits(offer.recipient, offer.applied, &offer.state))
         {
             let record = self.build_record(offer);
-            self.context.counters.increment(Counter::LogOnlyStarts);
-            self.context.log.items.push(LogItem::LogOnly(Box::new(record.clone()), data));
+            self.context.output.counters.increment(Counter::LogOnlyStarts);
+            self.context.output.log.items.push(LogItem::LogOnly(Box::new(record.clone()), data));
             self.add_logged_replica(record, Some(offer.source), false);
             self.with_replica(region, |replica, context| replica.mark_log_only(data, context));
         }

@@ -27,13 +27,16 @@ impl Context {
     /// For a checkpoint.
     pub(super) fn log_followers_again(&mut self) {
         for (&region, &follower) in &self.pulls.log_only_followers.by_region {
-            self.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
+            self.output
+                .log
+                .items
+                .push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
         }
     }
 
     fn forget_log_only_follower(&mut self, region: RegionId) {
         self.pulls.log_only_followers.by_region.remove(&region);
-        self.log.items.push(LogItem::LogOnlyFollower { region, follower: None });
+        self.output.log.items.push(LogItem::LogOnlyFollower { region, follower: None });
     }
 }
 
@@ -62,6 +65,7 @@ impl Replica {
                 let follower = LogOnlyFollower { replica, term, index };
                 if followers.insert(region, follower).is_none_or(|known| known.replica != replica) {
                     context
+                        .output
                         .log
                         .items
                         .push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
@@ -96,9 +100,9 @@ impl Worker {
     pub(super) fn check_log_only_followers(&mut self) {
         let context = &mut self.context;
         let followers = &mut context.pulls.log_only_followers;
-        let is_probe_due = followers.probe_at <= context.now;
+        let is_probe_due = followers.probe_at <= context.env.now;
         if is_probe_due {
-            followers.probe_at = context.now + PROBE_INTERVAL;
+            followers.probe_at = context.env.now + PROBE_INTERVAL;
         }
         for (region, LogOnlyFollower { replica: id, .. }) in followers.by_region.clone() {
             // A later leader is complete, and holds every entry that this one has committed.
@@ -111,7 +115,7 @@ impl Worker {
             let store = replica.state.descriptor.find_store(id);
             if is_probe_due
                 && replica.is_leader()
-                && store.is_some_and(|store| context.liveness.can_replicate_to(store))
+                && store.is_some_and(|store| context.env.liveness.can_replicate_to(store))
             {
                 replica.update_group(context, |group| group.retransmit_if_lost(id));
             }

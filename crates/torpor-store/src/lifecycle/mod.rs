@@ -50,8 +50,8 @@ pub(crate) struct Handoff {
 
 impl Context {
     fn index_region(&mut self, descriptor: &RegionDescriptor) {
-        self.sessions.add_region(descriptor, self.config.store);
-        self.elections.voter_sets.add_region(descriptor, &self.liveness);
+        self.sessions.add_region(descriptor, self.env.config.store);
+        self.elections.voter_sets.add_region(descriptor, &self.env.liveness);
     }
 
     fn unindex_region(&mut self, descriptor: &RegionDescriptor) {
@@ -87,14 +87,14 @@ impl Replica {
         {
             self.revoke_claim(self.get_term(), context);
         }
-        context.counters.increment(Counter::EpochChanges);
+        context.output.counters.increment(Counter::EpochChanges);
         context.unindex_region(&previous.descriptor);
         context.index_region(&self.state.descriptor);
         self.reconcile(context);
         self.report_descriptor(context);
         // That entry follows the demotion, so a majority of the voters knows that it is no voter.
         if self.state.descriptor.find_store(self.id).is_none() {
-            context.removed_regions.push(self.get_region_id());
+            context.regions.removed.push(self.get_region_id());
         }
     }
 }
@@ -124,30 +124,30 @@ impl Worker {
     ) {
         self.tombstones.insert(region, tombstone);
         if is_dirty {
-            self.context.dirty_regions.insert(region);
+            self.context.regions.dirty.insert(region);
         }
     }
 
     /// Creates a replica whose data the engine holds, and tells `leader` once that is durable.
     fn create_replica(&mut self, record: RegionRecord, leader: Option<Peer>, is_leader: bool) {
-        self.context.log.items.push(LogItem::Snapshot(Box::new(record.clone())));
+        self.context.output.log.items.push(LogItem::Snapshot(Box::new(record.clone())));
         self.add_logged_replica(record, leader, is_leader);
     }
 
     fn add_logged_replica(&mut self, record: RegionRecord, leader: Option<Peer>, is_leader: bool) {
         let region = record.state.descriptor.id;
-        self.context.counters.increment(Counter::ReplicasCreated);
+        self.context.output.counters.increment(Counter::ReplicasCreated);
         self.tombstones.remove(&region);
         self.load_replica(record, None, false);
         self.with_replica(region, |replica, context| {
-            context.dirty_regions.insert(region);
+            context.regions.dirty.insert(region);
             if is_leader {
                 return replica.start_as_leader(context);
             }
-            replica.postpone_campaign(context.config.tuning.election_duration, context);
+            replica.postpone_campaign(context.env.config.tuning.election_duration, context);
             if let Some(leader) = leader {
                 let message = replica.address_message(leader, RegionBody::ReplicaCreated);
-                context.send_after_sync(leader.store, message);
+                context.output.send_after_sync(leader.store, message);
             }
         });
     }
@@ -162,13 +162,13 @@ impl Worker {
             self.create_replica(record, leader, is_leader);
             self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);
         }
-        self.context.send_local_after_sync(parent, LocalMessage::HandoffDurable);
+        self.context.output.send_local_after_sync(parent, LocalMessage::HandoffDurable);
     }
 
     /// Removes a replica that is no longer a member of its region, or whose region no longer exists.
     pub(crate) fn remove_replica(&mut self, region: RegionId) {
         if let Some(replica) = self.replicas.get(&region) {
-            self.context.counters.increment(Counter::ReplicasRemoved);
+            self.context.output.counters.increment(Counter::ReplicasRemoved);
             self.replace_with_tombstone(region, Tombstone::Removed(replica.id));
         }
     }
@@ -178,8 +178,8 @@ impl Worker {
     pub(crate) fn try_remove_replica(&mut self, region: RegionId) -> bool {
         let (replica, context) = (self.replicas.get_mut(&region), &mut self.context);
         if replica.is_some_and(|it| it.commit_confirmed_splits(Epoch(u32::MAX), context)) {
-            context.doubts.add(region, context.now);
-            context.doubts.expedite(context.now);
+            context.doubts.add(region, context.env.now);
+            context.doubts.expedite(context.env.now);
             return false;
         }
         self.remove_replica(region);
@@ -197,18 +197,18 @@ impl Worker {
         replica.revoke_claim(replica.get_term(), context);
         context.unindex_region(&replica.state.descriptor);
         context.elections.timers.cancel(region);
-        context.awake_regions.remove(&region);
-        context.dirty_regions.insert(region);
+        context.regions.awake.remove(&region);
+        context.regions.dirty.insert(region);
         // Recovery must write the same data as this process did: a merge's target relies on it.
         let index = replica.get_applied().index;
-        context.log.items.push(LogItem::Applied { region, index });
+        context.output.log.items.push(LogItem::Applied { region, index });
         Some(replica)
     }
 
     fn replace_with_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
         let Some(replica) = self.unload_replica(region) else { return };
         let context = &mut self.context;
-        context.log.items.push(LogItem::Tombstone { region, tombstone });
+        context.output.log.items.push(LogItem::Tombstone { region, tombstone });
         if let Some(range) = replica.find_held_range() {
             context.release(&range);
         }
@@ -217,7 +217,7 @@ impl Worker {
 
     /// Drops a replica that is still a member. A later offer creates it again.
     fn discard_replica(&mut self, region: RegionId, tombstone: Tombstone) {
-        self.context.counters.increment(Counter::ReplicasDiscarded);
+        self.context.output.counters.increment(Counter::ReplicasDiscarded);
         self.context.vacancy_request.is_needed = true;
         self.replace_with_tombstone(region, tombstone);
     }
@@ -237,7 +237,8 @@ impl Worker {
             RegionBody::SnapshotPull(pull) => refuse_pull(&pull),
             _ => return,
         };
-        self.context.counters.increment(Counter::RegionMessages);
-        self.context.send(from.store, RegionMessage { region, from: to, to: from.replica, body });
+        self.context
+            .output
+            .send(from.store, RegionMessage { region, from: to, to: from.replica, body });
     }
 }

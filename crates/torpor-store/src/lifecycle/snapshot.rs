@@ -152,14 +152,14 @@ impl Pull {
 
     /// A creation that has received nothing has nothing to lose by a change of its source.
     fn should_change_source(&self, offer: &Offer, context: &Context) -> bool {
-        let timeout = context.get_rounds(CHUNK_TIMEOUT_ROUNDS << self.timeout_doublings);
+        let timeout = context.env.get_rounds(CHUNK_TIMEOUT_ROUNDS << self.timeout_doublings);
         self.since.is_none()
             && !self.has_received_data()
             && self.offer.recipient == offer.recipient
             && self.offer.source != offer.source
-            && context.liveness.can_replicate_to(offer.source.store)
-            && (self.first_request_at.is_some_and(|time| context.now - time >= timeout)
-                || !context.liveness.can_replicate_to(self.offer.source.store))
+            && context.env.liveness.can_replicate_to(offer.source.store)
+            && (self.first_request_at.is_some_and(|time| context.env.now - time >= timeout)
+                || !context.env.liveness.can_replicate_to(self.offer.source.store))
     }
 
     /// Every replica that has applied the pulled state exports the same versions, so the cursor stays
@@ -175,8 +175,8 @@ impl Pull {
 
     /// A new source becomes a neighbor only with its first check message.
     fn is_source_silent(&self, context: &Context) -> bool {
-        context.now - self.started_at >= context.config.tuning.get_response_timeout()
-            && !context.liveness.can_replicate_to(self.offer.source.store)
+        context.env.now - self.started_at >= context.env.config.tuning.get_response_timeout()
+            && !context.env.liveness.can_replicate_to(self.offer.source.store)
     }
 }
 
@@ -247,8 +247,7 @@ impl Pulls {
 impl Context {
     pub(crate) fn answer_chunk_probe(&mut self, store: NodeId, id: QueryId, reply: RegionMessage) {
         if self.pulls.exports.get(&(store, id)).is_none_or(|guard| guard.strong_count() == 0) {
-            self.counters.increment(Counter::RegionMessages);
-            self.send(store, reply);
+            self.output.send(store, reply);
         }
     }
 
@@ -270,7 +269,7 @@ impl Context {
         let region = offer.state.descriptor.id;
         let pull = self.pulls.pulls.get_mut(&region).expect("the pull was just found");
         (pull.offer.source, pull.offer.leader_term) = (offer.source, offer.leader_term);
-        (pull.started_at, pull.source_heard_at) = (self.now, self.now);
+        (pull.started_at, pull.source_heard_at) = (self.env.now, self.env.now);
         if let Some(id) = pull.request.as_ref().map(|request| request.id) {
             self.pulls.repeat_lost_request(region, id);
         }
@@ -279,7 +278,7 @@ impl Context {
     /// Returns the first waiting pull, if the limits admit another chunk of it.
     fn take_next_pull(&mut self) -> Option<RegionId> {
         let (Pulls { pulls, queues, rate_limit, in_flight_count, .. }, tuning) =
-            (&mut self.pulls, &self.config.tuning);
+            (&mut self.pulls, &self.env.config.tuning);
         loop {
             let queue = queues.iter_mut().find(|queue| !queue.is_empty())?;
             let is_waiting = |pull: &&mut Pull| pull.request.is_none() && pull.import.is_none();
@@ -287,10 +286,10 @@ impl Context {
                 queue.pop_front();
                 continue;
             };
-            let urgency = pull.offer.get_urgency(&self.liveness);
+            let urgency = pull.offer.get_urgency(&self.env.liveness);
             let divisor = pull.get_chunk_divisor();
             if *in_flight_count >= divisor * MAX_CHUNKS_IN_FLIGHT
-                || !rate_limit.has_tokens(urgency, self.now, tuning)
+                || !rate_limit.has_tokens(urgency, self.env.now, tuning)
             {
                 return None;
             }
@@ -310,7 +309,7 @@ impl Replica {
     pub(crate) fn make_snapshot_offer(&self, to: ReplicaId, context: &Context) -> RegionBody {
         let leader_term = self.is_leader().then(|| self.get_term());
         let state = codec::encode(&self.state).into();
-        let min_ts = context.round_ts.saturating_sub(context.get_rounds(URGENT_LAG_ROUNDS));
+        let min_ts = context.env.round_ts.saturating_sub(context.env.get_rounds(URGENT_LAG_ROUNDS));
         let mut other_voters =
             self.state.descriptor.voters.iter().filter(|it| ![self.id, to].contains(&it.replica));
         RegionBody::SnapshotOffer {
@@ -318,7 +317,7 @@ impl Replica {
             applied: self.get_applied(),
             state,
             is_urgent: self.get_resolved_ts(&context.sessions) < min_ts
-                || other_voters.any(|voter| !context.liveness.can_replicate_to(voter.store)),
+                || other_voters.any(|voter| !context.env.liveness.can_replicate_to(voter.store)),
             is_data_needed: self
                 .find_log_only_follower(context)
                 .is_some_and(|follower| follower != to),
@@ -331,9 +330,8 @@ impl Replica {
             self.handle_missing_voter(context);
         }
         if self.state.descriptor.find_store(from.replica).is_some() && !self.is_log_only() {
-            context.counters.increment(Counter::RegionMessages);
             let offer = self.make_snapshot_offer(from.replica, context);
-            context.send(from.store, self.address_message(from, offer));
+            context.output.send(from.store, self.address_message(from, offer));
         }
     }
 
@@ -343,20 +341,19 @@ impl Replica {
         pull: SnapshotPull,
         context: &mut Context,
     ) {
-        context.counters.increment(Counter::RegionMessages);
         // The next commit may wait for this transfer, and another leader would only repeat it.
         if let Activity::Awake(awake) = &mut self.activity {
-            awake.commit_progress.1 = context.running_time;
+            awake.commit_progress.1 = context.env.running_time;
         }
         // A restart can put this replica behind its offer, and a split can take a part of it away.
         if self.get_applied().index < pull.applied_index
             || !self.state.descriptor.range.contains_range(&pull.range)
             || self.is_log_only()
         {
-            return context.send(to.store, self.address_message(to, refuse_pull(&pull)));
+            return context.output.send(to.store, self.address_message(to, refuse_pull(&pull)));
         }
         let (region, mut byte_limit) =
-            (self.get_region_id(), context.config.tuning.snapshot_chunk_bytes);
+            (self.get_region_id(), context.env.config.tuning.snapshot_chunk_bytes);
         if !self.state.descriptor.has_voter(to.replica) {
             byte_limit = byte_limit.min(MAX_LEARNER_CHUNK_BYTES);
         } else if pull.cursor.is_empty() {
@@ -365,7 +362,7 @@ impl Replica {
         let guard = Arc::new(());
         context.pulls.exports.insert((to.store, pull.id), Arc::downgrade(&guard));
         let export = Export { region, from: self.id, to, pull, byte_limit, _guard: guard };
-        context.run_task(Job::Export(export));
+        context.output.run_task(Job::Export(export), context.env.now);
     }
 
     /// Raft acknowledges the snapshot only after the log write, which follows those of the data.
@@ -379,15 +376,15 @@ impl Replica {
         if !self.update_group(context, install) {
             return;
         }
-        context.counters.increment(Counter::Snapshots);
+        context.output.counters.increment(Counter::Snapshots);
         let awake = self.wake(context);
         awake.empty_entry_count = 0;
         awake.recent_writes = RecentWrites::new(state.summary.newest_commit_ts);
-        awake.last_active_at = context.now;
+        awake.last_active_at = context.env.now;
         let previous = std::mem::replace(&mut self.state, state).get_shape();
-        context.log.items.push(LogItem::Applied { region, index });
-        context.log.items.push(LogItem::Snapshot(Box::new(self.get_record())));
-        context.log.after_sync.persisted.push((region, applied));
+        context.output.log.items.push(LogItem::Applied { region, index });
+        context.output.log.items.push(LogItem::Snapshot(Box::new(self.get_record())));
+        context.output.log.after_sync.persisted.push((region, applied));
         self.handle_new_shape(previous, context);
     }
 }
@@ -396,14 +393,14 @@ impl Worker {
     /// The sender repeats its offer until the receiver has installed one.
     pub(crate) fn handle_snapshot_offer(&mut self, offer: Offer) {
         let region = offer.state.descriptor.id;
-        if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.config.store)
+        if offer.state.descriptor.find_store(offer.recipient) != Some(self.context.env.config.store)
             || !offer.has_valid_range()
             || !offer.has_valid_members()
         {
             return;
         }
         // A store whose disk is stalled cannot export, and its pull would hold up those from others.
-        let liveness = &self.context.liveness;
+        let liveness = &self.context.env.liveness;
         if liveness.is_answering(offer.source.store)
             && !liveness.can_replicate_to(offer.source.store)
         {
@@ -482,7 +479,7 @@ impl Worker {
     }
 
     fn start_creation(&mut self, offer: Offer) {
-        let received_at = self.context.now;
+        let received_at = self.context.env.now;
         let previous = self.context.pulls.blocked_offers.get(&offer.state.descriptor.id);
         let blocked_at = previous.map_or(received_at, |previous| previous.blocked_at);
         self.try_creation(BlockedOffer { offer, blocked_at, received_at });
@@ -498,27 +495,28 @@ impl Worker {
         {
             if let Some(body) = offer.explain_refusal(tombstone) {
                 let (region, from, to) = (descriptor.id, offer.recipient, offer.source.replica);
-                context.counters.increment(Counter::RegionMessages);
-                context.send(offer.source.store, RegionMessage { region, from, to, body });
+                context.output.send(offer.source.store, RegionMessage { region, from, to, body });
             }
             return;
         }
-        let is_urgent = offer.is_needed_for_majority(&context.liveness);
-        if context.liveness.is_disk_full && !is_urgent {
+        let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
+        if context.env.liveness.is_disk_full && !is_urgent {
             return;
         }
         if context.coverage.try_add_exclusive(&descriptor.range) {
-            if !context.engine.has_data(&descriptor.range) {
+            if !context.env.engine.has_data(&descriptor.range) {
                 self.create_log_only_if_needed(&offer);
                 return self.start_pull(offer, None);
             }
             // A crash interrupted an earlier pull or deletion.
             context.release(&descriptor.range);
         }
-        context.counters.increment(Counter::SnapshotsBlocked);
+        context.output.counters.increment(Counter::SnapshotsBlocked);
         context.vacancy_request.is_needed = true;
         // The holder's own leader gets some time to update it, which keeps its data.
-        if is_urgent && context.now - blocked_at >= context.get_rounds(URGENT_VACANCY_ROUNDS) {
+        if is_urgent
+            && context.env.now - blocked_at >= context.env.get_rounds(URGENT_VACANCY_ROUNDS)
+        {
             let (epoch, range) = (descriptor.epoch, descriptor.range.clone());
             context.vacancy_request.add_urgent_region(descriptor.id, epoch, range);
         }
@@ -531,15 +529,15 @@ impl Worker {
     /// To the protocol, a retried offer is a delayed message.
     fn retry_blocked_offers(&mut self) {
         // By then a source that still runs has repeated its offer.
-        let lifetime = 2 * self.context.config.tuning.get_response_timeout();
+        let lifetime = 2 * self.context.env.config.tuning.get_response_timeout();
         for (region, blocked) in std::mem::take(&mut self.context.pulls.blocked_offers) {
             let is_missing = self.replicas.get(&region).is_none_or(|replica| {
                 replica.id == blocked.offer.recipient && replica.find_held_range().is_none()
             });
             if is_missing
                 && !self.context.pulls.contains(region)
-                && self.context.now - blocked.received_at < lifetime
-                && self.context.liveness.can_replicate_to(blocked.offer.source.store)
+                && self.context.env.now - blocked.received_at < lifetime
+                && self.context.env.liveness.can_replicate_to(blocked.offer.source.store)
             {
                 self.try_creation(blocked);
             }
@@ -551,7 +549,7 @@ impl Worker {
         let region = offer.state.descriptor.id;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
         if replica.is_log_only() {
-            self.context.counters.increment(Counter::ReplicasDiscarded);
+            self.context.output.counters.increment(Counter::ReplicasDiscarded);
             self.context.vacancy_request.is_needed = true;
             return replica.set_held_data(HeldData::Nothing, &mut self.context);
         }
@@ -584,7 +582,7 @@ impl Worker {
     }
 
     fn start_pull(&mut self, offer: Offer, since: Option<Timestamp>) {
-        let (region, started_at) = (offer.state.descriptor.id, self.context.now);
+        let (region, started_at) = (offer.state.descriptor.id, self.context.env.now);
         let pull = Pull {
             offer,
             since,
@@ -607,8 +605,9 @@ impl Worker {
         let context = &mut self.context;
         while let Some(region) = context.take_next_pull() {
             let (id, collection_point) =
-                (context.take_query_id(), context.engine.get_collection_point());
-            let (sent_at, timeout) = (context.now, context.get_rounds(CHUNK_TIMEOUT_ROUNDS));
+                (context.output.take_query_id(), context.env.engine.get_collection_point());
+            let (sent_at, timeout) =
+                (context.env.now, context.env.get_rounds(CHUNK_TIMEOUT_ROUNDS));
             let pull = context.pulls.pulls.get_mut(&region).expect("the pull was just found");
             pull.first_request_at.get_or_insert(sent_at);
             let Pull { offer, since, cursor, request, .. } = pull;
@@ -626,8 +625,7 @@ impl Worker {
             }));
             let Peer { replica: to, store } = offer.source;
             let message = RegionMessage { region, from: offer.recipient, to, body };
-            context.counters.increment(Counter::RegionMessages);
-            context.send_after_sync(store, message);
+            context.output.send_after_sync(store, message);
         }
     }
 
@@ -662,7 +660,7 @@ impl Worker {
         }
         let import =
             Import { region, id, chunk, collection_point, span_points, complete_ts, permit };
-        context.run_task(Job::Import(import));
+        context.output.run_task(Job::Import(import), context.env.now);
     }
 
     /// The chunk of an abandoned pull needs no log record: no state will rely on it, and if its range
@@ -676,13 +674,13 @@ impl Worker {
         let Some(ImportedChunk { log_items, next_cursor }) = imported else {
             return context.pulls.get_queue(region).push_front(region);
         };
-        context.counters.increment(Counter::SnapshotChunks);
+        context.output.counters.increment(Counter::SnapshotChunks);
         let cost = pull
             .offer
-            .get_urgency(&context.liveness)
-            .get_cost(log_items.iter().map(Vec::len).sum(), &context.config.tuning);
+            .get_urgency(&context.env.liveness)
+            .get_cost(log_items.iter().map(Vec::len).sum(), &context.env.config.tuning);
         context.pulls.rate_limit.take_tokens(cost - pull.reserved_cost);
-        context.log.encoded_items.extend(log_items);
+        context.output.log.encoded_items.extend(log_items);
         if let Some(cursor) = next_cursor {
             pull.cursor = cursor;
             context.pulls.get_queue(region).push_front(region);
@@ -727,11 +725,11 @@ impl Worker {
     /// Once a round: probes for late chunks, and gives up on silent sources.
     pub(crate) fn check_pulls(&mut self) {
         let context = &mut self.context;
-        let (now, min_interval) = (context.now, context.get_rounds(PROBE_INTERVAL_ROUNDS));
+        let (now, min_interval) = (context.env.now, context.env.get_rounds(PROBE_INTERVAL_ROUNDS));
         let (pulls, mut probes) = (&mut context.pulls, Vec::new());
         pulls.exports.retain(|_, guard| guard.strong_count() > 0);
         for (&region, Pull { offer, request, source_heard_at, .. }) in &mut pulls.pulls {
-            let is_answering = context.liveness.can_replicate_to(offer.source.store);
+            let is_answering = context.env.liveness.can_replicate_to(offer.source.store);
             if is_answering {
                 *source_heard_at = now;
             }
@@ -747,9 +745,8 @@ impl Worker {
             }
         }
         for (store, probe) in probes {
-            context.counters.increment(Counter::RegionMessages);
             // It must not overtake its request.
-            context.send_after_sync(store, probe);
+            context.output.send_after_sync(store, probe);
         }
         self.abandon_silent_pulls(SILENT_SOURCE_TIMEOUT);
         self.retry_blocked_offers();
@@ -762,7 +759,7 @@ impl Worker {
         let context = &self.context;
         let abandoned = context.pulls.pulls.iter().filter(|(_, pull)| {
             pull.is_source_silent(context)
-                && (!pull.has_received_data() || context.now - pull.source_heard_at >= timeout)
+                && (!pull.has_received_data() || context.env.now - pull.source_heard_at >= timeout)
         });
         for region in Vec::from_iter(abandoned.map(|(region, _)| *region)) {
             self.context.abandon_pull(region);

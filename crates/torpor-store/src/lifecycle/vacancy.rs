@@ -35,9 +35,10 @@ impl VacancyRequest {
 impl Replica {
     /// An election or a snapshot in progress will update the replica without dropping its data.
     fn may_catch_up(&self, context: &Context) -> bool {
-        let idle_duration = self.get_awake().map(|awake| context.now - awake.last_active_at);
+        let idle_duration = self.get_awake().map(|awake| context.env.now - awake.last_active_at);
         context.pulls.contains(self.get_region_id())
-            || idle_duration.is_some_and(|idle| idle < context.config.tuning.get_response_timeout())
+            || idle_duration
+                .is_some_and(|idle| idle < context.env.config.tuning.get_response_timeout())
     }
 
     fn find_unapplied_change(&self) -> Option<LogPosition> {
@@ -74,8 +75,8 @@ impl Worker {
                 self.discard_replica(holder, tombstone);
             }
         }
-        self.context.checkpoints.expedite_deletion(self.context.now);
-        self.context.doubts.expedite(self.context.now);
+        self.context.checkpoints.expedite_deletion(self.context.env.now);
+        self.context.doubts.expedite(self.context.env.now);
     }
 
     /// Lists the replicas that still hold a part of `range`, and have no leader to tell them of the

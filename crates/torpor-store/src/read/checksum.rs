@@ -26,8 +26,8 @@ impl Replica {
         context: &mut Context,
     ) {
         match self.check_checksum_request(&request, context) {
-            Ok(()) => context.run_task(Job::Checksum { token, request }),
-            Err(error) => context.reply(token, Err(error)),
+            Ok(()) => context.output.run_task(Job::Checksum { token, request }, context.env.now),
+            Err(error) => context.output.reply(token, Err(error)),
         }
     }
 

@@ -89,8 +89,8 @@ impl PendingRead {
 impl Context {
     fn refuse_read(&mut self, id: ReadId, cause: &str) {
         if let Some(read) = self.reads.reads.remove(&id) {
-            self.counters.increment(Counter::ReadsRefused);
-            let (store, region) = (self.config.store, read.region);
+            self.output.counters.increment(Counter::ReadsRefused);
+            let (store, region) = (self.env.config.store, read.region);
             let message =
                 format!("store {store} cannot confirm a read of region {region}: {cause}");
             self.reply_to_all(&read.tokens, Err(Error::Unavailable(message)));
@@ -101,7 +101,7 @@ impl Context {
     fn prefetch_rows(&self, ids: &[ReadId]) {
         let reads =
             ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.reads.get(id));
-        self.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
+        self.env.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
             ReadTarget::Keys(keys) => Some(&keys.first()?[..]),
             ReadTarget::Scan { .. } => None,
         }));
@@ -109,12 +109,12 @@ impl Context {
 
     /// Answers from memory, or hands the read to a thread that may block.
     fn run_lookup(&mut self, tokens: &[Token], lookup: Lookup) {
-        tokens.iter().for_each(|_| self.counters.increment(Counter::Reads));
-        match lookup.try_run_cached(&*self.engine) {
+        tokens.iter().for_each(|_| self.output.counters.increment(Counter::Reads));
+        match lookup.try_run_cached(&*self.env.engine) {
             Some(result) => self.reply_to_all(tokens, result.map(Response::Read)),
             None => {
                 for (&token, lookup) in tokens.iter().zip(repeat_n(lookup, tokens.len())) {
-                    self.run_task(Job::Read { token, lookup });
+                    self.output.run_task(Job::Read { token, lookup }, self.env.now);
                 }
             }
         }
@@ -122,7 +122,7 @@ impl Context {
 
     fn reply_to_all(&mut self, tokens: &[Token], reply: Reply) {
         for (&token, reply) in tokens.iter().zip(repeat_n(reply, tokens.len())) {
-            self.reply(token, reply);
+            self.output.reply(token, reply);
         }
     }
 
@@ -143,8 +143,8 @@ impl Context {
             && read.tokens.len() < MAX_JOINED_GETS
         {
             read.tokens.push(token);
-            self.admission.take_work(token);
-            self.counters.increment(Counter::JoinedGets);
+            self.output.admission.take_work(token);
+            self.output.counters.increment(Counter::JoinedGets);
             return true;
         }
         *unsent = (id, term);
@@ -157,13 +157,13 @@ impl Replica {
         let ReadRequest { target, consistency } = request;
         let region = self.get_region_id();
         if let Err(error) = target.validate() {
-            return context.reply(token, Err(error));
+            return context.output.reply(token, Err(error));
         }
         if !self.is_serving() || !target.is_within(&self.state.descriptor.range) {
-            return context.reply(token, Err(Error::StaleRoute(region)));
+            return context.output.reply(token, Err(Error::StaleRoute(region)));
         }
         let is_single_key = matches!(&target, ReadTarget::Keys(keys) if keys.len() == 1);
-        let mut lookup = Lookup::new(target, context.config.store);
+        let mut lookup = Lookup::new(target, context.env.config.store);
         let needs_timestamp = match consistency {
             Consistency::Fresh => !is_single_key,
             Consistency::FreshSnapshot => true,
@@ -171,16 +171,16 @@ impl Replica {
                 let is_exact = matches!(consistency, Consistency::At(_));
                 let resolved_ts = self.get_resolved_ts(&context.sessions);
                 if timestamp <= resolved_ts {
-                    context.counters.increment(Counter::LocalPastReads);
+                    context.output.counters.increment(Counter::LocalPastReads);
                     lookup.read_ts = Some(if is_exact { timestamp } else { resolved_ts });
                     return context.run_lookup(&[token], lookup);
                 }
                 // A barrier holds only for a timestamp that was issued before it.
                 lookup.read_ts = is_exact.then_some(timestamp);
-                !is_exact || timestamp > context.newest_ts
+                !is_exact || timestamp > context.env.newest_ts
             }
         };
-        let id = context.take_query_id();
+        let id = context.output.take_query_id();
         if !needs_timestamp
             && consistency == Consistency::Fresh
             && context.join_unsent_get(token, id, (region, self.get_term()), &lookup.target)
@@ -191,17 +191,17 @@ impl Replica {
         let read = PendingRead {
             region,
             tokens: smallvec![token],
-            started_at: context.now,
+            started_at: context.env.now,
             lookup,
             awaiting,
         };
         context.reads.reads.insert(id, read);
         if !needs_timestamp {
             self.start_read_without_timestamp(id, context);
-        } else if context.liveness.status.health == Health::NoTimestamps {
+        } else if context.env.liveness.status.health == Health::NoTimestamps {
             context.refuse_read(id, "the timestamp service does not answer");
         } else {
-            context.tickets.request(TicketHolder::Read(id));
+            context.output.tickets.request(TicketHolder::Read(id));
         }
     }
 
@@ -217,9 +217,9 @@ impl Replica {
         if locks.is_empty() {
             return context.run_lookup(&read.tokens, read.lookup);
         }
-        context.counters.increment(Counter::ReadLockQueries);
+        context.output.counters.increment(Counter::ReadLockQueries);
         for lock in &locks {
-            context.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
+            context.output.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
         }
         read.awaiting = Awaiting::Decisions(locks);
         context.reads.reads.insert(id, read);
@@ -245,7 +245,7 @@ impl Worker {
             let message = format!(
                 "timestamp {read_ts} is in the future; the current timestamp is {fresh_ts}"
             );
-            return self.context.reply(token, Err(Error::InvalidArgument(message)));
+            return self.context.output.reply(token, Err(Error::InvalidArgument(message)));
         }
         self.with_replica(region, |replica, context| replica.request_read_index(id, context));
     }
@@ -282,7 +282,7 @@ impl Worker {
         };
         match decision {
             Some(Decision::Committed(commit_ts)) if commit_ts >= lock.min_commit_ts => {
-                context.counters.increment(Counter::ReadsThroughLocks);
+                context.output.counters.increment(Counter::ReadsThroughLocks);
                 for mutation in select_mutations(&lock.content.mutations, &read.lookup.target) {
                     read.lookup.add_committed(mutation, &lock.content.header, commit_ts);
                 }
@@ -307,9 +307,9 @@ impl Worker {
         let read = &self.context.reads.reads[&id];
         let has_live_leader = |replica: &Replica| match replica.is_leader() {
             true => replica.has_answering_majority(&self.context),
-            false => {
-                replica.find_leader().is_some_and(|it| self.context.liveness.is_answering(it.store))
-            }
+            false => replica
+                .find_leader()
+                .is_some_and(|it| self.context.env.liveness.is_answering(it.store)),
         };
         let is_confirming = matches!(read.awaiting, Awaiting::Confirmation(_))
             && read.find_replica(&self.replicas).is_some_and(has_live_leader);
@@ -318,7 +318,7 @@ impl Worker {
 
     /// Once a round: refuses the reads that timed out, and repeats the requests of the others.
     pub(crate) fn check_pending_reads(&mut self) {
-        let (now, interval) = (self.context.now, self.context.get_rounds(1));
+        let (now, interval) = (self.context.env.now, self.context.env.get_rounds(1));
         let reads = &mut self.context.reads.reads;
         reads.shrink_to(2 * reads.len() + 256);
         let slow_reads = reads.iter().filter(|(_, read)| now - read.started_at >= interval);
@@ -327,7 +327,7 @@ impl Worker {
         slow_reads.sort_unstable();
         for (id, region, age) in slow_reads {
             if age < self.get_timeout_rounds(id) * interval {
-                if self.context.is_retry_round {
+                if self.context.env.is_retry_round {
                     self.with_replica(region, |replica, context| {
                         replica.repeat_confirmation_request(id, context)
                     });

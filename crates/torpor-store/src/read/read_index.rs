@@ -53,8 +53,7 @@ impl Context {
 
 impl Replica {
     pub(super) fn send_read_message(&self, to: Peer, body: RegionBody, context: &mut Context) {
-        context.counters.increment(Counter::ReadMessages);
-        context.send(to.store, self.address_message(to, body));
+        context.output.send_for_read(to.store, self.address_message(to, body));
     }
 
     /// Returns whether a follower's reads would be refused anyway, after a request to the leader.
@@ -63,7 +62,7 @@ impl Replica {
         claimed_index
             .is_some_and(|index| index.0 > self.get_applied().index.0 + MAX_MISSING_ENTRIES)
             && self.resolved_ts
-                < context.round_ts.saturating_sub(context.config.tuning.get_stall_timeout())
+                < context.env.round_ts.saturating_sub(context.env.config.tuning.get_stall_timeout())
     }
 
     /// Runs after the read began, and after its timestamp was issued.
@@ -71,14 +70,14 @@ impl Replica {
         let Some(read) = context.reads.reads.get_mut(&id) else { return };
         read.awaiting = Awaiting::Confirmation(self.find_leader());
         let scope = read.get_scope();
-        let is_answering = |peer: &Peer| context.liveness.is_answering(peer.store);
+        let is_answering = |peer: &Peer| context.env.liveness.is_answering(peer.store);
         if self.is_leader() {
             // The follower that acknowledged the newest round is the least likely to have failed.
             let voters = self.state.descriptor.voters.iter().copied();
             let followers = voters.filter(is_answering);
             match followers.max_by_key(|peer| {
                 (
-                    context.liveness.find_probation(peer.store).is_none(),
+                    context.env.liveness.find_probation(peer.store).is_none(),
                     context.sessions.get_watermarks(peer.store).acknowledged,
                 )
             }) {
@@ -164,7 +163,7 @@ impl Replica {
                 // Without an entry of its own term, the commit index can be behind an earlier leader's.
                 None => None,
                 Some(pipeline) if pipeline.has_writes_in_flight(scope) => {
-                    context.counters.increment(Counter::ReadBarriers);
+                    context.output.counters.increment(Counter::ReadBarriers);
                     pipeline.add_read(requester, awake.group.get_last_index());
                     return;
                 }

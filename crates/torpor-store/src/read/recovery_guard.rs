@@ -36,12 +36,12 @@ impl PlacementContact {
 
 impl Replica {
     pub(super) fn start_read_without_timestamp(&self, id: ReadId, context: &mut Context) {
-        if context.placement_contact.is_current(context.now) {
+        if context.env.placement_contact.is_current(context.env.now) {
             return self.request_read_index(id, context);
         }
         let voters = self.state.descriptor.voters.iter().copied();
         let other_voters = Vec::from_iter(voters.filter(|voter| voter.replica != self.id));
-        if !other_voters.iter().all(|voter| context.liveness.is_answering(voter.store)) {
+        if !other_voters.iter().all(|voter| context.env.liveness.is_answering(voter.store)) {
             return context.refuse_read(id, "neither the placement service nor all voters answer");
         }
         for voter in &other_voters {

@@ -22,6 +22,7 @@ use crate::lifecycle::{Coverage, RateLimit};
 use crate::region::{
     HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, StoredRegion, Tombstone,
 };
+use crate::worker::{Context, Environment};
 use crate::{Control, StoreConfig, Worker};
 
 /// In a new cluster, the extra time per local replica that neighbors get to create theirs.
@@ -327,8 +328,8 @@ impl Recovery {
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
-                let mut worker =
-                    Worker::new(config.clone(), index, engine, coverage.clone(), liveness, now);
+                let env = Environment::new(config.clone(), engine, liveness, now);
+                let mut worker = Worker::new(Context::new(env, index, coverage.clone()));
                 worker.context.pulls.rate_limit = rate_limit.clone();
                 worker
             })

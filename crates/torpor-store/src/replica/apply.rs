@@ -24,7 +24,7 @@ impl Replica {
         while let Activity::Awake(awake) = &mut self.activity
             && let Some((index, entry)) = awake.group.take_committed_entry()
         {
-            context.counters.increment(Counter::EntriesApplied);
+            context.output.counters.increment(Counter::EntriesApplied);
             awake.empty_entry_count =
                 if entry.data.is_empty() { awake.empty_entry_count.saturating_add(1) } else { 0 };
             // Applying a change can commit or append more, which must be written first.
@@ -42,7 +42,8 @@ impl Replica {
             return;
         }
         if awake.pipeline.is_none() {
-            awake.pipeline = Some(Box::new(Pipeline::new(&self.state, applied.index, context.now)));
+            awake.pipeline =
+                Some(Box::new(Pipeline::new(&self.state, applied.index, context.env.now)));
 
             self.request_failover_round(context);
             self.query_inherited_locks(context);
@@ -72,8 +73,8 @@ impl Replica {
         if let (Some(write), Activity::Awake(awake)) = (&effects.write, &mut self.activity) {
             awake.recent_writes.insert(write);
         }
-        context.engine_batch.writes.extend(effects.write);
-        context.engine_batch.retry_records.extend(effects.record);
+        context.output.engine_batch.writes.extend(effects.write);
+        context.output.engine_batch.retry_records.extend(effects.record);
         effects.change.map(|change| self.handle_change(index, *change, context)).is_some()
     }
 }

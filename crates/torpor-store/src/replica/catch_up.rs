@@ -25,7 +25,7 @@ impl Replica {
         let (tail_bytes, current_index) =
             (awake.group.get_tail_bytes(), awake.previous_round_applied_index);
         let reachable =
-            || links.iter().filter(|it| context.liveness.can_replicate_to(it.peer.store));
+            || links.iter().filter(|it| context.env.liveness.can_replicate_to(it.peer.store));
         if reachable().count() < links.len() {
             let bytes_per_round = MIN_BYTES_PER_ROUND.max(tail_bytes / CATCH_UP_ROUNDS);
             awake.catch_up = Some(CatchUp { tail_bytes, bytes_per_round });

@@ -35,7 +35,7 @@ impl Replica {
             replica.take_leader_role(applied.index, context);
         }
         if log.is_some() {
-            context.dirty_regions.insert(replica.get_region_id());
+            context.regions.dirty.insert(replica.get_region_id());
         }
         let log = log.unwrap_or(DurableState::new(hard_state, applied));
         replica.activity = Activity::Hibernated(Hibernated::new(log.hard_state, log.applied, 0));
@@ -50,7 +50,7 @@ impl Replica {
         let followers = self.state.descriptor.list_peers().filter(|peer| peer.replica != self.id);
         let links = followers.map(|peer| FollowerLink::new(peer, matched_index));
         self.role = Role::Leader { links: links.collect() };
-        context.leader_count += 1;
+        context.regions.leader_count += 1;
     }
 
     /// Makes a split's new child the leader of its first term, in which there is no other.
@@ -60,13 +60,13 @@ impl Replica {
         self.take_leader_role(LogIndex(0), context);
         self.build_group(state, context);
         self.query_inherited_locks(context);
-        context.needs_extra_round = true;
+        context.output.needs_extra_round = true;
     }
 
     /// Returns the awake state, after building it if necessary.
     pub fn wake(&mut self, context: &mut Context) -> &mut Awake {
         if let Activity::Hibernated(hibernated) = self.activity {
-            context.counters.increment(Counter::Wakeups);
+            context.output.counters.increment(Counter::Wakeups);
             self.detach(context);
             let hard_state = hibernated.get_hard_state();
             let mut state = DurableState::new(hard_state, hibernated.applied);
@@ -91,17 +91,18 @@ impl Replica {
                 links.iter().map(|link| (link.peer.replica, link.matched_index)),
             );
             for link in links.iter_mut().filter(|link| link.matched_index < applied_index) {
-                link.retransmit_at = (!std::mem::take(&mut link.is_current)).then_some(context.now);
+                link.retransmit_at =
+                    (!std::mem::take(&mut link.is_current)).then_some(context.env.now);
             }
-            barriers = Barriers::for_woken_leader(context.round_ts, applied_index);
-            pipeline = Some(Box::new(Pipeline::new(&self.state, applied_index, context.now)));
+            barriers = Barriers::for_woken_leader(context.env.round_ts, applied_index);
+            pipeline = Some(Box::new(Pipeline::new(&self.state, applied_index, context.env.now)));
         }
         self.activity = Activity::Awake(Box::new(Awake {
             group,
             is_touched: false,
-            last_active_at: context.now,
+            last_active_at: context.env.now,
             previous_round_applied_index: applied_index,
-            commit_progress: (applied_index, context.running_time),
+            commit_progress: (applied_index, context.env.running_time),
             deferred_transfer: None,
             catch_up: None,
             objecting_voters: ThinVec::new(),
@@ -114,25 +115,25 @@ impl Replica {
             log_only: None,
             next_merge_relay_at: Default::default(),
         }));
-        context.awake_regions.insert(self.get_region_id());
-        context.dirty_regions.insert(self.get_region_id());
+        context.regions.awake.insert(self.get_region_id());
+        context.regions.dirty.insert(self.get_region_id());
     }
 
     /// Runs last in a round, so a leader's standing claim is the one that hibernation implies.
     pub fn try_hibernate(&mut self, context: &mut Context) {
         if self.is_past_hibernation_delay(context) && self.is_quiescent(context) {
-            context.counters.increment(Counter::Hibernations);
+            context.output.counters.increment(Counter::Hibernations);
             // Otherwise a restart would not know that the last entry is committed, and after an
             // election the replica would have to pull that entry's data again.
             let (region, index) = (self.get_region_id(), self.get_applied().index);
-            context.log.items.push(LogItem::Applied { region, index });
+            context.output.log.items.push(LogItem::Applied { region, index });
             self.hibernate(context);
         }
     }
 
     pub fn is_past_hibernation_delay(&self, context: &Context) -> bool {
-        let delay = context.config.tuning.hibernation_delay;
-        self.get_awake().is_some_and(|awake| context.now - awake.last_active_at >= delay)
+        let delay = context.env.config.tuning.hibernation_delay;
+        self.get_awake().is_some_and(|awake| context.env.now - awake.last_active_at >= delay)
     }
 
     fn is_quiescent(&self, context: &Context) -> bool {
@@ -140,7 +141,7 @@ impl Replica {
         // A follower that is down does not keep its leader awake.
         let is_follower_settled = |link: &FollowerLink| {
             (link.is_accepting && link.matched_index == awake.group.get_last_index())
-                || !context.liveness.can_replicate_to(link.peer.store)
+                || !context.env.liveness.can_replicate_to(link.peer.store)
         };
         awake.group.is_idle()
             // A hibernated candidate would forget its candidacy, and ignore the votes.
@@ -178,7 +179,7 @@ impl Replica {
             applied,
             self.get_empty_entry_count(),
         ));
-        context.awake_regions.remove(&region);
+        context.regions.awake.remove(&region);
     }
 
     /// Logs the unapplied entries again, and returns the record that replaces all older log records.
@@ -186,7 +187,7 @@ impl Replica {
         let region = self.get_region_id();
         let append = self.get_awake().map(|awake| awake.group.get_unapplied_append());
         if let Some(append) = append.filter(|append| !append.entries.is_empty()) {
-            context.log.items.push(LogItem::Append { region, append });
+            context.output.log.items.push(LogItem::Append { region, append });
         }
         if self.get_list_phase().has_entry() {
             self.log_list_phase(context);

@@ -25,7 +25,7 @@ impl Awake {
     /// Has the worker collect the group's output at its next flush.
     pub fn touch(&mut self, region: RegionId, context: &mut Context) {
         if !mem::replace(&mut self.is_touched, true) {
-            context.touched_regions.push(region);
+            context.regions.touched.push(region);
         }
     }
 }
@@ -39,9 +39,8 @@ impl Replica {
             // The candidate may not know that the joint configuration has ended. It would then need
             // this replica's vote, and a demoted replica with a longer log cannot lead instead.
             if !self.state.descriptor.can_lead(self.id) {
-                context.counters.increment(Counter::RegionMessages);
                 let notice = RegionBody::CommitNotice(self.get_applied());
-                context.send(from.store, self.address_message(from, notice));
+                context.output.send(from.store, self.address_message(from, notice));
             }
         }
         if self.find_replica(from.replica).is_none() {
@@ -89,9 +88,9 @@ impl Replica {
         if leader == Some(self.id) {
             self.win_election(context);
         } else if let Some(leader) = leader.and_then(|leader| self.find_replica(leader))
-            && context.liveness.is_answering(leader.store)
+            && context.env.liveness.is_answering(leader.store)
         {
-            self.await_claim(context.config.tuning.get_response_timeout(), context);
+            self.await_claim(context.env.config.tuning.get_response_timeout(), context);
         } else if term > previous.0 {
             self.await_claim(self.draw_election_timeout(context), context);
         }
@@ -105,13 +104,15 @@ impl Replica {
     }
 
     pub fn win_election(&mut self, context: &mut Context) {
-        context.counters.increment(Counter::Elections);
+        context.output.counters.increment(Counter::Elections);
         context.elections.timers.cancel(self.get_region_id());
         self.request_failover_round(context);
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
         // The preferred leader may have lost the region to a fault that the checks do not show.
         let preferred_store = self.state.descriptor.voters[0].store;
-        context.sessions.delay_returns(preferred_store, context.config.tuning.leader_return_delay);
+        context
+            .sessions
+            .delay_returns(preferred_store, context.env.config.tuning.leader_return_delay);
         self.confirm_inherited_split();
         self.take_leader_role(LogIndex(0), context);
     }
@@ -120,18 +121,19 @@ impl Replica {
     /// transfers would multiply the rounds of this store and of all its neighbors.
     pub(super) fn request_failover_round(&self, context: &mut Context) {
         let voters = &self.state.descriptor.voters;
-        context.needs_extra_round |=
-            voters.iter().any(|voter| context.liveness.is_suspected(voter.store))
-                || self.resolved_ts < context.round_ts.saturating_sub(context.get_rounds(5));
+        context.output.needs_extra_round |= voters
+            .iter()
+            .any(|voter| context.env.liveness.is_suspected(voter.store))
+            || self.resolved_ts < context.env.round_ts.saturating_sub(context.env.get_rounds(5));
     }
 
     pub fn leave_leader_role(&mut self, context: &mut Context) {
-        context.counters.increment(Counter::StepDowns);
-        context.leader_count -= 1;
+        context.output.counters.increment(Counter::StepDowns);
+        context.regions.leader_count -= 1;
         self.withdraw_claims(context);
         self.role = Role::Follower { claim: None };
         self.close_pipeline(context);
-        self.await_claim(context.config.tuning.election_duration, context);
+        self.await_claim(context.env.config.tuning.election_duration, context);
     }
 
     /// On a follower, learns that the entry at `commit` is committed.
@@ -173,13 +175,14 @@ impl Replica {
         let region = self.state.descriptor.id;
         awake.is_touched = false;
         if let Some(append) = awake.group.take_log_append() {
-            awake.last_active_at = context.now;
+            awake.last_active_at = context.env.now;
             context
+                .output
                 .log
                 .after_sync
                 .persisted
                 .extend(append.get_last_position().map(|last| (region, last)));
-            context.log.items.push(LogItem::Append { region, append });
+            context.output.log.items.push(LogItem::Append { region, append });
         }
         self.send_outgoing(context);
         self.apply_committed(context);
@@ -208,11 +211,10 @@ impl Replica {
             };
             let Some(peer) = self.find_replica(to) else { continue };
             let message = self.address_message(peer, body);
-            context.counters.increment(Counter::RegionMessages);
             if needs_sync {
-                context.send_after_sync(peer.store, message);
+                context.output.send_after_sync(peer.store, message);
             } else {
-                context.send(peer.store, message);
+                context.output.send(peer.store, message);
             }
         }
     }
@@ -234,14 +236,15 @@ impl Replica {
             let matched_index = awake.group.get_matched_index(follower);
             let has_progress =
                 mem::replace(&mut link.matched_index, matched_index) != matched_index;
-            let next_retransmit_at = context.now + context.get_rounds(RETRANSMIT_ROUNDS);
+            let next_retransmit_at = context.env.now + context.env.get_rounds(RETRANSMIT_ROUNDS);
             // A follower that ignores its claim may have dropped its replica, which an append reveals.
-            let is_unclaimed = !link.is_accepting && context.liveness.is_answering(link.peer.store);
+            let is_unclaimed =
+                !link.is_accepting && context.env.liveness.is_answering(link.peer.store);
             if matched_index == awake.group.get_last_index() && !is_unclaimed {
                 link.retransmit_at = None;
                 continue;
             }
-            let is_reachable = context.liveness.can_replicate_to(link.peer.store);
+            let is_reachable = context.env.liveness.can_replicate_to(link.peer.store);
             if log_use <= if is_reachable { 1.0 } else { MAX_ABSENT_LOG_USE } {
                 discard_index = discard_index.min(matched_index);
             }
@@ -250,18 +253,18 @@ impl Replica {
                 if self.state.descriptor.has_voter(follower) {
                     context.sessions.record_stalled_voter(link.peer.store);
                 }
-                link.retransmit_at = Some(context.now);
+                link.retransmit_at = Some(context.env.now);
                 continue;
             }
 
             match link.retransmit_at {
-                Some(deadline) if !has_progress && context.now < deadline => continue,
+                Some(deadline) if !has_progress && context.env.now < deadline => continue,
                 Some(_) if !has_progress => {
-                    context.counters.increment(Counter::Retransmissions);
+                    context.output.counters.increment(Counter::Retransmissions);
                     if self.state.descriptor.has_voter(follower) {
                         context.sessions.record_stalled_voter(link.peer.store);
                     }
-                    context.doubts.add(self.state.descriptor.id, context.now);
+                    context.doubts.add(self.state.descriptor.id, context.env.now);
                     awake.group.retransmit_if_lost(follower);
                     awake.touch(self.state.descriptor.id, context);
                 }

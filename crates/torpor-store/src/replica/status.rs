@@ -12,7 +12,7 @@ const LATE_ROUNDS: u32 = 5;
 impl Replica {
     pub fn get_status(&self, context: &Context) -> ReplicaStatus {
         ReplicaStatus {
-            store: context.config.store,
+            store: context.env.config.store,
             term: self.get_term(),
             leader: self.find_leader().map(|leader| leader.store),
             is_hibernated: self.get_awake().is_none(),
@@ -25,15 +25,19 @@ impl Replica {
 
     /// With three voters, this replica and one other are a majority.
     pub fn has_answering_majority(&self, context: &Context) -> bool {
-        self.state.descriptor.voters.iter().any(|voter| context.liveness.is_answering(voter.store))
+        self.state
+            .descriptor
+            .voters
+            .iter()
+            .any(|voter| context.env.liveness.is_answering(voter.store))
     }
 
     fn find_blocker(&self, context: &Context) -> Option<ResolvedBlocker> {
-        let expected_ts = context.newest_ts.saturating_sub(context.get_rounds(LATE_ROUNDS));
+        let expected_ts = context.env.newest_ts.saturating_sub(context.env.get_rounds(LATE_ROUNDS));
         let claimed_index = self.get_claim().and_then(|claim| claim.get_commit_index());
         if !self.has_answering_majority(context) {
             Some(ResolvedBlocker::NoMajority)
-        } else if context.liveness.status.health == Health::NoTimestamps {
+        } else if context.env.liveness.status.health == Health::NoTimestamps {
             Some(ResolvedBlocker::TimestampService)
         } else if self.get_resolved_ts(&context.sessions) >= expected_ts {
             None

@@ -53,7 +53,7 @@ impl Proposer<'_> {
     }
 
     fn request_keys(&mut self, submission: Submission, hold: Hold) {
-        let (proposal, now) = (&submission.proposal, self.context.now);
+        let (proposal, now) = (&submission.proposal, self.context.env.now);
         let (owner, is_table_empty) = (proposal.get_identity(), self.pipeline.table.is_empty());
         if is_table_empty && hold == Hold::Nothing {
             return self.handle_grant(submission, hold);
@@ -63,12 +63,12 @@ impl Proposer<'_> {
             && !is_table_empty
             && self.has_conflict(&request.part.read_set)
         {
-            self.context.counters.increment(Counter::Conflicts);
+            self.context.output.counters.increment(Counter::Conflicts);
             self.release_reservation(owner.id);
             return self.refuse_lock(submission.token, Outcome::Conflict);
         }
         let (token, is_commit) = (submission.token, matches!(proposal, Proposal::Commit(_)));
-        let may_wait = !is_commit || self.context.admission.may_wait_for_lock(token);
+        let may_wait = !is_commit || self.context.output.admission.may_wait_for_lock(token);
         let request = Request {
             owner,
             footprint: proposal.get_footprint(),
@@ -81,17 +81,17 @@ impl Proposer<'_> {
         if let Some(key) = self.pipeline.table.submit(request, now) {
             // The waiters of one key must not fill the window for the other keys.
             if is_commit {
-                self.context.admission.start_lock_wait(token);
+                self.context.output.admission.start_lock_wait(token);
             } else {
-                self.context.admission.take_work(token);
+                self.context.output.admission.take_work(token);
             }
-            self.context.counters.increment(Counter::LockWaits);
+            self.context.output.counters.increment(Counter::LockWaits);
             self.context.contention.record_conflict(&key, now);
         }
     }
 
     pub fn release_reservation(&mut self, owner: TxnId) {
-        self.pipeline.table.release(owner, Hold::Reservation, self.context.now);
+        self.pipeline.table.release(owner, Hold::Reservation, self.context.env.now);
     }
 
     /// A proposal that holds nothing is checked again when it has its timestamp, since a lock may
@@ -114,15 +114,15 @@ impl Proposer<'_> {
                 }
                 Err(Refusal::Busy) => (Counter::LockRestarts, Error::Busy(self.descriptor.id)),
             };
-            self.context.counters.increment(counter);
-            self.context.reply(submission.token, Err(error));
+            self.context.output.counters.increment(counter);
+            self.context.output.reply(submission.token, Err(error));
         }
     }
 
     fn handle_grant(&mut self, submission: Submission, hold: Hold) {
         let needed_hold = submission.proposal.get_hold();
         if hold == Hold::Reservation {
-            self.context.counters.increment(Counter::Reservations);
+            self.context.output.counters.increment(Counter::Reservations);
         }
         match submission.proposal {
             _ if hold != needed_hold => self.request_keys(submission, needed_hold),
@@ -133,9 +133,11 @@ impl Proposer<'_> {
                 let read = ReadRequest { target: ReadTarget::Keys(request.keys), consistency };
                 self.reserved_reads.push((submission.token, read));
             }
-            Proposal::Reserve(_) => self.context.reply(submission.token, Ok(Response::Done)),
+            Proposal::Reserve(_) => self.context.output.reply(submission.token, Ok(Response::Done)),
             Proposal::Lock(_) if hold == Hold::Reservation => {
-                self.context.reply(submission.token, Ok(Response::Lock(LockResponse::Reserved)));
+                self.context
+                    .output
+                    .reply(submission.token, Ok(Response::Lock(LockResponse::Reserved)));
             }
             _ => self.sequence(submission),
         }

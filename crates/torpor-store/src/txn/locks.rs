@@ -60,15 +60,15 @@ impl Pipeline {
         context: &mut Context,
     ) {
         for (&attempt, held) in &mut self.locks {
-            let age = context.now - held.first_seen_at;
+            let age = context.env.now - held.first_seen_at;
             if age >= LOCK_TIMEOUT && !mem::replace(&mut held.is_abandoned, true) {
-                context.counters.increment(Counter::LockTimeouts);
+                context.output.counters.increment(Counter::LockTimeouts);
             }
             let intent =
                 if held.is_abandoned { DecisionIntent::Abort } else { DecisionIntent::Query };
             if age >= min_age {
                 self.unanswered_query_count += 1;
-                context.request_decision(Asker::Leader(region), attempt, intent);
+                context.output.request_decision(Asker::Leader(region), attempt, intent);
             }
         }
     }
@@ -87,18 +87,18 @@ impl Proposer<'_> {
         let (owner, attempt) = (request.part.header.id, request.attempt);
         // The coordinator can end the attempt while this request waits behind queued writes.
         if !self.pipeline.table.is_granted(owner, attempt) {
-            return self.context.reply(token, Err(Error::Busy(self.descriptor.id)));
+            return self.context.output.reply(token, Err(Error::Busy(self.descriptor.id)));
         }
         if !self.admit_lock(token, &request) {
-            return self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.now);
+            return self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
         }
         // Both timestamps are issued, and the commit timestamp is requested after this lock.
-        let floor_ts = self.context.newest_ts.max(self.pipeline.newest_commit_ts);
+        let floor_ts = self.context.env.newest_ts.max(self.pipeline.newest_commit_ts);
         let lock = Lock::new(request, floor_ts.next());
-        self.context.counters.increment(Counter::Locks);
+        self.context.output.counters.increment(Counter::Locks);
         self.append(&Command::Lock(lock.clone()));
         self.pipeline.table.mark_logged(owner);
-        self.pipeline.locks.insert(attempt, LeaderLock::new(lock, self.context.now));
+        self.pipeline.locks.insert(attempt, LeaderLock::new(lock, self.context.env.now));
         self.wait_for_log(Waiter::Request {
             token,
             reply: Ok(Response::Lock(LockResponse::Locked)),
@@ -115,7 +115,7 @@ impl Proposer<'_> {
                 token,
                 &key,
                 request.content_hash,
-                self.context.newest_ts,
+                self.context.env.newest_ts,
                 make_response,
             ) {
                 return false;
@@ -127,7 +127,7 @@ impl Proposer<'_> {
     /// Resolves the decided locks, and raises `min_commit_ts` of all the others with one entry.
     pub fn handle_decisions(&mut self, answers: &[DecisionAnswer]) {
         // Extra rounds can follow each other within milliseconds, and must not each cost an entry.
-        let (mut pushes, min_step) = (Vec::new(), self.context.get_rounds(1) / 2);
+        let (mut pushes, min_step) = (Vec::new(), self.context.env.get_rounds(1) / 2);
         for &DecisionAnswer { attempt, decision, .. } in answers {
             let Some(LeaderLock { lock, .. }) = self.pipeline.locks.get_mut(&attempt) else {
                 continue;
@@ -141,7 +141,7 @@ impl Proposer<'_> {
                 Some(Decision::Undecided { as_of })
                     if as_of.saturating_sub(min_step) >= lock.min_commit_ts =>
                 {
-                    self.context.counters.increment(Counter::LockPushes);
+                    self.context.output.counters.increment(Counter::LockPushes);
                     lock.min_commit_ts = as_of.next();
                     pushes.push((attempt, as_of.next()));
                 }
@@ -163,9 +163,9 @@ impl Proposer<'_> {
     ) {
         // Only the answer to a commit is relied on, so only that needs the leader's term confirmed.
         if commit_ts.is_none() && !self.pipeline.locks.contains_key(&attempt) {
-            self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.now);
+            self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
             self.release_reservation(owner);
-            return self.context.reply(token, Ok(Response::Done));
+            return self.context.output.reply(token, Ok(Response::Done));
         }
         self.resolve(owner, attempt, commit_ts);
         self.wait_for_log(Waiter::Request { token, reply: Ok(Response::Done) });
@@ -178,9 +178,9 @@ impl Proposer<'_> {
         if let Some((held, commit_ts)) = self.pipeline.locks.remove(&attempt).zip(commit_ts) {
             match held.lock.get_commit_effects(commit_ts) {
                 Some(effects) => self.add_effects(index, effects),
-                None => self.context.counters.increment(Counter::LateLocksDropped),
+                None => self.context.output.counters.increment(Counter::LateLocksDropped),
             }
         }
-        self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.now);
+        self.pipeline.table.release(owner, Hold::Lock(attempt), self.context.env.now);
     }
 }

@@ -116,7 +116,7 @@ impl Replica {
     }
 
     fn make_unavailable_error(&self, cause: &str, context: &Context) -> Error {
-        let (region, store) = (self.get_region_id(), context.config.store);
+        let (region, store) = (self.get_region_id(), context.env.config.store);
         Error::Unavailable(format!("the leader of region {region} on store {store} {cause}"))
     }
 
@@ -133,7 +133,7 @@ impl Replica {
         }
         self.wake(context);
         if !self.can_propose() {
-            return Err(Error::NotLeader { region, leader: Some(context.config.store) });
+            return Err(Error::NotLeader { region, leader: Some(context.env.config.store) });
         }
         Ok(())
     }
@@ -148,22 +148,24 @@ impl Replica {
             return Err(Error::StaleRoute(self.get_region_id()));
         }
         let mut voters = self.state.descriptor.voters.iter().map(|voter| voter.store);
-        if let Some(store) = voters.find(|store| context.liveness.has_full_disk(*store))
+        if let Some(store) = voters.find(|store| context.env.liveness.has_full_disk(*store))
             && proposal.has_puts()
         {
-            return Err(context.liveness.build_disk_full_error(store));
+            return Err(context.env.liveness.build_disk_full_error(store));
         }
         // A leader that suspects itself stops appending, so that a follower can catch up and win.
-        if self.is_leader() && context.is_self_suspected() {
+        if self.is_leader() && context.env.is_self_suspected() {
             return Err(Error::NotLeader { region: self.get_region_id(), leader: None });
         }
         self.check_leadership(context)
     }
 
     pub(crate) fn submit(&mut self, submission: Submission, context: &mut Context) {
-        if self.is_leader() && submission.proposal.needs_prefetch(&*context.engine) {
+        if self.is_leader() && submission.proposal.needs_prefetch(&*context.env.engine) {
             let region = self.get_region_id();
-            return context.run_task(Job::Prefetch(Prefetch { region, submission }));
+            return context
+                .output
+                .run_task(Job::Prefetch(Prefetch { region, submission }), context.env.now);
         }
         self.submit_prefetched(submission, context);
     }
@@ -171,7 +173,7 @@ impl Replica {
     pub(crate) fn submit_prefetched(&mut self, submission: Submission, context: &mut Context) {
         match self.admit(&submission.proposal, context) {
             Ok(()) => self.with_proposer(context, |proposer| proposer.submit(submission)),
-            Err(error) => context.reply(submission.token, Err(error)),
+            Err(error) => context.output.reply(submission.token, Err(error)),
         }
     }
 
@@ -182,7 +184,7 @@ impl Replica {
         context: &mut Context,
     ) {
         self.with_proposer(context, |proposer| proposer.release_reservation(owner));
-        context.reply(token, Ok(Response::Done));
+        context.output.reply(token, Ok(Response::Done));
     }
 
     pub(crate) fn resolve_lock(
@@ -195,21 +197,21 @@ impl Replica {
         context: &mut Context,
     ) {
         if !self.state.has_range_of(epoch) {
-            return context.reply(token, Err(Error::StaleRoute(self.get_region_id())));
+            return context.output.reply(token, Err(Error::StaleRoute(self.get_region_id())));
         }
         // As in `admit`, a follower must be able to catch up. With none that could take over, the
         // locks are still released.
-        let liveness = &context.liveness;
+        let liveness = &context.env.liveness;
         if self.get_links().iter().any(|link| !liveness.is_suspected(link.peer.store))
-            && context.is_self_suspected()
+            && context.env.is_self_suspected()
         {
             let error = Error::NotLeader { region: self.get_region_id(), leader: None };
-            return context.reply(token, Err(error));
+            return context.output.reply(token, Err(error));
         }
         match self.check_leadership(context) {
             Ok(()) => self
                 .with_proposer(context, |it| it.handle_resolve(token, owner, attempt, commit_ts)),
-            Err(error) => context.reply(token, Err(error)),
+            Err(error) => context.output.reply(token, Err(error)),
         }
     }
 
@@ -254,7 +256,7 @@ impl Replica {
         let applied = self.get_applied();
         while let Some(waiter) = self.get_pipeline().and_then(|it| it.take_applied(applied.index)) {
             match waiter {
-                Waiter::Request { token, reply } => context.reply(token, reply),
+                Waiter::Request { token, reply } => context.output.reply(token, reply),
                 Waiter::Read(requester) => self.send_read_index(requester, Some(applied), context),
             }
         }
@@ -267,14 +269,14 @@ impl Replica {
             return;
         };
         if pipeline.unanswered_query_count == 0 {
-            pipeline.query_locks(region, context.get_rounds(3) / 2, context);
+            pipeline.query_locks(region, context.env.get_rounds(3) / 2, context);
         }
         let (waiters, cause) = if !has_majority {
             (pipeline.take_all_waiters(), "has lost its majority")
-        } else if context.liveness.status.health == Health::NoTimestamps {
+        } else if context.env.liveness.status.health == Health::NoTimestamps {
             (pipeline.take_unappended_waiters(), "gets no timestamps")
         } else {
-            return self.with_proposer(context, |it| it.pipeline.table.expire(it.context.now));
+            return self.with_proposer(context, |it| it.pipeline.table.expire(it.context.env.now));
         };
         self.fail_waiters(waiters, cause, context);
     }
@@ -298,7 +300,7 @@ impl Replica {
         for waiter in waiters {
             match waiter {
                 Waiter::Request { token, .. } => {
-                    context.reply(token, Err(self.make_unavailable_error(cause, context)));
+                    context.output.reply(token, Err(self.make_unavailable_error(cause, context)));
                 }
                 Waiter::Read(requester) => self.send_read_index(requester, None, context),
             }

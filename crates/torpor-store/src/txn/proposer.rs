@@ -46,7 +46,7 @@ impl Proposer<'_> {
             }
             _ => {
                 let holder = TicketHolder::Leader(self.descriptor.id);
-                let ticket = needs_timestamp.then(|| self.context.tickets.request(holder));
+                let ticket = needs_timestamp.then(|| self.context.output.tickets.request(holder));
                 self.pipeline.enqueue(Queued::Proposal { submission, ticket });
             }
         }
@@ -83,13 +83,13 @@ impl Proposer<'_> {
         };
         let token = submission.token;
         // The round's barrier has promised that no write at or below `round_ts` follows.
-        let is_usable = timestamp > self.context.round_ts.max(self.pipeline.newest_commit_ts);
+        let is_usable = timestamp > self.context.env.round_ts.max(self.pipeline.newest_commit_ts);
         match submission.proposal {
             Proposal::Lock(request) => self.append_lock(token, *request),
             Proposal::Reserve(_) => unreachable!("a reservation appends nothing"),
             _ if self.has_logged_conflict(&submission.proposal) => self.submit(submission),
             _ if !is_usable => {
-                self.context.counters.increment(Counter::TimestampsDiscarded);
+                self.context.output.counters.increment(Counter::TimestampsDiscarded);
                 self.submit(submission);
             }
             Proposal::Commit(txn) => self.append_commit(token, *txn, timestamp),
@@ -117,13 +117,14 @@ impl Proposer<'_> {
         make_response: fn(Outcome) -> Response,
     ) -> bool {
         if let Some(recorded) = self.find_outcome(key) {
-            self.context.counters.increment(Counter::RetriesDeduplicated);
+            self.context.output.counters.increment(Counter::RetriesDeduplicated);
             self.append_empty_entry(token, recorded.answer_retry(content_hash).map(make_response));
             return false;
         }
         let (first_try_ms, current_ms) = (key.first_try_ms, current_ts.physical_ms());
         // An earlier try's record may have been collected, so its absence proves nothing.
-        let is_collected = first_try_ms < self.context.engine.get_collection_point().first_try_ms;
+        let is_collected =
+            first_try_ms < self.context.env.engine.get_collection_point().first_try_ms;
         if !is_collected {
             return true;
         }
@@ -132,7 +133,7 @@ impl Proposer<'_> {
              {current_ms}, so this try was not executed; read the keys to learn the outcome of any \
              earlier try, and take a new transaction's first_try_ms from GetTimestamp"
         );
-        self.context.reply(token, Err(Error::OutcomeUnknown(message)));
+        self.context.output.reply(token, Err(Error::OutcomeUnknown(message)));
         false
     }
 
@@ -140,7 +141,7 @@ impl Proposer<'_> {
         let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
         let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
         if let Err(error) = txn.read_set.check_issued(commit_ts) {
-            return self.context.reply(token, Err(error));
+            return self.context.output.reply(token, Err(error));
         }
         let content_hash = txn.hash_content();
         if !self.admit_first_try(token, &key, content_hash, commit_ts, Response::Outcome) {
@@ -154,7 +155,7 @@ impl Proposer<'_> {
                 commit_ts,
             );
         }
-        self.context.counters.increment(Counter::Commits);
+        self.context.output.counters.increment(Counter::Commits);
         let outcome = Outcome::Committed(commit_ts);
         if txn.mutations.is_empty() {
             return self.append_record(

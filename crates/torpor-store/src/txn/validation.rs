@@ -43,7 +43,7 @@ impl Proposer<'_> {
                 return Some(record.outcome.clone());
             }
         }
-        self.context.engine.get_outcome(key)
+        self.context.env.engine.get_outcome(key)
     }
 
     /// No lock may conflict with `txn`. A conflict takes precedence over a failed condition, since
@@ -51,9 +51,9 @@ impl Proposer<'_> {
     pub fn validate(&mut self, txn: &Txn) -> Result<(), Outcome> {
         if let Some(span) = self.find_conflict(&txn.read_set) {
             if let Some(key) = span.as_single_key() {
-                self.context.contention.record_conflict(key, self.context.now);
+                self.context.contention.record_conflict(key, self.context.env.now);
             }
-            self.context.counters.increment(Counter::Conflicts);
+            self.context.output.counters.increment(Counter::Conflicts);
             return Err(Outcome::Conflict);
         }
         for (condition_index, Condition { key, expected }) in (0..).zip(&txn.conditions) {
@@ -88,7 +88,8 @@ impl Proposer<'_> {
     }
 
     fn find_newest_version(&self, key: &[u8]) -> Option<Version> {
-        self.find_unapplied_version(key).or_else(|| self.context.engine.get(key, Timestamp::MAX))
+        self.find_unapplied_version(key)
+            .or_else(|| self.context.env.engine.get(key, Timestamp::MAX))
     }
 
     pub fn has_conflict(&self, read_set: &ReadSet) -> bool {
@@ -105,7 +106,7 @@ impl Proposer<'_> {
         let is_conflict = |span: &&KeyRange| {
             // A deletion below the collection point may be gone, so that counts as a conflict.
             self.is_written_after(span, read_set.read_ts, has_many_ranges)
-                || read_set.read_ts < self.context.engine.get_collection_point().history_ts
+                || read_set.read_ts < self.context.env.engine.get_collection_point().history_ts
         };
         spans.iter().find(is_conflict).cloned()
     }
@@ -146,7 +147,7 @@ impl Proposer<'_> {
         let history_ms = self.pipeline.newest_commit_ts.physical_ms() - read_ts.physical_ms();
         let mut remaining_count = MIN_SCANNED_ROWS + history_ms / HISTORY_MS_PER_SCANNED_ROW;
         let mut is_changed = false;
-        self.context.engine.scan(span, Timestamp::MAX, false, &mut |_, version| {
+        self.context.env.engine.scan(span, Timestamp::MAX, false, &mut |_, version| {
             (is_changed, remaining_count) = (version.commit_ts > read_ts, remaining_count - 1);
             !is_changed && remaining_count > 0
         });
@@ -156,13 +157,13 @@ impl Proposer<'_> {
     /// The change index has no entries below a span point. The point only rises, so this check follows
     /// the read of the index.
     fn has_collected_changes(&self, span: &KeyRange, read_ts: Timestamp) -> bool {
-        let points = self.context.engine.get_span_points_above(read_ts);
+        let points = self.context.env.engine.get_span_points_above(read_ts);
         points.is_some_and(|points| points.check_history(span, read_ts).is_err())
     }
 
     fn has_stored_changes(&self, span: &KeyRange, mut from: Timestamp, to: Timestamp) -> bool {
         while from < to {
-            let page = self.context.engine.read_changes(span, Shard::ALL, from, to, 1);
+            let page = self.context.env.engine.read_changes(span, Shard::ALL, from, to, 1);
             if !page.writes.is_empty() {
                 return true;
             }

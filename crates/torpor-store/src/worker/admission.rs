@@ -149,11 +149,11 @@ impl Worker {
         let Some((class, cost)) = classify_operation(&pending.request.operation) else {
             return self.start_request(pending);
         };
-        let (state, now) = (self.get_class_state(class), self.context.now);
+        let (state, now) = (self.get_class_state(class), self.context.env.now);
         let (client, deadline) = (pending.request.client, pending.deadline);
-        let estimator = self.context.admission.estimators.get(class as usize);
+        let estimator = self.context.output.admission.estimators.get(class as usize);
         let response_cost = estimator.map_or(Cost(0), |it| it.get_client_estimate(client));
-        let window = &mut self.context.admission.windows[class as usize];
+        let window = &mut self.context.output.admission.windows[class as usize];
         if state != ClassState::Closed
             && let Some(permit) = window.try_admit(Cost(cost.0 + response_cost.0))
         {
@@ -168,7 +168,7 @@ impl Worker {
 
     pub(super) fn start_waiting_requests(&mut self) {
         for class in WorkClass::ALL {
-            if !self.context.admission.windows[class as usize].has_waiters() {
+            if !self.context.output.admission.windows[class as usize].has_waiters() {
                 continue;
             }
             for _ in 0..MAX_STARTS_PER_FLUSH {
@@ -176,7 +176,9 @@ impl Worker {
                 if state == ClassState::Closed {
                     break;
                 }
-                match self.context.admission.windows[class as usize].poll_waiter(self.context.now) {
+                match self.context.output.admission.windows[class as usize]
+                    .poll_waiter(self.context.env.now)
+                {
                     Some(Admission::Granted(pending, permit)) => {
                         self.start_admitted_request(pending, class, state, permit)
                     }
@@ -189,8 +191,8 @@ impl Worker {
 
     pub(super) fn refuse_expired_requests(&mut self) {
         for class in WorkClass::ALL {
-            for pending in
-                self.context.admission.windows[class as usize].take_expired(self.context.now)
+            for pending in self.context.output.admission.windows[class as usize]
+                .take_expired(self.context.env.now)
             {
                 self.refuse_request(pending);
             }
@@ -199,8 +201,9 @@ impl Worker {
 
     /// Is called once a round.
     pub(super) fn update_throttle_divisor(&mut self) {
-        let congestion = self.get_congestion().max(self.context.admission.neighbor_congestion);
-        let divisor = &mut self.context.admission.throttle_divisor;
+        let congestion =
+            self.get_congestion().max(self.context.output.admission.neighbor_congestion);
+        let divisor = &mut self.context.output.admission.throttle_divisor;
         *divisor = match congestion {
             Congestion::Feeds => MAX_THROTTLE_DIVISOR.min(*divisor + 1),
             Congestion::None | Congestion::Storage => 1,
@@ -208,10 +211,12 @@ impl Worker {
     }
 
     pub(super) fn get_congestion(&self) -> Congestion {
-        let Context { feeds, admission, engine, .. } = &self.context;
+        let Context { feeds, output, env, .. } = &self.context;
         if feeds.is_congested {
             Congestion::Feeds
-        } else if admission.has_backlog || engine.get_flush_backlog() != FlushBacklog::Small {
+        } else if output.admission.has_backlog
+            || env.engine.get_flush_backlog() != FlushBacklog::Small
+        {
             Congestion::Storage
         } else {
             Congestion::None
@@ -222,11 +227,13 @@ impl Worker {
     /// Without this rule, writes would fill a slower follower's queues, or block a worker in its engine.
     fn get_class_state(&self, class: WorkClass) -> ClassState {
         let context = &self.context;
-        let throttle_delay = context.admission.throttle_times[class as usize] - context.now;
-        let get_congestion = || self.get_congestion().max(context.admission.neighbor_congestion);
+        let throttle_delay =
+            context.output.admission.throttle_times[class as usize] - context.env.now;
+        let get_congestion =
+            || self.get_congestion().max(context.output.admission.neighbor_congestion);
         match class {
             WorkClass::Write | WorkClass::Lock => {
-                match (context.engine.get_flush_backlog(), get_congestion()) {
+                match (context.env.engine.get_flush_backlog(), get_congestion()) {
                     (FlushBacklog::Critical, _) => ClassState::Closed,
                     (_, Congestion::None) => ClassState::Open,
                     _ if throttle_delay >= MAX_THROTTLED_BURST => ClassState::Closed,
@@ -253,26 +260,28 @@ impl Worker {
         };
         if throttled_cost > 0 {
             let share =
-                throttled_cost as f64 / self.context.config.tuning.admission_window.0 as f64;
+                throttled_cost as f64 / self.context.env.config.tuning.admission_window.0 as f64;
             let window_duration =
-                THROTTLED_WINDOW_DURATION * self.context.admission.throttle_divisor;
-            let time = &mut self.context.admission.throttle_times[class as usize];
-            *time = self.context.now.max(*time) + window_duration.mul_f64(share);
+                THROTTLED_WINDOW_DURATION * self.context.output.admission.throttle_divisor;
+            let time = &mut self.context.output.admission.throttle_times[class as usize];
+            *time = self.context.env.now.max(*time) + window_duration.mul_f64(share);
         }
-        let estimator = self.context.admission.estimators.get(class as usize).cloned();
+        let estimator = self.context.output.admission.estimators.get(class as usize).cloned();
         let client = pending.request.client;
         if let Some(estimator) = &estimator {
             permit.add_cost(estimator.get_overall_excess(client));
         }
         let work = AdmittedWork { permit, client, estimator, deadline: pending.deadline };
-        self.context.admission.admitted.insert(pending.token, work);
+        self.context.output.admission.admitted.insert(pending.token, work);
         self.start_request(pending);
     }
 
     fn refuse_request(&mut self, pending: PendingRequest) {
-        self.context.counters.increment(Counter::Overloads);
-        let message =
-            format!("store {} is overloaded; lower the request rate", self.context.config.store);
-        self.context.reply(pending.token, Err(Error::Overloaded(message)));
+        self.context.output.counters.increment(Counter::Overloads);
+        let message = format!(
+            "store {} is overloaded; lower the request rate",
+            self.context.env.config.store
+        );
+        self.context.output.reply(pending.token, Err(Error::Overloaded(message)));
     }
 }

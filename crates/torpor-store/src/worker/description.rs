@@ -29,7 +29,7 @@ impl Worker {
     }
 
     pub fn describe_liveness(&self) -> String {
-        let liveness = &self.context.liveness;
+        let liveness = &self.context.env.liveness;
         let describe_status = |status: &StoreStatus| {
             let probation = status.probation.map_or(String::new(), |it| format!(",{it:?}"));
             let links = status.links.iter().map(|(store, link)| format!("{store}{link:?}"));

@@ -25,7 +25,7 @@ impl Worker {
             return context.measure_history(token, timestamps);
         }
         let Some(replica) = self.replicas.get_mut(&request.region) else {
-            return context.reply(token, Err(Error::StaleRoute(request.region)));
+            return context.output.reply(token, Err(Error::StaleRoute(request.region)));
         };
         let create_submission =
             |proposal| Submission { token, client: request.client, deadline, proposal };
@@ -34,12 +34,12 @@ impl Worker {
             RegionOperation::Checksum(request) => replica.start_checksum(token, *request, context),
             RegionOperation::GetReplicaStatus => {
                 let status = replica.get_status(context);
-                context.reply(token, Ok(Response::Replica(Box::new(status))));
+                context.output.reply(token, Ok(Response::Replica(Box::new(status))));
             }
             RegionOperation::DescribeSurvivor => {
                 let survivor = replica.describe_survivor(context);
                 let response = survivor.map(Box::new).map(Response::Survivor);
-                context.reply(token, response.ok_or(Error::StaleRoute(request.region)));
+                context.output.reply(token, response.ok_or(Error::StaleRoute(request.region)));
             }
             RegionOperation::Commit(txn) => {
                 replica.submit(create_submission(Proposal::Commit(txn)), context)
@@ -167,7 +167,9 @@ impl Worker {
             JobResult::Prefetched(Prefetch { region, submission }) => {
                 match self.replicas.get_mut(&region) {
                     Some(replica) => replica.submit_prefetched(submission, &mut self.context),
-                    None => self.context.reply(submission.token, Err(Error::StaleRoute(region))),
+                    None => {
+                        self.context.output.reply(submission.token, Err(Error::StaleRoute(region)))
+                    }
                 }
             }
             JobResult::Deleted(ranges) => {
@@ -178,8 +180,8 @@ impl Worker {
 
     fn handle_timestamps(&mut self, first: Timestamp, count: u32) {
         for timestamp in (first.0..first.0 + u64::from(count)).map(Timestamp) {
-            self.context.newest_ts = self.context.newest_ts.max(timestamp);
-            match self.context.tickets.take_oldest() {
+            self.context.env.newest_ts = self.context.env.newest_ts.max(timestamp);
+            match self.context.output.tickets.take_oldest() {
                 (ticket, TicketHolder::Leader(region)) => {
                     self.with_replica(region, |replica, context| {
                         replica.handle_commit_timestamp(ticket, timestamp, context);

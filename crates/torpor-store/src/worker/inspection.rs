@@ -28,10 +28,13 @@ impl Worker {
     pub(super) fn find_slowest_replica(&mut self) -> Option<(SlowestReplica, RegionDescriptor)> {
         let (context, search) = (&self.context, &mut self.slowest_search);
         let mut doubts = context.doubts.list_regions_from(search.next_doubt);
-        let slowest = (context.awake_regions.iter().copied())
+        let slowest = (context.regions.awake.iter().copied())
             .chain(search.previous_region)
             .chain(
-                context.sessions.list_slowest_regions(&context.liveness).take(SESSION_SAMPLE_SIZE),
+                context
+                    .sessions
+                    .list_slowest_regions(&context.env.liveness)
+                    .take(SESSION_SAMPLE_SIZE),
             )
             .chain(doubts.by_ref().take(DOUBT_SAMPLE_SIZE))
             .filter_map(|region| self.replicas.get(&region))
@@ -50,12 +53,12 @@ impl Worker {
 
     /// Lists the keys with the most recent conflicts, the most contended first.
     pub fn list_contended_keys(&self) -> Vec<ContendedKey> {
-        self.context.contention.list_keys(self.context.now)
+        self.context.contention.list_keys(self.context.env.now)
     }
 
     /// Lists up to `limit` awake leaders, the most recently written first.
     pub fn list_awake_leaders(&self, limit: usize) -> Vec<AwakeLeader> {
-        let replicas = self.context.awake_regions.iter().filter_map(|id| self.replicas.get(id));
+        let replicas = self.context.regions.awake.iter().filter_map(|id| self.replicas.get(id));
         let mut leaders = Vec::from_iter(replicas.filter(|replica| replica.is_leader()));
         leaders.sort_by_cached_key(|it| Reverse(it.get_awake().map(|awake| awake.last_active_at)));
         let leaders = leaders.iter().take(limit).map(|replica| AwakeLeader {

@@ -48,8 +48,8 @@ impl Replica {
             return self.get_awake().is_some_and(|awake| awake.pipeline.is_none());
         }
         // After a longer silence without an election, the leader most likely serves the other voter.
-        let undecided_silence =
-            context.get_rounds(3) / 2..context.config.tuning.leader_timeout + context.get_rounds(2);
+        let undecided_silence = context.env.get_rounds(3) / 2
+            ..context.env.config.tuning.leader_timeout + context.env.get_rounds(2);
         let is_changing = match self.find_leader().map(|it| context.sessions.get_silence(it.store))
         {
             Some(silence) if silence < undecided_silence.end => {
@@ -66,13 +66,13 @@ impl Worker {
     pub(super) fn wait_for_leader(&mut self, pending: PendingRequest) -> Option<PendingRequest> {
         let (context, waits, request) =
             (&mut self.context, &mut self.leader_waits, &pending.request);
-        if context.now < pending.leader_deadline
+        if context.env.now < pending.leader_deadline
             && needs_leader(&request.operation)
             && self.replicas.get(&request.region).is_some_and(|it| it.is_changing_leader(context))
             && let Some((_, cost)) = classify_operation(&request.operation)
-            && waits.total_cost + cost.0 <= context.config.tuning.max_queued_cost.0
+            && waits.total_cost + cost.0 <= context.env.config.tuning.max_queued_cost.0
         {
-            context.counters.increment(Counter::LeaderWaits);
+            context.output.counters.increment(Counter::LeaderWaits);
             waits.total_cost += cost.0;
             waits.requests.entry(request.region).or_default().push((pending, cost.0));
             return None;
@@ -82,13 +82,13 @@ impl Worker {
 
     pub(super) fn end_leader_waits(&mut self) {
         let (context, waits) = (&self.context, &mut self.leader_waits);
-        if waits.poll_timeout().is_none_or(|time| context.now < time) {
+        if waits.poll_timeout().is_none_or(|time| context.env.now < time) {
             return;
         }
         let interval = POLL_INTERVAL_PER_REGION * waits.requests.len() as u32;
-        waits.next_poll_at = context.now + interval.max(MIN_POLL_INTERVAL);
+        waits.next_poll_at = context.env.now + interval.max(MIN_POLL_INTERVAL);
         let ended = waits.requests.extract_if(.., |region, requests| {
-            requests[0].0.leader_deadline <= context.now
+            requests[0].0.leader_deadline <= context.env.now
                 || !self.replicas.get(region).is_some_and(|it| it.is_changing_leader(context))
         });
         for (pending, cost) in Vec::from_iter(ended.flat_map(|(_, requests)| requests)) {

@@ -4,13 +4,14 @@ mod admission;
 mod context;
 mod description;
 mod dispatch;
+mod environment;
 mod inspection;
 mod leader_wait;
 mod log_writer;
+mod output;
 mod prefetch;
 mod round;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -19,18 +20,17 @@ use torpor_proto::{MonotonicTime, RegionId};
 
 pub(crate) use self::admission::AdmittedWork;
 use self::admission::PendingRequest;
-pub(crate) use self::context::{Context, Ticket, TicketHolder};
+pub(crate) use self::context::Context;
+pub(crate) use self::environment::Environment;
 use self::inspection::SlowestSearch;
 use self::leader_wait::{LeaderWaits, MAX_LEADER_WAIT};
+pub(crate) use self::output::{Output, Ticket, TicketHolder};
 pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
-use crate::engine::Engine;
+use crate::Counters;
 use crate::io::{WorkerAction, WorkerInput};
-use crate::lifecycle::Coverage;
-use crate::liveness::Liveness;
 use crate::region::Tombstone;
 use crate::replica::Replica;
-use crate::{Counters, StoreConfig};
 
 pub(crate) type Replicas = FxHashMap<RegionId, Box<Replica>>;
 
@@ -44,18 +44,11 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub(crate) fn new(
-        config: StoreConfig,
-        worker_index: usize,
-        engine: Arc<dyn Engine>,
-        coverage: Coverage,
-        liveness: Arc<Liveness>,
-        now: MonotonicTime,
-    ) -> Self {
+    pub(crate) fn new(context: Context) -> Self {
         Self {
             replicas: Replicas::default(),
             tombstones: FxHashMap::default(),
-            context: Context::new(config, worker_index, engine, coverage, liveness, now),
+            context,
             leader_waits: LeaderWaits::default(),
             memory_use: MemoryUse::default(),
             slowest_search: SlowestSearch::default(),
@@ -68,7 +61,7 @@ impl Worker {
     }
 
     pub fn get_counters(&self) -> &Counters {
-        &self.context.counters
+        &self.context.output.counters
     }
 
     /// Returns the descriptor and the status of this worker's replica of `region`, if it has one.
@@ -78,7 +71,7 @@ impl Worker {
     }
 
     pub fn handle_input(&mut self, now: MonotonicTime, input: WorkerInput) {
-        self.context.now = now;
+        self.context.env.now = now;
         match input {
             WorkerInput::Request { token, request } => {
                 let deadline = now + Duration::from_millis(request.timeout_ms.into());
@@ -93,7 +86,7 @@ impl Worker {
                 self.context.feeds.is_thread_saturated = is_saturated
             }
             WorkerInput::SetBacklog(has_backlog) => {
-                self.context.admission.has_backlog = has_backlog
+                self.context.output.admission.has_backlog = has_backlog
             }
             WorkerInput::Message { from, message } => self.handle_message(from, message),
             WorkerInput::PollFeed { token, poll } => self.handle_feed_poll(token, *poll),
@@ -109,7 +102,7 @@ impl Worker {
 
     /// Runs the due timers, and turns everything since the previous flush into actions.
     pub fn flush(&mut self, now: MonotonicTime) {
-        self.context.now = now;
+        self.context.env.now = now;
         self.run_election_timers();
         self.advance_replicas();
         self.run_indexed_reads();
@@ -120,24 +113,23 @@ impl Worker {
         self.request_chunks();
         self.advance_checkpoint();
         self.context.send_election_lists();
-        self.context.log.flush(self.context.running_time, &mut self.context.actions);
-        self.context.flush_control_requests();
-        self.context.admission.batch_permits.clear();
-        self.context.expired_writes.drop_some();
+        self.context.output.flush(self.context.env.running_time);
+        self.context.output.admission.batch_permits.clear();
+        self.context.feeds.expired_writes.drop_some();
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = WorkerAction> {
         self.context.reads.unsent_gets.clear();
-        self.context.actions.drain(..)
+        self.context.output.actions.drain(..)
     }
 
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let context = &self.context;
         let campaign_time =
-            context.elections.timers.poll_timeout(context.config.tuning.max_campaigns);
+            context.elections.timers.poll_timeout(context.env.config.tuning.max_campaigns);
         campaign_time
             .into_iter()
-            .chain(context.admission.poll_timeout(context.now))
+            .chain(context.output.admission.poll_timeout(context.env.now))
             .chain(self.leader_waits.poll_timeout())
             .min()
     }
@@ -155,17 +147,17 @@ impl Worker {
     /// Writes, sends and applies the output of every touched Raft group. When it returns, the engine
     /// holds everything that is applied, which reads and validation rely on.
     fn advance_replicas(&mut self) {
-        while let Some(region) = self.context.touched_regions.pop() {
+        while let Some(region) = self.context.regions.touched.pop() {
             self.with_replica(region, Replica::advance);
-            while let Some(region) = self.context.removed_regions.pop() {
+            while let Some(region) = self.context.regions.removed.pop() {
                 self.remove_replica(region);
             }
         }
-        self.context.flush_engine_batch();
+        self.context.output.flush_engine_batch(&*self.context.env.engine);
     }
 
     fn handle_log_synced(&mut self, sequence: u64) {
-        while let Some(mut after_sync) = self.context.log.take_synced(sequence) {
+        while let Some(mut after_sync) = self.context.output.log.take_synced(sequence) {
             self.visit_prefetched(
                 &after_sync.persisted,
                 |(region, _)| *region,
@@ -175,7 +167,7 @@ impl Worker {
                     });
                 },
             );
-            self.context.actions.append(&mut after_sync.actions);
+            self.context.output.actions.append(&mut after_sync.actions);
             if let Some(records) = after_sync.checkpoint {
                 self.write_checkpoint_records(records);
             }

@@ -26,33 +26,16 @@ pub(super) struct MemoryUse {
     recent_write_bytes: usize,
 }
 
-impl Context {
-    fn record_round_start(&mut self) {
-        let (now, interval) = (self.now, self.get_rounds(1));
-        self.last_round_at = now;
-        self.is_retry_round = now >= self.next_retry_round_at;
-        if self.is_retry_round {
-            // The margin is for the jitter of the regular rounds.
-            self.next_retry_round_at =
-                (self.next_retry_round_at + interval).max(now + interval / 2);
-        }
-    }
-}
-
 impl Worker {
     /// Takes the round's timestamp and hands over the claim changes in one step, so that every claim
     /// that stands after this round is a barrier for that timestamp.
     pub(super) fn run_round(&mut self, round: RoundInput, liveness: Arc<Liveness>) {
-        let elapsed =
-            round.running_time - mem::replace(&mut self.context.running_time, round.running_time);
-        self.context.record_round_start();
-        self.context.round_ts = round.round_ts;
-        self.context.placement_contact = round.placement_contact;
-        self.context.newest_ts = self.context.newest_ts.max(round.round_ts);
-        self.context.admission.neighbor_congestion = liveness.get_neighbor_congestion();
+        let elapsed = round.running_time - self.context.env.running_time;
+        self.context.env.start_round(&round);
+        self.context.output.admission.neighbor_congestion = liveness.get_neighbor_congestion();
         self.context.set_liveness(liveness);
-        let Context { sessions, elections, liveness, .. } = &mut self.context;
-        sessions.advance_time(elapsed, liveness, |store| {
+        let Context { sessions, elections, env, .. } = &mut self.context;
+        sessions.advance_time(elapsed, &env.liveness, |store| {
             elections.voter_sets.get_fitness(store) == Fitness::Fit
         });
         for neighbor in round.closed_sessions {
@@ -63,10 +46,10 @@ impl Worker {
         }
         self.reconcile_regions();
         if let Some(collection_point) = round.collection_point {
-            self.context.engine.raise_collection_point(collection_point);
+            self.context.env.engine.raise_collection_point(collection_point);
         }
         if let Some(span_points) = &round.span_points {
-            self.context.engine.raise_span_points(span_points);
+            self.context.env.engine.raise_span_points(span_points);
         }
         self.handle_vacancy_request(&round.vacancy_request);
         self.wake_leaders_with_work(elapsed);
@@ -85,7 +68,7 @@ impl Worker {
         let report = RoundReport {
             congestion: self.get_congestion(),
             sessions: self.context.sessions.take_reports(),
-            sync_wait: self.context.log.get_sync_wait(round.running_time),
+            sync_wait: self.context.output.log.get_sync_wait(round.running_time),
             counts,
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
@@ -93,13 +76,13 @@ impl Worker {
             vacancy_request: mem::take(&mut self.context.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
         };
-        self.context.send_to_control(ControlEvent::RoundFinished(report));
+        self.context.output.send_to_control(ControlEvent::RoundFinished(report));
     }
 
     /// Wakes, at a bounded rate, the leaders whose lagging follower or preferred store is back.
     fn wake_leaders_with_work(&mut self, elapsed: Duration) {
         let context = &mut self.context;
-        let tuning = &context.config.tuning;
+        let tuning = &context.env.config.tuning;
         // The rates are the receiver's. It has about as many neighbors as this store, and all send at once.
         let share = elapsed.min(tuning.round_interval).as_secs_f64()
             / context.sessions.count_neighbors().max(1) as f64;
@@ -136,17 +119,17 @@ impl Worker {
     fn visit_awake_replicas(&mut self) -> StoreReport {
         let context = &mut self.context;
         let previous_use = mem::take(&mut self.memory_use);
-        let tuning = &context.config.tuning;
+        let tuning = &context.env.config.tuning;
         let log_use = previous_use.log_tail_bytes as f64 / tuning.max_log_tail_bytes.max(1) as f64;
         let recent_write_use =
             previous_use.recent_write_bytes as f64 / tuning.recent_write_bytes.max(1) as f64;
         let excess_bytes = previous_use.recent_write_bytes.checked_sub(tuning.recent_write_bytes);
         let unsent_floor_ts = (excess_bytes.filter(|bytes| *bytes < tuning.unsent_write_bytes))
-            .and_then(|_| context.feeds.find_oldest_live_cursor(context.round_ts))
+            .and_then(|_| context.feeds.find_oldest_live_cursor(context.env.round_ts))
             .unwrap_or(Timestamp::MAX);
         let (mut awake_leader_count, mut log_only_count) = (0, 0);
-        let regions = Vec::from_iter(context.awake_regions.iter().copied());
-        context.expired_writes.drop_all();
+        let regions = Vec::from_iter(context.regions.awake.iter().copied());
+        context.feeds.expired_writes.drop_all();
         self.visit_prefetched(
             &regions,
             |region| *region,
@@ -175,8 +158,8 @@ impl Worker {
         let context = &self.context;
         StoreReport {
             replica_count: self.replicas.len() as u64,
-            leader_count: context.leader_count,
-            awake_replica_count: context.awake_regions.len() as u64,
+            leader_count: context.regions.leader_count,
+            awake_replica_count: context.regions.awake.len() as u64,
             awake_leader_count,
             log_only_count,
             max_conflict_count: self

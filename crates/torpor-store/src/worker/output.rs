@@ -1,0 +1,173 @@
+//! The buffer for what a worker's components emit: messages, replies, tasks, log items and counts.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_proto::message::{QueryId, RegionMessage};
+use torpor_proto::placement::{DecisionIntent, DecisionRequest, MAX_BATCH_LENGTH, RegionReport};
+use torpor_proto::request::Reply;
+use torpor_proto::txn::AttemptId;
+use torpor_proto::{MonotonicTime, NodeId, RegionId};
+
+use super::admission::AdmissionControl;
+use super::log_writer::LogWriter;
+use crate::engine::{Engine, WriteBatch};
+use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
+use crate::io::{Token, WorkerAction};
+use crate::read::ReadId;
+use crate::task::{Job, Task};
+use crate::{Counter, Counters, StoreConfig};
+
+/// Numbers a worker's timestamp requests. They are answered in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ticket(u64);
+
+#[derive(Clone, Copy)]
+pub(crate) enum TicketHolder {
+    Leader(RegionId),
+    Read(ReadId),
+}
+
+#[derive(Default)]
+pub(crate) struct Tickets {
+    holders: VecDeque<TicketHolder>,
+    answered_count: u64,
+    unsent_count: u32,
+}
+
+impl Tickets {
+    pub fn request(&mut self, holder: TicketHolder) -> Ticket {
+        self.holders.push_back(holder);
+        self.unsent_count += 1;
+        Ticket(self.answered_count + self.holders.len() as u64)
+    }
+
+    pub fn take_oldest(&mut self) -> (Ticket, TicketHolder) {
+        self.answered_count += 1;
+        let holder = self.holders.pop_front().expect("every timestamp was requested");
+        (Ticket(self.answered_count), holder)
+    }
+}
+
+pub(crate) struct Output {
+    pub counters: Counters,
+    pub log: LogWriter,
+    pub engine_batch: WriteBatch,
+    pub tickets: Tickets,
+    pub region_reports: Vec<RegionReport>,
+    pub needs_extra_round: bool,
+    /// A reply returns its request's permit, and a task takes it over.
+    pub admission: AdmissionControl,
+    /// Every task holds a clone.
+    pub task_guard: Arc<()>,
+    pub actions: Vec<WorkerAction>,
+    pub worker_index: usize,
+    decision_requests: Vec<(Asker, DecisionRequest)>,
+    worker_count: usize,
+    last_query_id: QueryId,
+}
+
+impl Output {
+    pub fn new(config: &StoreConfig, worker_index: usize) -> Self {
+        Self {
+            counters: Counters::default(),
+            log: LogWriter::default(),
+            engine_batch: WriteBatch::default(),
+            tickets: Tickets::default(),
+            region_reports: Vec::new(),
+            needs_extra_round: false,
+            admission: AdmissionControl::new(&config.tuning),
+            task_guard: Arc::default(),
+            actions: Vec::new(),
+            decision_requests: Vec::new(),
+            worker_index,
+            worker_count: config.worker_count,
+            last_query_id: QueryId {
+                incarnation: config.incarnation,
+                sequence: worker_index as u64,
+            },
+        }
+    }
+
+    /// Returns an ID that no worker of this store has used or will use.
+    pub fn take_query_id(&mut self) -> QueryId {
+        self.last_query_id.sequence += self.worker_count as u64;
+        self.last_query_id
+    }
+
+    pub fn send(&mut self, to: NodeId, message: RegionMessage) {
+        self.counters.increment(Counter::RegionMessages);
+        self.actions.push(WorkerAction::Send { to, message });
+    }
+
+    /// A read's messages have their own counter, since they do not break a region's silence.
+    pub fn send_for_read(&mut self, to: NodeId, message: RegionMessage) {
+        self.counters.increment(Counter::ReadMessages);
+        self.actions.push(WorkerAction::Send { to, message });
+    }
+
+    /// Sends `message` once everything that this worker has logged so far is durable.
+    pub fn send_after_sync(&mut self, to: NodeId, message: RegionMessage) {
+        self.counters.increment(Counter::RegionMessages);
+        self.log.after_sync.actions.push(WorkerAction::Send { to, message });
+    }
+
+    /// Sends `message` to this store's replica of `region`, after the same sync.
+    pub fn send_local_after_sync(&mut self, region: RegionId, message: LocalMessage) {
+        self.send_to_control_after_sync(ControlEvent::Relay { region, message });
+    }
+
+    pub fn send_to_control(&mut self, event: ControlEvent) {
+        let message = ToControl { worker_index: self.worker_index, event };
+        self.actions.push(WorkerAction::ToControl(message));
+    }
+
+    pub fn send_to_control_after_sync(&mut self, event: ControlEvent) {
+        let message = ToControl { worker_index: self.worker_index, event };
+        self.log.after_sync.actions.push(WorkerAction::ToControl(message));
+    }
+
+    pub fn reply(&mut self, token: Token, reply: Reply) {
+        self.admission.finish_work(token, &reply);
+        self.actions.push(WorkerAction::Reply { token, reply });
+    }
+
+    pub fn run_task(&mut self, job: Job, now: MonotonicTime) {
+        let work = job.get_token().and_then(|token| self.admission.take_work(token));
+        let task = Task { job, work, created_at: now, _guard: Arc::clone(&self.task_guard) };
+        self.actions.push(WorkerAction::RunTask(task));
+    }
+
+    pub fn request_decision(&mut self, asker: Asker, attempt: AttemptId, intent: DecisionIntent) {
+        self.decision_requests.push((asker, DecisionRequest { attempt, intent }));
+    }
+
+    pub fn flush_engine_batch(&mut self, engine: &dyn Engine) {
+        if !self.engine_batch.is_empty() {
+            engine.write(mem::take(&mut self.engine_batch));
+        }
+    }
+
+    /// Turns the log items and the requests to the control into actions.
+    pub(super) fn flush(&mut self, running_time: Duration) {
+        self.log.flush(running_time, &mut self.actions);
+        while self.tickets.unsent_count > 0 {
+            let count = self.tickets.unsent_count.min(MAX_BATCH_LENGTH);
+            self.tickets.unsent_count -= count;
+            self.send_to_control(ControlEvent::RequestTimestamps { count });
+        }
+        if !self.decision_requests.is_empty() {
+            let requests = mem::take(&mut self.decision_requests);
+            self.send_to_control(ControlEvent::RequestDecisions(requests));
+        }
+        if !self.region_reports.is_empty() {
+            let reports = mem::take(&mut self.region_reports);
+            self.send_to_control(ControlEvent::Report(reports));
+        }
+        if mem::take(&mut self.needs_extra_round) {
+            self.send_to_control(ControlEvent::RequestExtraRound);
+        }
+    }
+}
