@@ -5,17 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::checksum::ChecksumRequest;
-use torpor_proto::message::{RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::message::RegionMessage;
 use torpor_proto::read::ReadTarget;
-use torpor_proto::region::Peer;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Error, KeyRange, MonotonicTime, NodeId, Timestamp};
 
 use crate::admin::{MeasureJob, MeasureResult};
 use crate::engine::Engine;
 use crate::feed::{CatchUp, CatchUpResult, count_history_bytes};
 use crate::io::Token;
-use crate::lifecycle::{Import, ImportResult};
+use crate::lifecycle::{Export, Import, ImportResult};
 use crate::read::{Lookup, compute_checksum};
 use crate::txn::Prefetch;
 use crate::worker::AdmittedWork;
@@ -52,17 +51,6 @@ pub(crate) enum Job {
     Prefetch(Prefetch),
     /// Deletes the ranges durably. The worker holds them until it gets the result.
     Delete(Vec<KeyRange>),
-}
-
-/// Reads one chunk of a snapshot.
-pub(crate) struct Export {
-    pub region: RegionId,
-    pub from: ReplicaId,
-    pub to: Peer,
-    pub pull: SnapshotPull,
-    pub byte_limit: usize,
-    /// While it exists, the worker answers no probe for this chunk.
-    pub _guard: Arc<()>,
 }
 
 #[derive(Debug)]
@@ -183,28 +171,5 @@ impl Task {
     /// that follow the task's result are invalid for an earlier copy of the engine.
     pub fn is_range_deletion(&self) -> bool {
         matches!(self.job, Job::Delete(_))
-    }
-}
-
-impl Export {
-    fn run(self, engine: &dyn Engine) -> TaskOutput {
-        let SnapshotPull { id, range, since, until, cursor, collection_point, .. } = self.pull;
-        engine.raise_collection_point(collection_point);
-        // The receiver takes on the returned point, so the chunk must have been filtered by it.
-        let body = loop {
-            let collection_point = engine.get_collection_point();
-            // A version at or below the point stands for the older ones, which may be collected.
-            let until = until.max(collection_point.history_ts);
-            let chunk =
-                engine.export_chunk(&range, since, until, &cursor, self.byte_limit).map(Box::new);
-            if engine.get_collection_point() == collection_point {
-                let span_points = engine.get_span_points_above(collection_point.history_ts);
-                let span_points = span_points.map(|points| points.restrict_to(&range));
-                break RegionBody::SnapshotChunk { id, chunk, collection_point, span_points };
-            }
-        };
-        let message =
-            RegionMessage { region: self.region, from: self.from, to: self.to.replica, body };
-        TaskOutput::Send { to: self.to.store, message }
     }
 }

@@ -57,7 +57,8 @@ impl Replica {
         self.get_awake().is_some_and(|awake| {
             let matched_index = awake.group.get_matched_index(peer.replica);
             !context.env.liveness.is_suspected(peer.store)
-                && self.find_log_only_follower(context) != Some(peer.replica)
+                && context.log_only_followers.find_follower(self.get_region_id())
+                    != Some(peer.replica)
                 && matched_index > LogIndex(0)
                 && matched_index.0 + MAX_LEARNER_LAG >= awake.group.get_commit().index.0
         })
@@ -66,7 +67,7 @@ impl Replica {
     /// A log-only follower accepts no split, merge or move, so the third voter must.
     pub(super) fn can_commit_change(&self, context: &Context) -> bool {
         let mut voters = self.state.descriptor.voters.iter();
-        self.find_log_only_follower(context).is_none()
+        context.log_only_followers.find_follower(self.get_region_id()).is_none()
             || voters.any(|voter| voter.replica != self.id && self.is_caught_up(*voter, context))
     }
 

@@ -166,7 +166,7 @@ impl Replica {
             }
             awake.next_merge_relay_at = context.env.now + context.env.get_rounds(1) / 2;
         }
-        context.output.send(leader.store, self.address_message(leader, body));
+        self.send_message(leader, body, &mut context.output);
     }
 
     pub(crate) fn handle_merge_report(

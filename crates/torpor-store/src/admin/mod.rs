@@ -191,7 +191,7 @@ impl Replica {
     fn send_change_notice(&self, context: &mut Context) {
         for link in self.get_links() {
             let notice = RegionBody::CommitNotice(self.get_applied());
-            context.output.send(link.peer.store, self.address_message(link.peer, notice));
+            self.send_message(link.peer, notice, &mut context.output);
         }
     }
 
@@ -199,8 +199,8 @@ impl Replica {
     /// data, wherever it finds the child.
     fn hand_off_child(&mut self, state: RegionState, is_leader: bool, context: &mut Context) {
         context.output.counters.increment(Counter::Splits);
-        context.coverage.add(&state.descriptor.range);
-        context.checkpoints.handoff_count += 1;
+        context.ranges.coverage.add(&state.descriptor.range);
+        context.regions.handoff_count += 1;
         let child = state.descriptor.id;
         // The parent's leader can be a replica that was added after this split. Its ID means nothing
         // in the child, and a message to it would remove the child's real replica on that store.

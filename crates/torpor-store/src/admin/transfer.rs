@@ -64,9 +64,7 @@ impl Replica {
         let transfer = self.get_administration().and_then(|it| it.transfer.as_mut());
         if transfer.is_some_and(|transfer| !mem::replace(&mut transfer.is_requested, true)) {
             let message = RaftMessage { term: applied.term, body: RaftBody::TimeoutNow };
-            context
-                .output
-                .send(successor.store, self.address_message(successor, RegionBody::Raft(message)));
+            self.send_message(successor, RegionBody::Raft(message), &mut context.output);
         }
     }
 

@@ -194,10 +194,7 @@ impl Replica {
             if last.index < self.get_applied().index
                 && context.env.liveness.status.health.can_follow()
             {
-                context.output.send(
-                    candidate.store,
-                    self.address_message(candidate, RegionBody::CandidateOutdated),
-                );
+                self.send_message(candidate, RegionBody::CandidateOutdated, &mut context.output);
             }
             return false;
         }

@@ -15,7 +15,7 @@ impl Replica {
         let can_commit = context.env.liveness.status.health.can_follow()
             && links.any(|link| context.env.liveness.can_replicate_to(link.peer.store));
         let may_step_down =
-            self.is_leader() && (can_commit || !self.has_answering_majority(context));
+            self.is_leader() && (can_commit || !self.has_answering_majority(&context.env.liveness));
         let Activity::Awake(awake) = &mut self.activity else { return };
         let commit_index = awake.group.get_commit().index;
         let has_uncommitted_entry = commit_index < awake.group.get_last_index();

@@ -71,10 +71,7 @@ impl Replica {
         }
         for FollowerLink { peer, .. } in self.get_links() {
             if context.env.liveness.can_replicate_to(peer.store) {
-                context.output.send(
-                    peer.store,
-                    self.address_message(*peer, RegionBody::CommitNotice(commit)),
-                );
+                self.send_message(*peer, RegionBody::CommitNotice(commit), &mut context.output);
             }
         }
     }

@@ -7,11 +7,9 @@ mod checkpoint;
 mod coverage;
 mod directory;
 mod disaster;
-mod import;
-mod import_bounds;
 mod log_only;
 mod log_only_followers;
-mod rate_limit;
+mod ranges;
 mod snapshot;
 mod vacancy;
 
@@ -25,11 +23,13 @@ pub(crate) use self::checkpoint::Checkpoints;
 pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
 pub(crate) use self::disaster::RECOVERY_TERM_STEP;
-pub(crate) use self::import::{Import, ImportResult};
 pub(crate) use self::log_only::LogOnly;
-pub(crate) use self::rate_limit::RateLimit;
-use self::snapshot::refuse_pull;
-pub(crate) use self::snapshot::{Offer, Pulls};
+pub(crate) use self::log_only_followers::LogOnlyFollowers;
+pub(crate) use self::ranges::Ranges;
+pub(crate) use self::snapshot::{
+    BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls, RateLimit,
+    build_offer,
+};
 pub(crate) use self::vacancy::VacancyRequest;
 use crate::Counter;
 use crate::internal::LocalMessage;
@@ -60,15 +60,9 @@ impl Context {
     }
 
     /// Gives up one hold on `range`. Where it was the last, the data is deleted after a checkpoint.
-    pub fn release(&mut self, range: &KeyRange) {
-        let parts = self.coverage.remove_unless_last(range);
-        self.schedule_deletion(parts);
-    }
-
-    /// Deletes, after a checkpoint, the data in the parts of `range` that nothing holds.
-    pub fn release_uncovered(&mut self, range: &KeyRange) {
-        let parts = self.coverage.add_vacant_parts(range);
-        self.schedule_deletion(parts);
+    pub fn release_range(&mut self, range: &KeyRange) {
+        let parts = self.ranges.coverage.remove_unless_last(range);
+        self.ranges.schedule_deletion(parts, self.env.now, &mut self.output);
     }
 }
 
@@ -77,8 +71,8 @@ impl Replica {
     pub(crate) fn handle_new_shape(&mut self, previous: Shape, context: &mut Context) {
         let covered_range = self.state.get_covered_range();
         if covered_range != previous.covered_range {
-            context.coverage.add(&covered_range);
-            context.release(&previous.covered_range);
+            context.ranges.coverage.add(&covered_range);
+            context.release_range(&previous.covered_range);
         }
         if self.state.descriptor.epoch == previous.descriptor.epoch {
             return;
@@ -157,7 +151,7 @@ impl Worker {
         let Handoff { parent, record, resolved_ts, is_leader, leader } = handoff;
         let region = record.state.descriptor.id;
         if self.replicas.contains_key(&region) || self.tombstones.contains_key(&region) {
-            self.context.release(&record.state.descriptor.range);
+            self.context.release_range(&record.state.descriptor.range);
         } else {
             self.create_replica(record, leader, is_leader);
             self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);
@@ -210,7 +204,7 @@ impl Worker {
         let context = &mut self.context;
         context.output.log.items.push(LogItem::Tombstone { region, tombstone });
         if let Some(range) = replica.find_held_range() {
-            context.release(&range);
+            context.release_range(&range);
         }
         self.tombstones.insert(region, tombstone);
     }
@@ -218,7 +212,7 @@ impl Worker {
     /// Drops a replica that is still a member. A later offer creates it again.
     fn discard_replica(&mut self, region: RegionId, tombstone: Tombstone) {
         self.context.output.counters.increment(Counter::ReplicasDiscarded);
-        self.context.vacancy_request.is_needed = true;
+        self.vacancy_request.is_needed = true;
         self.replace_with_tombstone(region, tombstone);
     }
 
@@ -234,7 +228,7 @@ impl Worker {
             RegionBody::ReadIndexRequest { id, .. } => {
                 RegionBody::ReadIndexReply { id, commit: None }
             }
-            RegionBody::SnapshotPull(pull) => refuse_pull(&pull),
+            RegionBody::SnapshotPull(pull) => snapshot::build_refusal(&pull),
             _ => return,
         };
         self.context

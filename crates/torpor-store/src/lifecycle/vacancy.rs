@@ -65,7 +65,7 @@ impl Worker {
         if !request.is_needed {
             return;
         }
-        self.abandon_silent_pulls(Duration::ZERO);
+        self.context.abandon_silent_pulls(Duration::ZERO);
         for (region, epoch, range) in &request.urgent_regions {
             for holder in self.list_outdated_holders(*region, *epoch, range) {
                 let replica = &self.replicas[&holder];
@@ -75,7 +75,7 @@ impl Worker {
                 self.discard_replica(holder, tombstone);
             }
         }
-        self.context.checkpoints.expedite_deletion(self.context.env.now);
+        self.context.ranges.expedite_deletion(self.context.env.now);
         self.context.doubts.expedite(self.context.env.now);
     }
 

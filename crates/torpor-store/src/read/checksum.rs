@@ -6,55 +6,38 @@ use torpor_proto::Error;
 use torpor_proto::checksum::{Checksum, ChecksumRequest, MAX_CHECKSUM_BYTES, RowDigest};
 use torpor_proto::keys::get_successor;
 use torpor_proto::limits::{check_limit, check_range};
+use torpor_proto::region::ReplicaStatus;
 use twox_hash::XxHash64;
 
 use super::lookup::check_history;
 use crate::engine::{Engine, Version};
-use crate::io::Token;
 use crate::replica::Replica;
-use crate::task::Job;
-use crate::worker::Context;
 
 /// The cost of visiting one key, in bytes. It also bounds the rows of one response.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
-impl Replica {
-    pub(crate) fn start_checksum(
-        &self,
-        token: Token,
-        request: ChecksumRequest,
-        context: &mut Context,
-    ) {
-        match self.check_checksum_request(&request, context) {
-            Ok(()) => context.output.run_task(Job::Checksum { token, request }, context.env.now),
-            Err(error) => context.output.reply(token, Err(error)),
-        }
+pub(crate) fn check_checksum_request(
+    request: &ChecksumRequest,
+    replica: &Replica,
+    status: &ReplicaStatus,
+) -> Result<(), Error> {
+    check_range(&request.range)?;
+    check_limit("byte_limit", request.byte_limit as usize, MAX_CHECKSUM_BYTES as usize)?;
+    if request.range.is_empty() {
+        return Err(Error::InvalidArgument(format!("range {:?} is empty", request.range)));
     }
-
-    fn check_checksum_request(
-        &self,
-        request: &ChecksumRequest,
-        context: &Context,
-    ) -> Result<(), Error> {
-        check_range(&request.range)?;
-        check_limit("byte_limit", request.byte_limit as usize, MAX_CHECKSUM_BYTES as usize)?;
-        if request.range.is_empty() {
-            return Err(Error::InvalidArgument(format!("range {:?} is empty", request.range)));
-        }
-        if !self.is_serving() || !self.state.descriptor.range.contains_range(&request.range) {
-            return Err(Error::StaleRoute(self.get_region_id()));
-        }
-        // At or below the resolved timestamp, every commit is in the engine and none is still a lock.
-        if request.read_ts > self.get_resolved_ts(&context.sessions) {
-            let blocker = self.get_status(context).blocker;
-            let cause = blocker.map(|blocker| format!(" ({blocker})")).unwrap_or_default();
-            return Err(Error::Unavailable(format!(
-                "the replica's resolved timestamp is below {}{cause}",
-                request.read_ts
-            )));
-        }
-        Ok(())
+    if !replica.is_serving() || !replica.state.descriptor.range.contains_range(&request.range) {
+        return Err(Error::StaleRoute(replica.get_region_id()));
     }
+    // At or below the resolved timestamp, every commit is in the engine and none is still a lock.
+    if request.read_ts > status.resolved_ts {
+        let cause = status.blocker.map(|blocker| format!(" ({blocker})")).unwrap_or_default();
+        return Err(Error::Unavailable(format!(
+            "the replica's resolved timestamp is below {}{cause}",
+            request.read_ts
+        )));
+    }
+    Ok(())
 }
 
 pub(crate) fn compute_checksum(

@@ -23,17 +23,19 @@ use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, Mutation, find_mutation, slice_mutations};
 use torpor_proto::{Error, MonotonicTime, RegionId, Term, Timestamp, cpu_cache};
 
-pub(crate) use self::checksum::compute_checksum;
+pub(crate) use self::checksum::{check_checksum_request, compute_checksum};
 pub(crate) use self::lookup::Lookup;
 pub(crate) use self::read_index::{IndexRequester, hash_key};
 pub(crate) use self::recovery_guard::PlacementContact;
 use crate::Counter;
 use crate::internal::Asker;
 use crate::io::Token;
+use crate::leader_check::SessionViews;
+use crate::lifecycle::Pulls;
 use crate::region::Lock;
 use crate::replica::{Activity, Replica};
 use crate::task::Job;
-use crate::worker::{Context, Replicas, TicketHolder, Worker};
+use crate::worker::{Environment, Output, Replicas, TicketHolder};
 
 /// A read that has waited this many rounds is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
@@ -46,13 +48,32 @@ const MAX_JOINED_GETS: usize = 32;
 pub(crate) type ReadId = QueryId;
 
 #[derive(Default)]
-pub(crate) struct PendingReads {
-    reads: FxHashMap<ReadId, PendingRead>,
+pub(crate) struct Reads {
+    pending: FxHashMap<ReadId, PendingRead>,
     /// The reads whose read index has been applied. They run once the engine has been written.
-    pub indexed: Vec<ReadId>,
+    indexed: Vec<ReadId>,
     /// The gets whose request for a read index has not left the worker, by key hash, each with the
     /// term that the request carries.
-    pub unsent_gets: FxHashMap<u32, (ReadId, Term)>,
+    unsent_gets: FxHashMap<u32, (ReadId, Term)>,
+}
+
+impl Reads {
+    pub fn add_indexed(&mut self, ids: impl Iterator<Item = ReadId>) {
+        self.indexed.extend(ids);
+    }
+
+    pub fn mark_requests_sent(&mut self) {
+        self.unsent_gets.clear();
+    }
+}
+
+/// Runs one step of the reads. It can change only their state and the output.
+pub(crate) struct Reader<'a> {
+    pub reads: &'a mut Reads,
+    pub env: &'a Environment,
+    pub sessions: &'a SessionViews,
+    pub pulls: &'a Pulls,
+    pub output: &'a mut Output,
 }
 
 type Tokens = SmallVec<[Token; 1]>;
@@ -86,9 +107,9 @@ impl PendingRead {
     }
 }
 
-impl Context {
+impl Reader<'_> {
     fn refuse_read(&mut self, id: ReadId, cause: &str) {
-        if let Some(read) = self.reads.reads.remove(&id) {
+        if let Some(read) = self.reads.pending.remove(&id) {
             self.output.counters.increment(Counter::ReadsRefused);
             let (store, region) = (self.env.config.store, read.region);
             let message =
@@ -100,7 +121,7 @@ impl Context {
     /// Prefetches the first key of each get in the first batch of `ids`.
     fn prefetch_rows(&self, ids: &[ReadId]) {
         let reads =
-            ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.reads.get(id));
+            ids.iter().take(cpu_cache::BATCH_LENGTH).filter_map(|id| self.reads.pending.get(id));
         self.env.engine.prefetch_keys(&mut reads.filter_map(|read| match &read.lookup.target {
             ReadTarget::Keys(keys) => Some(&keys.first()?[..]),
             ReadTarget::Scan { .. } => None,
@@ -138,7 +159,7 @@ impl Context {
         let ReadTarget::Keys(keys) = target else { return false };
         let unsent = self.reads.unsent_gets.entry(hash_key(&keys[0])).or_insert((id, term));
         if unsent.1 == term
-            && let Some(read) = self.reads.reads.get_mut(&unsent.0)
+            && let Some(read) = self.reads.pending.get_mut(&unsent.0)
             && (read.region, &read.lookup.target) == (region, target)
             && read.tokens.len() < MAX_JOINED_GETS
         {
@@ -150,40 +171,38 @@ impl Context {
         *unsent = (id, term);
         false
     }
-}
 
-impl Replica {
-    pub(crate) fn start_read(&self, token: Token, request: ReadRequest, context: &mut Context) {
+    pub fn start_read(&mut self, replica: &Replica, token: Token, request: ReadRequest) {
         let ReadRequest { target, consistency } = request;
-        let region = self.get_region_id();
+        let region = replica.get_region_id();
         if let Err(error) = target.validate() {
-            return context.output.reply(token, Err(error));
+            return self.output.reply(token, Err(error));
         }
-        if !self.is_serving() || !target.is_within(&self.state.descriptor.range) {
-            return context.output.reply(token, Err(Error::StaleRoute(region)));
+        if !replica.is_serving() || !target.is_within(&replica.state.descriptor.range) {
+            return self.output.reply(token, Err(Error::StaleRoute(region)));
         }
         let is_single_key = matches!(&target, ReadTarget::Keys(keys) if keys.len() == 1);
-        let mut lookup = Lookup::new(target, context.env.config.store);
+        let mut lookup = Lookup::new(target, self.env.config.store);
         let needs_timestamp = match consistency {
             Consistency::Fresh => !is_single_key,
             Consistency::FreshSnapshot => true,
             Consistency::At(timestamp) | Consistency::NotBefore(timestamp) => {
                 let is_exact = matches!(consistency, Consistency::At(_));
-                let resolved_ts = self.get_resolved_ts(&context.sessions);
+                let resolved_ts = replica.get_resolved_ts(self.sessions);
                 if timestamp <= resolved_ts {
-                    context.output.counters.increment(Counter::LocalPastReads);
+                    self.output.counters.increment(Counter::LocalPastReads);
                     lookup.read_ts = Some(if is_exact { timestamp } else { resolved_ts });
-                    return context.run_lookup(&[token], lookup);
+                    return self.run_lookup(&[token], lookup);
                 }
                 // A barrier holds only for a timestamp that was issued before it.
                 lookup.read_ts = is_exact.then_some(timestamp);
-                !is_exact || timestamp > context.env.newest_ts
+                !is_exact || timestamp > self.env.newest_ts
             }
         };
-        let id = context.output.take_query_id();
+        let id = self.output.take_query_id();
         if !needs_timestamp
             && consistency == Consistency::Fresh
-            && context.join_unsent_get(token, id, (region, self.get_term()), &lookup.target)
+            && self.join_unsent_get(token, id, (region, replica.get_term()), &lookup.target)
         {
             return;
         }
@@ -191,38 +210,143 @@ impl Replica {
         let read = PendingRead {
             region,
             tokens: smallvec![token],
-            started_at: context.env.now,
+            started_at: self.env.now,
             lookup,
             awaiting,
         };
-        context.reads.reads.insert(id, read);
+        self.reads.pending.insert(id, read);
         if !needs_timestamp {
-            self.start_read_without_timestamp(id, context);
-        } else if context.env.liveness.status.health == Health::NoTimestamps {
-            context.refuse_read(id, "the timestamp service does not answer");
+            self.start_read_without_timestamp(replica, id);
+        } else if self.env.liveness.status.health == Health::NoTimestamps {
+            self.refuse_read(id, "the timestamp service does not answer");
         } else {
-            context.output.tickets.request(TicketHolder::Read(id));
+            self.output.tickets.request(TicketHolder::Read(id));
         }
     }
 
     /// A lock can stand for a transaction that is already acknowledged, so the read needs its
     /// decision. It does not wait for an undecided one, which can only commit later.
-    fn run_indexed_read(&self, id: ReadId, mut read: PendingRead, context: &mut Context) {
+    fn run_indexed_read(&mut self, replica: &Replica, id: ReadId, mut read: PendingRead) {
         let Lookup { target, read_ts, .. } = &read.lookup;
         let is_in_the_way = |lock: &&Lock| {
             read_ts.is_none_or(|read_ts| lock.min_commit_ts <= read_ts)
                 && !select_mutations(&lock.content.mutations, target).is_empty()
         };
-        let locks: Vec<_> = self.state.locks.iter().filter(is_in_the_way).cloned().collect();
+        let locks: Vec<_> = replica.state.locks.iter().filter(is_in_the_way).cloned().collect();
         if locks.is_empty() {
-            return context.run_lookup(&read.tokens, read.lookup);
+            return self.run_lookup(&read.tokens, read.lookup);
         }
-        context.output.counters.increment(Counter::ReadLockQueries);
+        self.output.counters.increment(Counter::ReadLockQueries);
         for lock in &locks {
-            context.output.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
+            self.output.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
         }
         read.awaiting = Awaiting::Decisions(locks);
-        context.reads.reads.insert(id, read);
+        self.reads.pending.insert(id, read);
+    }
+
+    pub fn handle_read_timestamp(&mut self, replicas: &Replicas, id: ReadId, fresh_ts: Timestamp) {
+        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        let (region, token) = (read.region, read.tokens[0]);
+        let read_ts = *read.lookup.read_ts.get_or_insert(fresh_ts);
+        if read_ts > fresh_ts {
+            self.reads.pending.remove(&id);
+            let message = format!(
+                "timestamp {read_ts} is in the future; the current timestamp is {fresh_ts}"
+            );
+            return self.output.reply(token, Err(Error::InvalidArgument(message)));
+        }
+        if let Some(replica) = replicas.get(&region) {
+            self.request_read_index(replica, id);
+        }
+    }
+
+    pub fn run_indexed_reads(&mut self, replicas: &Replicas) {
+        let mut ids = mem::take(&mut self.reads.indexed);
+        for (index, &id) in ids.iter().enumerate() {
+            if index.is_multiple_of(cpu_cache::BATCH_LENGTH) {
+                self.prefetch_rows(&ids[index..]);
+            }
+            let Some(read) = self.reads.pending.remove(&id) else { continue };
+            match read.find_replica(replicas) {
+                Some(replica) => self.run_indexed_read(replica, id, read),
+                None => self.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region))),
+            }
+        }
+        ids.clear();
+        self.reads.indexed = ids;
+    }
+
+    pub fn handle_read_decision(
+        &mut self,
+        replicas: &Replicas,
+        id: ReadId,
+        attempt: AttemptId,
+        decision: Option<Decision>,
+    ) {
+        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        let Awaiting::Decisions(locks) = &mut read.awaiting else { return };
+        let Some(lock) = locks.extract_if(.., |lock| lock.attempt == attempt).next() else {
+            return;
+        };
+        match decision {
+            Some(Decision::Committed(commit_ts)) if commit_ts >= lock.min_commit_ts => {
+                self.output.counters.increment(Counter::ReadsThroughLocks);
+                for mutation in select_mutations(&lock.content.mutations, &read.lookup.target) {
+                    read.lookup.add_committed(mutation, &lock.content.header, commit_ts);
+                }
+            }
+            Some(Decision::Committed(_) | Decision::Aborted | Decision::Undecided { .. }) => {}
+            // The attempt may have committed, and been resolved beyond this replica's applied index.
+            Some(Decision::Expired) => return self.refuse_read(id, "a lock has expired"),
+            None => return self.refuse_read(id, "the timestamp service does not answer"),
+        }
+        if locks.is_empty()
+            && let Some(read) = self.reads.pending.remove(&id)
+        {
+            // While the read waited, its keys may have left this store and been deleted from it.
+            if read.find_replica(replicas).is_none() {
+                return self.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region)));
+            }
+            self.run_lookup(&read.tokens, read.lookup);
+        }
+    }
+
+    fn get_timeout_rounds(&self, replicas: &Replicas, id: ReadId) -> u32 {
+        let read = &self.reads.pending[&id];
+        let has_live_leader = |replica: &Replica| match replica.is_leader() {
+            true => replica.has_answering_majority(&self.env.liveness),
+            false => {
+                replica.find_leader().is_some_and(|it| self.env.liveness.is_answering(it.store))
+            }
+        };
+        let is_confirming = matches!(read.awaiting, Awaiting::Confirmation(_))
+            && read.find_replica(replicas).is_some_and(has_live_leader);
+        if is_confirming { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
+    }
+
+    /// Once a round: refuses the reads that timed out, and repeats the requests of the others.
+    pub fn check_pending_reads(&mut self, replicas: &mut Replicas) {
+        let (now, interval) = (self.env.now, self.env.get_rounds(1));
+        let reads = &mut self.reads.pending;
+        reads.shrink_to(2 * reads.len() + 256);
+        let slow_reads = reads.iter().filter(|(_, read)| now - read.started_at >= interval);
+        let mut slow_reads: Vec<_> =
+            slow_reads.map(|(&id, read)| (id, read.region, now - read.started_at)).collect();
+        slow_reads.sort_unstable();
+        for (id, region, age) in slow_reads {
+            if age >= self.get_timeout_rounds(replicas, id) * interval {
+                self.refuse_read(id, "timed out");
+                if let Some(Activity::Awake(awake)) =
+                    replicas.get_mut(&region).map(|it| &mut it.activity)
+                {
+                    awake.apply_waiters.retain(|(_, waiter)| *waiter != id);
+                }
+            } else if self.env.is_retry_round
+                && let Some(replica) = replicas.get(&region)
+            {
+                self.repeat_confirmation_request(replica, id);
+            }
+        }
     }
 }
 
@@ -232,114 +356,5 @@ fn select_mutations<'a>(mutations: &'a [Mutation], target: &ReadTarget) -> Vec<&
             keys.iter().filter_map(|key| find_mutation(mutations, key)).collect()
         }
         ReadTarget::Scan { range, .. } => slice_mutations(mutations, range).iter().collect(),
-    }
-}
-
-impl Worker {
-    pub(crate) fn handle_read_timestamp(&mut self, id: ReadId, fresh_ts: Timestamp) {
-        let Some(read) = self.context.reads.reads.get_mut(&id) else { return };
-        let (region, token) = (read.region, read.tokens[0]);
-        let read_ts = *read.lookup.read_ts.get_or_insert(fresh_ts);
-        if read_ts > fresh_ts {
-            self.context.reads.reads.remove(&id);
-            let message = format!(
-                "timestamp {read_ts} is in the future; the current timestamp is {fresh_ts}"
-            );
-            return self.context.output.reply(token, Err(Error::InvalidArgument(message)));
-        }
-        self.with_replica(region, |replica, context| replica.request_read_index(id, context));
-    }
-
-    pub(crate) fn run_indexed_reads(&mut self) {
-        let mut ids = mem::take(&mut self.context.reads.indexed);
-        for (index, &id) in ids.iter().enumerate() {
-            if index.is_multiple_of(cpu_cache::BATCH_LENGTH) {
-                self.context.prefetch_rows(&ids[index..]);
-            }
-            let Some(read) = self.context.reads.reads.remove(&id) else { continue };
-            match read.find_replica(&self.replicas) {
-                Some(replica) => replica.run_indexed_read(id, read, &mut self.context),
-                None => {
-                    self.context.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region)))
-                }
-            }
-        }
-        ids.clear();
-        self.context.reads.indexed = ids;
-    }
-
-    pub(crate) fn handle_read_decision(
-        &mut self,
-        id: ReadId,
-        attempt: AttemptId,
-        decision: Option<Decision>,
-    ) {
-        let context = &mut self.context;
-        let Some(read) = context.reads.reads.get_mut(&id) else { return };
-        let Awaiting::Decisions(locks) = &mut read.awaiting else { return };
-        let Some(lock) = locks.extract_if(.., |lock| lock.attempt == attempt).next() else {
-            return;
-        };
-        match decision {
-            Some(Decision::Committed(commit_ts)) if commit_ts >= lock.min_commit_ts => {
-                context.output.counters.increment(Counter::ReadsThroughLocks);
-                for mutation in select_mutations(&lock.content.mutations, &read.lookup.target) {
-                    read.lookup.add_committed(mutation, &lock.content.header, commit_ts);
-                }
-            }
-            Some(Decision::Committed(_) | Decision::Aborted | Decision::Undecided { .. }) => {}
-            // The attempt may have committed, and been resolved beyond this replica's applied index.
-            Some(Decision::Expired) => return context.refuse_read(id, "a lock has expired"),
-            None => return context.refuse_read(id, "the timestamp service does not answer"),
-        }
-        if locks.is_empty()
-            && let Some(read) = context.reads.reads.remove(&id)
-        {
-            // While the read waited, its keys may have left this store and been deleted from it.
-            if read.find_replica(&self.replicas).is_none() {
-                return context.reply_to_all(&read.tokens, Err(Error::StaleRoute(read.region)));
-            }
-            context.run_lookup(&read.tokens, read.lookup);
-        }
-    }
-
-    fn get_timeout_rounds(&self, id: ReadId) -> u32 {
-        let read = &self.context.reads.reads[&id];
-        let has_live_leader = |replica: &Replica| match replica.is_leader() {
-            true => replica.has_answering_majority(&self.context),
-            false => replica
-                .find_leader()
-                .is_some_and(|it| self.context.env.liveness.is_answering(it.store)),
-        };
-        let is_confirming = matches!(read.awaiting, Awaiting::Confirmation(_))
-            && read.find_replica(&self.replicas).is_some_and(has_live_leader);
-        if is_confirming { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
-    }
-
-    /// Once a round: refuses the reads that timed out, and repeats the requests of the others.
-    pub(crate) fn check_pending_reads(&mut self) {
-        let (now, interval) = (self.context.env.now, self.context.env.get_rounds(1));
-        let reads = &mut self.context.reads.reads;
-        reads.shrink_to(2 * reads.len() + 256);
-        let slow_reads = reads.iter().filter(|(_, read)| now - read.started_at >= interval);
-        let mut slow_reads: Vec<_> =
-            slow_reads.map(|(&id, read)| (id, read.region, now - read.started_at)).collect();
-        slow_reads.sort_unstable();
-        for (id, region, age) in slow_reads {
-            if age < self.get_timeout_rounds(id) * interval {
-                if self.context.env.is_retry_round {
-                    self.with_replica(region, |replica, context| {
-                        replica.repeat_confirmation_request(id, context)
-                    });
-                }
-                continue;
-            }
-            self.context.refuse_read(id, "timed out");
-            self.with_replica(region, |replica, _| {
-                if let Activity::Awake(awake) = &mut replica.activity {
-                    awake.apply_waiters.retain(|(_, waiter)| *waiter != id);
-                }
-            });
-        }
     }
 }

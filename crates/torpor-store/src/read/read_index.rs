@@ -10,10 +10,10 @@ use torpor_proto::raft::LogPosition;
 use torpor_proto::read::ReadTarget;
 use torpor_proto::region::Peer;
 
-use super::{Awaiting, PendingRead, ReadId};
+use super::{Awaiting, PendingRead, ReadId, Reader};
 use crate::Counter;
 use crate::replica::{Activity, Hibernated, Replica};
-use crate::worker::Context;
+use crate::worker::Environment;
 
 /// A follower whose log ends this far before the read index refuses the read at once.
 const MAX_MISSING_ENTRIES: u64 = 256;
@@ -29,6 +29,13 @@ pub(crate) fn hash_key(key: &[u8]) -> u32 {
     crc32fast::hash(key)
 }
 
+/// Returns whether a follower's reads would be refused anyway, after a request to the leader.
+fn is_far_behind(replica: &Replica, env: &Environment) -> bool {
+    let claimed_index = replica.get_claim().and_then(|claim| claim.get_last_index());
+    claimed_index.is_some_and(|index| index.0 > replica.get_applied().index.0 + MAX_MISSING_ENTRIES)
+        && replica.resolved_ts < env.round_ts.saturating_sub(env.config.tuning.get_stall_timeout())
+}
+
 impl PendingRead {
     fn get_scope(&self) -> ReadScope {
         match &self.lookup.target {
@@ -39,131 +46,105 @@ impl PendingRead {
     }
 }
 
-impl Context {
+impl Reader<'_> {
     /// Returns the scope of a read that awaits its confirmation, and moves it on. An ID is never
     /// reused, so a delayed reply cannot confirm a later read.
     fn confirm_read(&mut self, id: ReadId) -> Option<ReadScope> {
-        let read = self.reads.reads.get_mut(&id)?;
+        let read = self.reads.pending.get_mut(&id)?;
         matches!(read.awaiting, Awaiting::Confirmation(_)).then(|| {
             read.awaiting = Awaiting::Apply;
             read.get_scope()
         })
     }
-}
 
-impl Replica {
-    pub(super) fn send_read_message(&self, to: Peer, body: RegionBody, context: &mut Context) {
-        context.output.send_for_read(to.store, self.address_message(to, body));
-    }
-
-    /// Returns whether a follower's reads would be refused anyway, after a request to the leader.
-    fn is_far_behind(&self, context: &Context) -> bool {
-        let claimed_index = self.get_claim().and_then(|claim| claim.get_last_index());
-        claimed_index
-            .is_some_and(|index| index.0 > self.get_applied().index.0 + MAX_MISSING_ENTRIES)
-            && self.resolved_ts
-                < context.env.round_ts.saturating_sub(context.env.config.tuning.get_stall_timeout())
+    pub(super) fn send_read_message(&mut self, replica: &Replica, to: Peer, body: RegionBody) {
+        self.output.send_for_read(to.store, replica.address_message(to, body));
     }
 
     /// Runs after the read began, and after its timestamp was issued.
-    pub(super) fn request_read_index(&self, id: ReadId, context: &mut Context) {
-        let Some(read) = context.reads.reads.get_mut(&id) else { return };
-        read.awaiting = Awaiting::Confirmation(self.find_leader());
+    pub(super) fn request_read_index(&mut self, replica: &Replica, id: ReadId) {
+        let Some(read) = self.reads.pending.get_mut(&id) else { return };
+        read.awaiting = Awaiting::Confirmation(replica.find_leader());
         let scope = read.get_scope();
-        let is_answering = |peer: &Peer| context.env.liveness.is_answering(peer.store);
-        if self.is_leader() {
+        let is_answering = |peer: &Peer| self.env.liveness.is_answering(peer.store);
+        if replica.is_leader() {
             // The follower that acknowledged the newest round is the least likely to have failed.
-            let voters = self.state.descriptor.voters.iter().copied();
+            let voters = replica.state.descriptor.voters.iter().copied();
             let followers = voters.filter(is_answering);
             match followers.max_by_key(|peer| {
                 (
-                    context.env.liveness.find_probation(peer.store).is_none(),
-                    context.sessions.get_watermarks(peer.store).acknowledged,
+                    self.env.liveness.find_probation(peer.store).is_none(),
+                    self.sessions.get_watermarks(peer.store).acknowledged,
                 )
             }) {
                 Some(follower) => {
-                    self.send_read_message(follower, RegionBody::TermRequest { id }, context)
+                    self.send_read_message(replica, follower, RegionBody::TermRequest { id })
                 }
-                None => context.refuse_read(id, "no follower answers"),
+                None => self.refuse_read(id, "no follower answers"),
             }
-        } else if context.pulls.contains(self.get_region_id()) || self.is_far_behind(context) {
-            context.refuse_read(id, "the replica is catching up");
-        } else if let Some(leader) = self.find_leader().filter(is_answering) {
-            let body = RegionBody::ReadIndexRequest { id, term: self.get_term(), scope };
-            self.send_read_message(leader, body, context);
+        } else if self.pulls.contains(replica.get_region_id()) || is_far_behind(replica, self.env) {
+            self.refuse_read(id, "the replica is catching up");
+        } else if let Some(leader) = replica.find_leader().filter(is_answering) {
+            let body = RegionBody::ReadIndexRequest { id, term: replica.get_term(), scope };
+            self.send_read_message(replica, leader, body);
         } else {
-            context.refuse_read(id, "no leader answers");
+            self.refuse_read(id, "no leader answers");
         }
     }
 
     /// A leader asks its other follower too, and a follower asks a new leader.
-    pub(super) fn repeat_confirmation_request(&self, id: ReadId, context: &mut Context) {
-        let awaiting = context.reads.reads.get(&id).map(|read| &read.awaiting);
+    pub(super) fn repeat_confirmation_request(&mut self, replica: &Replica, id: ReadId) {
+        let awaiting = self.reads.pending.get(&id).map(|read| &read.awaiting);
         let Some(&Awaiting::Confirmation(asked_leader)) = awaiting else { return };
-        if self.find_leader().is_some_and(|leader| Some(leader) != asked_leader) {
-            self.request_read_index(id, context);
+        if replica.find_leader().is_some_and(|leader| Some(leader) != asked_leader) {
+            self.request_read_index(replica, id);
         } else {
-            for link in self
+            for link in replica
                 .get_links()
                 .iter()
-                .filter(|link| self.state.descriptor.has_voter(link.peer.replica))
+                .filter(|link| replica.state.descriptor.has_voter(link.peer.replica))
             {
-                self.send_read_message(link.peer, RegionBody::TermRequest { id }, context);
+                self.send_read_message(replica, link.peer, RegionBody::TermRequest { id });
             }
         }
     }
 
-    pub(crate) fn handle_term_request(&self, from: Peer, id: QueryId, context: &mut Context) {
-        self.send_read_message(from, RegionBody::TermReply { id, term: self.get_term() }, context);
+    pub fn handle_term_request(&mut self, replica: &Replica, from: Peer, id: QueryId) {
+        self.send_read_message(
+            replica,
+            from,
+            RegionBody::TermReply { id, term: replica.get_term() },
+        );
     }
 
-    pub(crate) fn handle_term_reply(
-        &mut self,
-        from: Peer,
-        id: ReadId,
-        term: Term,
-        context: &mut Context,
-    ) {
-        if let Some(scope) = context.confirm_read(id) {
-            self.find_read_index(IndexRequester::Local(id), (from, term), scope, context);
+    pub fn handle_term_reply(&mut self, replica: &mut Replica, from: Peer, id: ReadId, term: Term) {
+        if let Some(scope) = self.confirm_read(id) {
+            self.find_read_index(replica, IndexRequester::Local(id), (from, term), scope);
         } else {
-            self.handle_voter_term(from, id, term, context);
+            self.handle_voter_term(replica, from, id, term);
         }
     }
 
-    pub(crate) fn handle_read_index_request(
+    /// `follower` was at `follower_term` after the read began.
+    pub fn find_read_index(
         &mut self,
-        from: Peer,
-        id: QueryId,
-        term: Term,
-        scope: ReadScope,
-        context: &mut Context,
-    ) {
-        // Only an awake leader brings the follower up to the read index.
-        if self.get_links().iter().any(|link| link.peer == from && self.is_behind(link)) {
-            self.wake(context);
-        }
-        self.find_read_index(IndexRequester::Follower(from, id), (from, term), scope, context);
-    }
-
-    fn find_read_index(
-        &mut self,
+        replica: &mut Replica,
         requester: IndexRequester,
         (follower, follower_term): (Peer, Term),
         scope: ReadScope,
-        context: &mut Context,
     ) {
-        let is_majority = self.can_confirm() && self.state.descriptor.has_voter(follower.replica);
-        if !self.is_leader() || !is_majority || follower_term > self.get_term() {
-            return self.send_read_index(requester, None, context);
+        let is_majority =
+            replica.can_confirm() && replica.state.descriptor.has_voter(follower.replica);
+        if !replica.is_leader() || !is_majority || follower_term > replica.get_term() {
+            return self.send_read_index(replica, requester, None);
         }
-        let commit = match &mut self.activity {
+        let commit = match &mut replica.activity {
             Activity::Hibernated(Hibernated { applied, .. }) => Some(*applied),
             Activity::Awake(awake) => match &mut awake.pipeline {
                 // Without an entry of its own term, the commit index can be behind an earlier leader's.
                 None => None,
                 Some(pipeline) if pipeline.has_writes_in_flight(scope) => {
-                    context.output.counters.increment(Counter::ReadBarriers);
+                    self.output.counters.increment(Counter::ReadBarriers);
                     pipeline.add_read(requester, awake.group.get_last_index());
                     return;
                 }
@@ -171,46 +152,49 @@ impl Replica {
                 Some(_) => Some(awake.group.get_applied()),
             },
         };
-        self.send_read_index(requester, commit, context);
+        self.send_read_index(replica, requester, commit);
     }
 
     /// Answers with a position that this leader has applied, or refuses.
-    pub(crate) fn send_read_index(
-        &self,
+    pub fn send_read_index(
+        &mut self,
+        replica: &Replica,
         requester: IndexRequester,
         commit: Option<LogPosition>,
-        context: &mut Context,
     ) {
         match (requester, commit) {
             (IndexRequester::Follower(peer, id), _) => {
-                self.send_read_message(peer, RegionBody::ReadIndexReply { id, commit }, context);
+                self.send_read_message(replica, peer, RegionBody::ReadIndexReply { id, commit });
             }
-            (IndexRequester::Local(id), Some(_)) => context.reads.indexed.push(id),
-            (IndexRequester::Local(id), None) => context.refuse_read(id, "leadership is changing"),
+            (IndexRequester::Local(id), Some(_)) => self.reads.indexed.push(id),
+            (IndexRequester::Local(id), None) => self.refuse_read(id, "leadership is changing"),
         }
     }
 
-    pub(crate) fn handle_read_index_reply(
+    /// Returns the read index in a leader's reply, if read `id` still needs it.
+    pub fn accept_read_index(
         &mut self,
         id: ReadId,
         commit: Option<LogPosition>,
-        context: &mut Context,
-    ) {
-        if context.confirm_read(id).is_none() {
-            return;
+    ) -> Option<LogPosition> {
+        self.confirm_read(id)?;
+        if commit.is_none() {
+            self.refuse_read(id, "leadership is changing");
         }
-        let Some(commit) = commit else { return context.refuse_read(id, "leadership is changing") };
-        self.observe_commit(commit, context);
-        if commit.index <= self.get_applied().index {
-            return context.reads.indexed.push(id);
+        commit
+    }
+
+    pub fn wait_for_apply(&mut self, replica: &mut Replica, id: ReadId, commit: LogPosition) {
+        if commit.index <= replica.get_applied().index {
+            return self.reads.indexed.push(id);
         }
-        match &mut self.activity {
+        match &mut replica.activity {
             Activity::Awake(awake)
                 if commit.index.0 <= awake.group.get_last_index().0 + MAX_MISSING_ENTRIES =>
             {
                 awake.apply_waiters.push((commit, id));
             }
-            _ => context.refuse_read(id, "the replica is catching up"),
+            _ => self.refuse_read(id, "the replica is catching up"),
         }
     }
 }

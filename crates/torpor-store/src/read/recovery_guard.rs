@@ -15,9 +15,8 @@ use torpor_proto::message::RegionBody;
 use torpor_proto::region::Peer;
 use torpor_proto::{MonotonicTime, Term};
 
-use super::{Awaiting, ReadId};
+use super::{Awaiting, ReadId, Reader};
 use crate::replica::Replica;
-use crate::worker::Context;
 
 /// The time until which no recovery can have replaced this store.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,39 +33,39 @@ impl PlacementContact {
     }
 }
 
-impl Replica {
-    pub(super) fn start_read_without_timestamp(&self, id: ReadId, context: &mut Context) {
-        if context.env.placement_contact.is_current(context.env.now) {
-            return self.request_read_index(id, context);
+impl Reader<'_> {
+    pub(super) fn start_read_without_timestamp(&mut self, replica: &Replica, id: ReadId) {
+        if self.env.placement_contact.is_current(self.env.now) {
+            return self.request_read_index(replica, id);
         }
-        let voters = self.state.descriptor.voters.iter().copied();
-        let other_voters = Vec::from_iter(voters.filter(|voter| voter.replica != self.id));
-        if !other_voters.iter().all(|voter| context.env.liveness.is_answering(voter.store)) {
-            return context.refuse_read(id, "neither the placement service nor all voters answer");
+        let voters = replica.state.descriptor.voters.iter().copied();
+        let other_voters = Vec::from_iter(voters.filter(|voter| voter.replica != replica.id));
+        if !other_voters.iter().all(|voter| self.env.liveness.is_answering(voter.store)) {
+            return self.refuse_read(id, "neither the placement service nor all voters answer");
         }
         for voter in &other_voters {
-            self.send_read_message(*voter, RegionBody::TermRequest { id }, context);
+            self.send_read_message(replica, *voter, RegionBody::TermRequest { id });
         }
-        if let Some(read) = context.reads.reads.get_mut(&id) {
+        if let Some(read) = self.reads.pending.get_mut(&id) {
             read.awaiting = Awaiting::Voters(other_voters);
         }
     }
 
     /// Does nothing unless read `id` awaits the voters.
     pub(super) fn handle_voter_term(
-        &self,
+        &mut self,
+        replica: &Replica,
         from: Peer,
         id: ReadId,
         term: Term,
-        context: &mut Context,
     ) {
-        let Some(read) = context.reads.reads.get_mut(&id) else { return };
+        let Some(read) = self.reads.pending.get_mut(&id) else { return };
         let Awaiting::Voters(unanswered_voters) = &mut read.awaiting else { return };
         unanswered_voters.retain(|voter| *voter != from);
-        if term > self.get_term() {
-            context.refuse_read(id, "a voter has a higher term");
+        if term > replica.get_term() {
+            self.refuse_read(id, "a voter has a higher term");
         } else if unanswered_voters.is_empty() {
-            self.request_read_index(id, context);
+            self.request_read_index(replica, id);
         }
     }
 }

@@ -329,9 +329,7 @@ impl Recovery {
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
                 let env = Environment::new(config.clone(), engine, liveness, now);
-                let mut worker = Worker::new(Context::new(env, index, coverage.clone()));
-                worker.context.pulls.rate_limit = rate_limit.clone();
-                worker
+                Worker::new(Context::new(env, index, coverage.clone(), rate_limit.clone()))
             })
             .collect();
         pack_range_keys(self.records.values_mut().map(|it| &mut it.state.descriptor.range));
@@ -348,24 +346,29 @@ impl Recovery {
             let log = self.logs.remove(&region);
             let worker = &mut workers[config.get_worker_index(region)];
             worker.load_replica(*record, log, is_leader);
-            let follower = self.log_only_followers.remove(&region).flatten();
-            worker.load_log_only_state(region, held_data, follower);
+            if let Some(data) = held_data {
+                worker
+                    .with_replica(region, |replica, context| replica.mark_log_only(data, context));
+            }
+            if let Some(follower) = self.log_only_followers.remove(&region).flatten() {
+                worker.context.log_only_followers.load_follower(region, follower);
+            }
         }
         for (region, tombstone) in self.tombstones {
             let is_logged = self.logged_tombstones.contains(&region);
             workers[config.get_worker_index(region)].load_tombstone(region, tombstone, is_logged);
         }
         for (region, bound) in self.import_bounds {
-            let pulls = &mut workers[config.get_worker_index(region)].context.pulls;
-            pulls.import_bounds.insert(region, bound);
+            workers[config.get_worker_index(region)].import_bounds.load_bound(region, bound);
         }
         coverage.compact();
         for worker in &mut workers {
             worker.context.sessions.compact();
             worker.context.elections.voter_sets.compact();
         }
+        let Context { ranges, output, .. } = &mut workers[0].context;
         for range in self.released_ranges {
-            workers[0].context.release_uncovered(&range);
+            ranges.schedule_deletion(coverage.add_vacant_parts(&range), now, output);
         }
         Ok((control, workers))
     }

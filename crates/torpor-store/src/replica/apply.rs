@@ -37,7 +37,7 @@ impl Replica {
         let applied = awake.group.get_applied();
         let released =
             awake.apply_waiters.extract_if(.., |(commit, _)| commit.index <= applied.index);
-        context.reads.indexed.extend(released.map(|(_, read)| read));
+        context.reads.add_indexed(released.map(|(_, read)| read));
         if !awake.group.is_leader() || applied.term < awake.group.get_term() {
             return;
         }

@@ -25,6 +25,7 @@ use crate::lifecycle::LogOnly;
 use crate::read::ReadId;
 use crate::region::RegionState;
 use crate::txn::Pipeline;
+use crate::worker::Output;
 
 pub(crate) struct Replica {
     pub id: ReplicaId,
@@ -288,6 +289,10 @@ impl Replica {
     /// A learner, a replica that is becoming a voter, or a log-only one serves neither reads nor feeds.
     pub fn is_serving(&self) -> bool {
         self.state.descriptor.has_voter(self.id) && !self.is_log_only()
+    }
+
+    pub fn send_message(&self, to: Peer, body: RegionBody, output: &mut Output) {
+        output.send(to.store, self.address_message(to, body));
     }
 
     pub fn address_message(&self, to: Peer, body: RegionBody) -> RegionMessage {

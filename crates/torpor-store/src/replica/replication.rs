@@ -12,6 +12,7 @@ use torpor_raft::{Outgoing, RaftGroup};
 
 use super::{Activity, Awake, Replica, Role};
 use crate::Counter;
+use crate::lifecycle::build_offer;
 use crate::region::LogItem;
 use crate::worker::Context;
 
@@ -40,7 +41,7 @@ impl Replica {
             // this replica's vote, and a demoted replica with a longer log cannot lead instead.
             if !self.state.descriptor.can_lead(self.id) {
                 let notice = RegionBody::CommitNotice(self.get_applied());
-                context.output.send(from.store, self.address_message(from, notice));
+                self.send_message(from, notice, &mut context.output);
             }
         }
         if self.find_replica(from.replica).is_none() {
@@ -203,20 +204,26 @@ impl Replica {
     fn send_outgoing(&mut self, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
         for outgoing in SmallVec::<[_; 4]>::from_iter(awake.group.drain_outgoing()) {
-            let (to, body, needs_sync) = match outgoing {
-                Outgoing::Message { to, message, needs_sync } => {
-                    (to, self.wrap_raft_message(message), needs_sync)
-                }
-                Outgoing::Snapshot { to } => (to, self.make_snapshot_offer(to, context), false),
-            };
+            let (Outgoing::Message { to, .. } | Outgoing::Snapshot { to }) = outgoing;
             let Some(peer) = self.find_replica(to) else { continue };
-            let message = self.address_message(peer, body);
+            let Outgoing::Message { message, needs_sync, .. } = outgoing else {
+                self.send_offer(peer, context);
+                continue;
+            };
+            let message = self.address_message(peer, self.wrap_raft_message(message));
             if needs_sync {
                 context.output.send_after_sync(peer.store, message);
             } else {
                 context.output.send(peer.store, message);
             }
         }
+    }
+
+    pub fn send_offer(&self, to: Peer, context: &mut Context) {
+        let resolved_ts = self.get_resolved_ts(&context.sessions);
+        let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
+        let offer = build_offer(self, to.replica, resolved_ts, log_only_follower, &context.env);
+        self.send_message(to, offer, &mut context.output);
     }
 
     /// Once a round: retransmits to followers without progress, and frees applied entries.

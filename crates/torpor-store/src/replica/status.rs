@@ -4,6 +4,7 @@ use torpor_proto::check::Health;
 use torpor_proto::region::{ReplicaStatus, ResolvedBlocker};
 
 use super::Replica;
+use crate::liveness::Liveness;
 use crate::worker::Context;
 
 /// A resolved timestamp this many rounds behind the store's newest timestamp is late.
@@ -24,18 +25,14 @@ impl Replica {
     }
 
     /// With three voters, this replica and one other are a majority.
-    pub fn has_answering_majority(&self, context: &Context) -> bool {
-        self.state
-            .descriptor
-            .voters
-            .iter()
-            .any(|voter| context.env.liveness.is_answering(voter.store))
+    pub fn has_answering_majority(&self, liveness: &Liveness) -> bool {
+        self.state.descriptor.voters.iter().any(|voter| liveness.is_answering(voter.store))
     }
 
     fn find_blocker(&self, context: &Context) -> Option<ResolvedBlocker> {
         let expected_ts = context.env.newest_ts.saturating_sub(context.env.get_rounds(LATE_ROUNDS));
         let claimed_index = self.get_claim().and_then(|claim| claim.get_commit_index());
-        if !self.has_answering_majority(context) {
+        if !self.has_answering_majority(&context.env.liveness) {
             Some(ResolvedBlocker::NoMajority)
         } else if context.env.liveness.status.health == Health::NoTimestamps {
             Some(ResolvedBlocker::TimestampService)

@@ -111,7 +111,9 @@ impl Replica {
             proposer.handle_table_answers();
             let reads = proposer.reserved_reads;
             awake.touch(self.state.descriptor.id, context);
-            reads.into_iter().for_each(|(token, read)| self.start_read(token, read, context));
+            reads
+                .into_iter()
+                .for_each(|(token, read)| context.borrow_reader().start_read(self, token, read));
         }
     }
 
@@ -128,7 +130,7 @@ impl Replica {
             return Err(Error::NotLeader { region, leader });
         }
         // The request has had no effect, and another replica may know of a newer leader.
-        if !self.has_answering_majority(context) {
+        if !self.has_answering_majority(&context.env.liveness) {
             return Err(Error::NotLeader { region, leader: None });
         }
         self.wake(context);
@@ -257,14 +259,17 @@ impl Replica {
         while let Some(waiter) = self.get_pipeline().and_then(|it| it.take_applied(applied.index)) {
             match waiter {
                 Waiter::Request { token, reply } => context.output.reply(token, reply),
-                Waiter::Read(requester) => self.send_read_index(requester, Some(applied), context),
+                Waiter::Read(requester) => {
+                    context.borrow_reader().send_read_index(self, requester, Some(applied))
+                }
             }
         }
     }
 
     /// Once a round: looks after old locks, and fails what cannot finish.
     pub(crate) fn check_pipeline(&mut self, context: &mut Context) {
-        let (region, has_majority) = (self.get_region_id(), self.has_answering_majority(context));
+        let (region, has_majority) =
+            (self.get_region_id(), self.has_answering_majority(&context.env.liveness));
         let Some(pipeline) = self.get_pipeline().filter(|pipeline| !pipeline.is_idle()) else {
             return;
         };
@@ -302,7 +307,9 @@ impl Replica {
                 Waiter::Request { token, .. } => {
                     context.output.reply(token, Err(self.make_unavailable_error(cause, context)));
                 }
-                Waiter::Read(requester) => self.send_read_index(requester, None, context),
+                Waiter::Read(requester) => {
+                    context.borrow_reader().send_read_index(self, requester, None)
+                }
             }
         }
     }

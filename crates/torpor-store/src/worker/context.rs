@@ -1,4 +1,4 @@
-//! Everything in a worker except its replicas.
+//! The components of a worker that a replica's step can reach.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use super::{Environment, Output};
 use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
-use crate::lifecycle::{Checkpoints, Coverage, Doubts, Pulls, VacancyRequest};
+use crate::lifecycle::{Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit};
 use crate::liveness::Liveness;
-use crate::read::PendingReads;
+use crate::read::{Reader, Reads};
 use crate::txn::ContentionCounts;
 
 /// The replicas that need the worker's attention, so that no step visits all of them.
@@ -27,6 +27,8 @@ pub(crate) struct RegionSets {
     /// The replicas that have applied their own removal.
     pub removed: Vec<RegionId>,
     pub leader_count: u64,
+    /// The children of splits that are not yet durable on their own workers.
+    pub handoff_count: usize,
 }
 
 pub(crate) struct Context {
@@ -37,22 +39,25 @@ pub(crate) struct Context {
     pub contention: ContentionCounts,
     pub sessions: SessionViews,
     pub elections: Elections,
-    pub reads: PendingReads,
+    pub reads: Reads,
     pub feeds: Feeds,
     pub pulls: Pulls,
-    pub coverage: Coverage,
-    pub checkpoints: Checkpoints,
+    pub log_only_followers: LogOnlyFollowers,
+    pub ranges: Ranges,
     pub doubts: Doubts,
     /// How many leaderships may move back to their preferred stores now.
     pub leader_return_budget: f64,
 
     pub regions: RegionSets,
-    /// Since the previous round.
-    pub vacancy_request: VacancyRequest,
 }
 
 impl Context {
-    pub fn new(env: Environment, worker_index: usize, coverage: Coverage) -> Self {
+    pub fn new(
+        env: Environment,
+        worker_index: usize,
+        coverage: Coverage,
+        rate_limit: RateLimit,
+    ) -> Self {
         Self {
             output: Output::new(&env.config, worker_index),
             random: SmallRng::seed_from_u64(env.config.seed.wrapping_add(worker_index as u64)),
@@ -60,16 +65,20 @@ impl Context {
             contention: ContentionCounts::default(),
             sessions: SessionViews::default(),
             elections: Elections::default(),
-            reads: PendingReads::default(),
+            reads: Reads::default(),
             feeds: Feeds::default(),
-            pulls: Pulls::default(),
-            coverage,
-            checkpoints: Checkpoints::default(),
+            pulls: Pulls::new(rate_limit),
+            log_only_followers: LogOnlyFollowers::default(),
+            ranges: Ranges::new(coverage),
             doubts: Doubts::default(),
             leader_return_budget: 0.0,
-            vacancy_request: VacancyRequest::default(),
             regions: RegionSets::default(),
         }
+    }
+
+    pub fn borrow_reader(&mut self) -> Reader<'_> {
+        let Self { reads, env, sessions, pulls, output, .. } = self;
+        Reader { reads, env, sessions, pulls, output }
     }
 
     pub fn set_liveness(&mut self, liveness: Arc<Liveness>) {

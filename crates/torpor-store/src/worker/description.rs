@@ -22,7 +22,7 @@ impl Worker {
             (self.context.elections.timers.contains(region), " campaign_timer"),
             (self.replicas.get(&region).is_some_and(|it| it.is_log_only()), " log_only"),
             (self.context.pulls.contains(region), " pulling"),
-            (self.context.pulls.is_blocked(region), " blocked_offer"),
+            (self.blocked_offers.contains(region), " blocked_offer"),
         ];
         text.extend(notes.iter().filter(|(is_true, _)| *is_true).map(|(_, note)| *note));
         text

@@ -1,9 +1,10 @@
 //! Passes each input of a worker to the replica and the module that it concerns.
 
 use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{Peer, RegionAction};
 use torpor_proto::request::{RegionOperation, Response};
-use torpor_proto::{Error, NodeId, RegionId, Timestamp, codec};
+use torpor_proto::{Error, NodeId, RegionId, Timestamp};
 
 use super::admission::PendingRequest;
 use super::{Context, TicketHolder, Worker};
@@ -11,8 +12,10 @@ use super::{Context, TicketHolder, Worker};
 use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
 
 use crate::lifecycle::Offer;
-use crate::replica::Replica;
-use crate::task::JobResult;
+use crate::read::{IndexRequester, check_checksum_request};
+use crate::region::LogOnlyFollower;
+use crate::replica::{Activity, Replica};
+use crate::task::{Job, JobResult};
 use crate::txn::{Prefetch, Proposal, Submission};
 
 impl Worker {
@@ -30,8 +33,16 @@ impl Worker {
         let create_submission =
             |proposal| Submission { token, client: request.client, deadline, proposal };
         match request.operation {
-            RegionOperation::Read(read) => replica.start_read(token, read, context),
-            RegionOperation::Checksum(request) => replica.start_checksum(token, *request, context),
+            RegionOperation::Read(read) => context.borrow_reader().start_read(replica, token, read),
+            RegionOperation::Checksum(request) => {
+                match check_checksum_request(&request, replica, &replica.get_status(context)) {
+                    Ok(()) => {
+                        let job = Job::Checksum { token, request: *request };
+                        context.output.run_task(job, context.env.now)
+                    }
+                    Err(error) => context.output.reply(token, Err(error)),
+                }
+            }
             RegionOperation::GetReplicaStatus => {
                 let status = replica.get_status(context);
                 context.output.reply(token, Ok(Response::Replica(Box::new(status))));
@@ -75,38 +86,34 @@ impl Worker {
                 }
             }
             Some(replica) if !message.body.is_snapshot_data() => {
-                return replica.handle_message(from, message.body, context);
+                return match message.body {
+                    RegionBody::SnapshotPull(pull) => {
+                        // The next commit may wait for this transfer, and another leader would only repeat it.
+                        if let Activity::Awake(awake) = &mut replica.activity {
+                            awake.commit_progress.1 = context.env.running_time;
+                        }
+                        let Context { env, output, .. } = context;
+                        self.exports.serve_pull(replica, from, *pull, env, output)
+                    }
+                    body => replica.handle_message(from, body, context),
+                };
             }
             _ => {}
         }
         match message.body {
-            RegionBody::SnapshotOffer {
-                leader_term,
-                applied,
-                state,
-                is_urgent,
-                is_data_needed,
-            } => {
-                if let Ok(state) = codec::decode(&state) {
-                    let offer = Offer {
-                        source: from,
-                        recipient: message.to,
-                        leader_term,
-                        applied,
-                        state,
-                        is_urgent,
-                        is_data_needed,
-                    };
+            RegionBody::SnapshotOffer { .. } => {
+                if let Some(offer) = Offer::decode_message(from, message, &self.context.env) {
                     self.handle_snapshot_offer(offer);
                 }
             }
             RegionBody::SnapshotChunk { id, chunk, collection_point, span_points } => {
                 self.handle_snapshot_chunk(region, id, chunk, collection_point, span_points);
             }
+            RegionBody::ChunkProbe { id } if self.exports.is_running(from_store, id) => {}
             RegionBody::ChunkProbe { id } => {
                 let body = RegionBody::ChunkProbeReply { id };
                 let reply = RegionMessage { region, from: message.to, to: message.from, body };
-                self.context.answer_chunk_probe(from_store, id, reply);
+                self.context.output.send(from_store, reply);
             }
             RegionBody::ChunkProbeReply { id } => {
                 self.context.pulls.repeat_lost_request(region, id)
@@ -143,7 +150,7 @@ impl Worker {
     fn handle_local_message(&mut self, region: RegionId, message: LocalMessage) {
         match message {
             LocalMessage::Handoff(handoff) => self.accept_handoff(*handoff),
-            LocalMessage::HandoffDurable => self.context.checkpoints.handoff_count -= 1,
+            LocalMessage::HandoffDurable => self.context.regions.handoff_count -= 1,
             LocalMessage::MergeQuery(query) => self.handle_merge_query(region, query),
             LocalMessage::SourceFrozen => self.with_replica(region, Replica::query_merge_source),
             LocalMessage::SourceStatus { merge, status } => {
@@ -173,7 +180,7 @@ impl Worker {
                 }
             }
             JobResult::Deleted(ranges) => {
-                ranges.iter().for_each(|range| self.context.coverage.remove(range));
+                ranges.iter().for_each(|range| self.context.ranges.coverage.remove(range));
             }
         }
     }
@@ -187,7 +194,11 @@ impl Worker {
                         replica.handle_commit_timestamp(ticket, timestamp, context);
                     });
                 }
-                (_, TicketHolder::Read(id)) => self.handle_read_timestamp(id, timestamp),
+                (_, TicketHolder::Read(id)) => self.context.borrow_reader().handle_read_timestamp(
+                    &self.replicas,
+                    id,
+                    timestamp,
+                ),
             }
         }
     }
@@ -195,9 +206,17 @@ impl Worker {
     fn handle_decisions(&mut self, answers: Vec<DecisionAnswer>) {
         for answers in answers.chunk_by(|left, right| left.asker == right.asker) {
             match answers[0].asker {
-                Asker::Read(id) => answers
-                    .iter()
-                    .for_each(|it| self.handle_read_decision(id, it.attempt, it.decision)),
+                Asker::Read(id) => {
+                    let mut reader = self.context.borrow_reader();
+                    for answer in answers {
+                        reader.handle_read_decision(
+                            &self.replicas,
+                            id,
+                            answer.attempt,
+                            answer.decision,
+                        );
+                    }
+                }
                 Asker::Leader(region) => self.with_replica(region, |replica, context| {
                     replica.handle_lock_decisions(answers, context)
                 }),
@@ -210,13 +229,24 @@ impl Replica {
     fn handle_message(&mut self, from: Peer, body: RegionBody, context: &mut Context) {
         match body {
             RegionBody::Raft(mut message) => {
-                self.observe_complete_follower(from, &message, context);
+                if let RaftBody::AppendAccepted { index } = message.body {
+                    let Context { log_only_followers: followers, output, .. } = context;
+                    followers.record_plain_acceptance(
+                        self,
+                        from.replica,
+                        (message.term, index),
+                        output,
+                    );
+                }
                 if self.filter_raft_message(from, &mut message, context) {
                     self.handle_raft_message(from, message, context);
                 }
             }
             RegionBody::LogOnlyAcceptance { term, index } => {
-                self.handle_log_only_acceptance(from, term, index, context)
+                let follower = LogOnlyFollower { replica: from.replica, term, index };
+                context.log_only_followers.record_acceptance(self, follower, &mut context.output);
+                let message = RaftMessage { term, body: RaftBody::AppendAccepted { index } };
+                self.handle_raft_message(from, message, context);
             }
             RegionBody::LogSuffix { previous, entries } => {
                 self.update_group(context, |group| group.extend_log(previous, entries));
@@ -224,15 +254,34 @@ impl Replica {
             }
             RegionBody::CommitNotice(commit) => self.handle_commit_notice(commit, context),
             RegionBody::ReadIndexRequest { id, term, scope } => {
-                self.handle_read_index_request(from, id, term, scope, context);
+                // Only an awake leader brings the follower up to the read index.
+                if self.get_links().iter().any(|link| link.peer == from && self.is_behind(link)) {
+                    self.wake(context);
+                }
+                let requester = IndexRequester::Follower(from, id);
+                context.borrow_reader().find_read_index(self, requester, (from, term), scope);
             }
             RegionBody::ReadIndexReply { id, commit } => {
-                self.handle_read_index_reply(id, commit, context)
+                if let Some(commit) = context.borrow_reader().accept_read_index(id, commit) {
+                    self.observe_commit(commit, context);
+                    context.borrow_reader().wait_for_apply(self, id, commit);
+                }
             }
-            RegionBody::TermRequest { id } => self.handle_term_request(from, id, context),
-            RegionBody::TermReply { id, term } => self.handle_term_reply(from, id, term, context),
-            RegionBody::SnapshotPull(pull) => self.handle_snapshot_pull(from, *pull, context),
-            RegionBody::ReplicaMissing => self.handle_replica_missing(from, context),
+            RegionBody::TermRequest { id } => {
+                context.borrow_reader().handle_term_request(self, from, id)
+            }
+            RegionBody::TermReply { id, term } => {
+                context.borrow_reader().handle_term_reply(self, from, id, term)
+            }
+            RegionBody::ReplicaMissing => {
+                if self.state.descriptor.has_voter(from.replica) {
+                    self.handle_missing_voter(context);
+                }
+                // A replica that does not lead offers too: it may need the missing replica's vote.
+                if self.state.descriptor.find_store(from.replica).is_some() && !self.is_log_only() {
+                    self.send_offer(from, context);
+                }
+            }
             RegionBody::CandidateOutdated => self.handle_outdated_candidacy(from, context),
             RegionBody::ReplicaCreated => self.handle_replica_created(from, context),
             RegionBody::MergeReport { source, source_epoch, status } => {
@@ -241,10 +290,11 @@ impl Replica {
             RegionBody::ChangeNotice { epoch } => self.handle_change_notice(epoch, context),
             RegionBody::Unfreeze { epoch } => self.unfreeze(epoch, context),
             RegionBody::SnapshotOffer { .. }
+            | RegionBody::SnapshotPull(_)
             | RegionBody::SnapshotChunk { .. }
             | RegionBody::ChunkProbe { .. }
             | RegionBody::ChunkProbeReply { .. } => {
-                unreachable!("the worker handles snapshot data, which can create a replica")
+                unreachable!("the worker handles snapshots, which can create a replica")
             }
         }
     }

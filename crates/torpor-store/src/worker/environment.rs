@@ -24,6 +24,8 @@ pub(crate) struct Environment {
     /// The newest timestamp known to have been issued.
     pub newest_ts: Timestamp,
     pub placement_contact: PlacementContact,
+    /// The unapplied entries of the log-only replicas, as of the latest round.
+    pub log_only_bytes: usize,
     /// Extra rounds can be milliseconds apart, so only one round in each interval repeats requests.
     pub is_retry_round: bool,
     next_retry_round_at: MonotonicTime,
@@ -46,6 +48,7 @@ impl Environment {
             round_ts: Timestamp::ZERO,
             newest_ts: Timestamp::ZERO,
             placement_contact: PlacementContact::default(),
+            log_only_bytes: 0,
             is_retry_round: false,
             next_retry_round_at: MonotonicTime::default(),
             last_round_at: now,

@@ -57,7 +57,7 @@ impl Replica {
             }
             _ => context.elections.timers.contains(self.get_region_id()),
         };
-        is_changing && self.has_answering_majority(context)
+        is_changing && self.has_answering_majority(&context.env.liveness)
     }
 }
 

@@ -29,6 +29,7 @@ pub use self::prefetch::PrefetchDepth;
 use self::round::MemoryUse;
 use crate::Counters;
 use crate::io::{WorkerAction, WorkerInput};
+use crate::lifecycle::{BlockedOffers, Checkpoints, Exports, ImportBounds, VacancyRequest};
 use crate::region::Tombstone;
 use crate::replica::Replica;
 
@@ -38,6 +39,12 @@ pub struct Worker {
     pub(crate) replicas: Replicas,
     pub(crate) tombstones: FxHashMap<RegionId, Tombstone>,
     pub(crate) context: Context,
+    pub(crate) exports: Exports,
+    pub(crate) blocked_offers: BlockedOffers,
+    pub(crate) import_bounds: ImportBounds,
+    /// Since the previous round.
+    pub(crate) vacancy_request: VacancyRequest,
+    pub(crate) checkpoints: Checkpoints,
     leader_waits: LeaderWaits,
     memory_use: MemoryUse,
     slowest_search: SlowestSearch,
@@ -49,6 +56,11 @@ impl Worker {
             replicas: Replicas::default(),
             tombstones: FxHashMap::default(),
             context,
+            exports: Exports::default(),
+            blocked_offers: BlockedOffers::default(),
+            import_bounds: ImportBounds::default(),
+            vacancy_request: VacancyRequest::default(),
+            checkpoints: Checkpoints::default(),
             leader_waits: LeaderWaits::default(),
             memory_use: MemoryUse::default(),
             slowest_search: SlowestSearch::default(),
@@ -105,12 +117,12 @@ impl Worker {
         self.context.env.now = now;
         self.run_election_timers();
         self.advance_replicas();
-        self.run_indexed_reads();
+        self.context.borrow_reader().run_indexed_reads(&self.replicas);
         self.end_leader_waits();
         self.start_waiting_requests();
         self.advance_replicas();
-        self.run_indexed_reads();
-        self.request_chunks();
+        self.context.borrow_reader().run_indexed_reads(&self.replicas);
+        self.context.pulls.request_chunks(&self.context.env, &mut self.context.output);
         self.advance_checkpoint();
         self.context.send_election_lists();
         self.context.output.flush(self.context.env.running_time);
@@ -119,7 +131,7 @@ impl Worker {
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = WorkerAction> {
-        self.context.reads.unsent_gets.clear();
+        self.context.reads.mark_requests_sent();
         self.context.output.actions.drain(..)
     }
 

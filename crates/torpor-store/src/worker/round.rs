@@ -4,8 +4,8 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_proto::Timestamp;
 use torpor_proto::placement::StoreReport;
+use torpor_proto::{RegionId, Timestamp};
 
 use super::{Context, Worker};
 use crate::election::Fitness;
@@ -55,11 +55,12 @@ impl Worker {
         self.wake_leaders_with_work(elapsed);
         // Claims carry commit indexes, so applying now lets followers use this round's watermarks.
         self.advance_replicas();
-        let counts = self.visit_awake_replicas();
+        let (counts, log_only_regions) = self.visit_awake_replicas();
         self.announce_unsent_claims();
-        self.check_pending_reads();
+        self.context.borrow_reader().check_pending_reads(&mut self.replicas);
         self.refuse_expired_requests();
-        self.check_pulls();
+        self.check_snapshots();
+        self.check_log_only_replicas(log_only_regions);
         self.check_doubts();
         self.check_hand_overs();
         self.send_feed_frames();
@@ -73,7 +74,7 @@ impl Worker {
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
             lagging_stores: self.context.sessions.take_lagging_stores(),
-            vacancy_request: mem::take(&mut self.context.vacancy_request),
+            vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
         };
         self.context.output.send_to_control(ControlEvent::RoundFinished(report));
@@ -116,7 +117,24 @@ impl Worker {
         }
     }
 
-    fn visit_awake_replicas(&mut self) -> StoreReport {
+    fn check_log_only_replicas(&mut self, regions: Vec<RegionId>) {
+        self.context.env.log_only_bytes = 0;
+        for region in regions {
+            self.with_replica(region, |replica, context| {
+                context.env.log_only_bytes += replica.wake(context).group.get_tail_bytes();
+                replica.request_offers(context);
+            });
+        }
+        let Context { log_only_followers, env, output, .. } = &mut self.context;
+        for (region, follower) in log_only_followers.check_followers(&self.replicas, env, output) {
+            self.with_replica(region, |leader, context| {
+                leader.update_group(context, |group| group.retransmit_if_lost(follower))
+            });
+        }
+    }
+
+    /// Also returns the regions of the log-only replicas.
+    fn visit_awake_replicas(&mut self) -> (StoreReport, Vec<RegionId>) {
         let context = &mut self.context;
         let previous_use = mem::take(&mut self.memory_use);
         let tuning = &context.env.config.tuning;
@@ -127,7 +145,7 @@ impl Worker {
         let unsent_floor_ts = (excess_bytes.filter(|bytes| *bytes < tuning.unsent_write_bytes))
             .and_then(|_| context.feeds.find_oldest_live_cursor(context.env.round_ts))
             .unwrap_or(Timestamp::MAX);
-        let (mut awake_leader_count, mut log_only_count) = (0, 0);
+        let (mut awake_leader_count, mut log_only_count, mut log_only_regions) = (0, 0, Vec::new());
         let regions = Vec::from_iter(context.regions.awake.iter().copied());
         context.feeds.expired_writes.drop_all();
         self.visit_prefetched(
@@ -140,6 +158,8 @@ impl Worker {
                 replica.check_commit_progress(context);
                 if !replica.is_log_only() {
                     replica.run_barrier(context);
+                } else {
+                    log_only_regions.push(region);
                 }
                 replica.check_pipeline(context);
                 replica.check_changes(context);
@@ -148,15 +168,17 @@ impl Worker {
                 replica.try_hibernate(context);
                 if let Some(awake) = replica.get_awake() {
                     awake_leader_count += u64::from(replica.is_leader());
-                    log_only_count +=
-                        u64::from(replica.is_log_only() && replica.has_answering_majority(context));
+                    log_only_count += u64::from(
+                        replica.is_log_only()
+                            && replica.has_answering_majority(&context.env.liveness),
+                    );
                     memory_use.log_tail_bytes += awake.group.get_tail_bytes();
                     memory_use.recent_write_bytes += awake.recent_writes.get_bytes();
                 }
             },
         );
         let context = &self.context;
-        StoreReport {
+        let counts = StoreReport {
             replica_count: self.replicas.len() as u64,
             leader_count: context.regions.leader_count,
             awake_replica_count: context.regions.awake.len() as u64,
@@ -167,6 +189,7 @@ impl Worker {
                 .first()
                 .map_or(0, |key| key.conflict_count),
             ..StoreReport::default()
-        }
+        };
+        (counts, log_only_regions)
     }
 }

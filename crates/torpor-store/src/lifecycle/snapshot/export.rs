@@ -1,0 +1,99 @@
+//! Serves the chunks of a snapshot. The source keeps nothing between two of them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use torpor_proto::message::{QueryId, RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::region::Peer;
+use torpor_proto::{NodeId, RegionId, ReplicaId};
+
+use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES};
+use crate::Counter;
+use crate::engine::Engine;
+use crate::replica::Replica;
+use crate::task::{Job, TaskOutput};
+use crate::worker::{Environment, Output};
+
+/// The requests of other stores whose chunks a task may still be reading.
+#[derive(Default)]
+pub(crate) struct Exports(BTreeMap<(NodeId, QueryId), Weak<()>>);
+
+/// Reads one chunk of a snapshot.
+pub(crate) struct Export {
+    region: RegionId,
+    from: ReplicaId,
+    to: Peer,
+    pull: SnapshotPull,
+    byte_limit: usize,
+    /// While it exists, the worker answers no probe for this chunk.
+    _guard: Arc<()>,
+}
+
+pub(crate) fn build_refusal(pull: &SnapshotPull) -> RegionBody {
+    let SnapshotPull { id, collection_point, .. } = *pull;
+    RegionBody::SnapshotChunk { id, chunk: None, collection_point, span_points: None }
+}
+
+impl Exports {
+    pub fn serve_pull(
+        &mut self,
+        source: &Replica,
+        to: Peer,
+        pull: SnapshotPull,
+        env: &Environment,
+        output: &mut Output,
+    ) {
+        let descriptor = &source.state.descriptor;
+        // A restart can put the source behind its offer, and a split can take a part of it away.
+        if source.get_applied().index < pull.applied_index
+            || !descriptor.range.contains_range(&pull.range)
+            || source.is_log_only()
+        {
+            return output.send(to.store, source.address_message(to, build_refusal(&pull)));
+        }
+        let mut byte_limit = env.config.tuning.snapshot_chunk_bytes;
+        if !descriptor.has_voter(to.replica) {
+            byte_limit = byte_limit.min(MAX_LEARNER_CHUNK_BYTES);
+        } else if pull.cursor.is_empty() {
+            byte_limit = byte_limit.div_ceil(FIRST_CHUNK_DIVISOR);
+        }
+        let (region, guard) = (descriptor.id, Arc::new(()));
+        self.0.insert((to.store, pull.id), Arc::downgrade(&guard));
+        let export = Export { region, from: source.id, to, pull, byte_limit, _guard: guard };
+        // The task sends the chunk.
+        output.counters.increment(Counter::RegionMessages);
+        output.run_task(Job::Export(export), env.now);
+    }
+
+    /// Returns whether the chunk for request `id` of `store` is yet to be sent.
+    pub fn is_running(&self, store: NodeId, id: QueryId) -> bool {
+        self.0.get(&(store, id)).is_some_and(|guard| guard.strong_count() > 0)
+    }
+
+    pub fn remove_finished(&mut self) {
+        self.0.retain(|_, guard| guard.strong_count() > 0);
+    }
+}
+
+impl Export {
+    pub fn run(self, engine: &dyn Engine) -> TaskOutput {
+        let SnapshotPull { id, range, since, until, cursor, collection_point, .. } = self.pull;
+        engine.raise_collection_point(collection_point);
+        // The receiver takes on the returned point, so the chunk must have been filtered by it.
+        let body = loop {
+            let collection_point = engine.get_collection_point();
+            // A version at or below the point stands for the older ones, which may be collected.
+            let until = until.max(collection_point.history_ts);
+            let chunk =
+                engine.export_chunk(&range, since, until, &cursor, self.byte_limit).map(Box::new);
+            if engine.get_collection_point() == collection_point {
+                let span_points = engine.get_span_points_above(collection_point.history_ts);
+                let span_points = span_points.map(|points| points.restrict_to(&range));
+                break RegionBody::SnapshotChunk { id, chunk, collection_point, span_points };
+            }
+        };
+        let message =
+            RegionMessage { region: self.region, from: self.from, to: self.to.replica, body };
+        TaskOutput::Send { to: self.to.store, message }
+    }
+}

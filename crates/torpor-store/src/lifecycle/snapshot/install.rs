@@ -1,0 +1,149 @@
+//! Imports each chunk, and gives the replica the offered state after the last.
+
+use std::mem;
+
+use torpor_proto::message::{DataChunk, QueryId, RegionBody};
+use torpor_proto::placement::CollectionPoint;
+use torpor_proto::span_points::SpanPoints;
+use torpor_proto::{RegionId, Timestamp};
+use torpor_raft::RaftGroup;
+
+use super::pull::Pull;
+use super::{Import, ImportResult, Offer};
+use crate::Counter;
+use crate::feed::RecentWrites;
+use crate::region::{HeldData, LogItem, RegionState, Shape};
+use crate::replica::{Replica, get_configuration};
+use crate::task::Job;
+use crate::worker::{Context, Worker};
+
+impl Worker {
+    pub(crate) fn handle_snapshot_chunk(
+        &mut self,
+        region: RegionId,
+        id: QueryId,
+        chunk: Option<Box<DataChunk>>,
+        collection_point: CollectionPoint,
+        span_points: Option<SpanPoints>,
+    ) {
+        let Context { pulls, env, output, .. } = &mut self.context;
+        let Some(Pull { offer, since, .. }) = pulls.finish_request(region, id) else { return };
+        let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
+        let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
+        // The sender may have collected a deletion, and this replica may hold the deleted version.
+        let newest_delete_ts = offer.state.summary.newest_delete_ts;
+        if since.is_some_and(|since| since < collection_point.history_ts.min(newest_delete_ts)) {
+            let pull = pulls.remove_pull(region).expect("the pull was just found");
+            return self.discard_outdated_replica(&pull.offer);
+        }
+        let mut complete_ts = offer.state.get_complete_ts();
+        // The collection point has passed an idle region's last commit, and rises during a slow transfer.
+        if self.import_bounds.raise_bound(region, &chunk, output) <= complete_ts {
+            complete_ts = Timestamp::MAX;
+        }
+        let permit = pulls.start_import(region, id);
+        let import =
+            Import { region, id, chunk, collection_point, span_points, complete_ts, permit };
+        output.run_task(Job::Import(import), env.now);
+    }
+
+    pub(crate) fn handle_import_result(&mut self, result: ImportResult) {
+        let context = &mut self.context;
+        let finished_pull = context.pulls.finish_import(result, &context.env, &mut context.output);
+        let Some(Pull { offer, since, .. }) = finished_pull else { return };
+        let region = offer.get_region_id();
+        match self.replicas.get_mut(&region) {
+            Some(replica) if replica.is_log_only() => {
+                replica.add_pulled_data(&offer, context);
+                if since.is_none() {
+                    context.release_range(offer.get_range());
+                }
+            }
+            _ if since.is_none() => {
+                context.ranges.coverage.add(&offer.state.get_covered_range());
+                context.ranges.coverage.remove(offer.get_range());
+                let record = offer.build_record(self.tombstones.get(&region));
+                self.create_replica(record, Some(offer.source), false);
+            }
+            Some(replica) if offer.is_within(replica) => replica.install_snapshot(offer, context),
+            _ => {}
+        }
+    }
+}
+
+impl Replica {
+    /// Returns the previous shape.
+    fn replace_state(&mut self, state: RegionState, context: &mut Context) -> Shape {
+        let awake = self.wake(context);
+        awake.empty_entry_count = 0;
+        awake.recent_writes = RecentWrites::new(state.summary.newest_commit_ts);
+        awake.last_active_at = context.env.now;
+        mem::replace(&mut self.state, state).get_shape()
+    }
+
+    /// Raft acknowledges the snapshot only after the log write, which follows those of the data.
+    pub(super) fn install_snapshot(&mut self, offer: Offer, context: &mut Context) {
+        let Offer { source, leader_term: Some(term), applied, state, .. } = offer else { return };
+        let (region, index) = (self.get_region_id(), self.get_applied().index);
+        let configuration = get_configuration(&state.descriptor);
+        let install = |group: &mut RaftGroup| {
+            group.install_snapshot(source.replica, term, applied, configuration)
+        };
+        if !self.update_group(context, install) {
+            return;
+        }
+        context.output.counters.increment(Counter::Snapshots);
+        let previous = self.replace_state(state, context);
+        context.output.log.items.push(LogItem::Applied { region, index });
+        context.output.log.items.push(LogItem::Snapshot(Box::new(self.get_record())));
+        context.output.log.after_sync.persisted.push((region, applied));
+        self.handle_new_shape(previous, context);
+    }
+
+    /// Takes the state of `offer`, and keeps the entries after it. `held_data` is `None` if the engine
+    /// has all of that state's data.
+    pub(super) fn rebase_on_offer(
+        &mut self,
+        offer: &Offer,
+        held_data: Option<HeldData>,
+        context: &mut Context,
+    ) {
+        let (region, index) = (self.get_region_id(), self.get_applied().index);
+        let (previous_range, leader) = (self.find_held_range(), self.find_leader());
+        self.update_group(context, |group| {
+            group.observe_term(offer.leader_term.unwrap_or(offer.applied.term));
+            group.rebase_log(offer.applied, get_configuration(&offer.state.descriptor));
+        });
+        let descriptor = self.replace_state(offer.state.clone(), context).descriptor;
+        let record = Box::new(self.get_record());
+        context.output.log.items.push(LogItem::Applied { region, index });
+        if let Some(data) = held_data {
+            context.output.counters.increment(Counter::LogOnlyStarts);
+            context.output.log.items.push(LogItem::LogOnly(record, data));
+            self.mark_log_only(data, context);
+        } else {
+            context.output.counters.increment(Counter::Snapshots);
+            context.output.log.items.push(LogItem::Snapshot(record));
+            self.wake(context).log_only = None;
+        }
+        self.log_unapplied_entries(context);
+        self.replace_hold(previous_range, context);
+        let covered_range = self.state.get_covered_range();
+        self.handle_new_shape(Shape { descriptor, covered_range }, context);
+        let peer = leader.filter(|_| held_data.is_none()).unwrap_or(offer.source);
+        context
+            .output
+            .send_after_sync(peer.store, self.address_message(peer, RegionBody::ReplicaCreated));
+        self.reconcile(context);
+    }
+
+    /// On a log-only replica, after the last chunk. The pull may have begun before the log's base.
+    fn add_pulled_data(&mut self, offer: &Offer, context: &mut Context) {
+        if offer.applied.index >= self.get_applied().index {
+            self.rebase_on_offer(offer, None, context);
+        } else if offer.state.descriptor.range == self.state.descriptor.range {
+            self.set_held_data(HeldData::Through(offer.state.get_complete_ts()), context);
+            self.request_offers(context);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Snapshots, for a follower that is behind the leader's log and for a replica that does not exist.
+//!
+//! The sender offers only the region's state. The receiver then pulls the data that is newer than its
+//! own, chunk by chunk, and installs the state last. Versions are committed and immutable, so the
+//! sender keeps nothing between chunks, the receiver deletes nothing, and a crash or a read at any
+//! point finds every key that it found before. A follower that missed only an election pulls nothing.
+//! One that the majority needs meanwhile takes the state first, and is [log-only](super::log_only).
+//!
+//! [`offer`], [`export`] and [`pulls`] are the three steps of a transfer, and know no other component.
+//! In [`acceptance`], [`creation`] and [`install`], the worker connects them to its replicas.
+
+mod acceptance;
+mod creation;
+mod export;
+mod import;
+mod import_bounds;
+mod install;
+mod offer;
+mod pull;
+mod pulls;
+mod rate_limit;
+
+pub(crate) use self::creation::BlockedOffers;
+pub(super) use self::export::build_refusal;
+pub(crate) use self::export::{Export, Exports};
+pub(crate) use self::import::{Import, ImportResult};
+pub(crate) use self::import_bounds::ImportBounds;
+pub(crate) use self::offer::{Offer, build_offer};
+pub(crate) use self::pulls::Pulls;
+pub(crate) use self::rate_limit::RateLimit;
+
+/// After an absence, most voters lack only a few writes, and their pulls wait mostly for the network.
+/// So a voter's first chunk is this many times smaller, and as many times more may be in flight.
+const FIRST_CHUNK_DIVISOR: usize = 16;
+/// No commit waits for a learner, so its chunks are small enough not to delay other messages and syncs.
+const MAX_LEARNER_CHUNK_BYTES: usize = 256 << 10;

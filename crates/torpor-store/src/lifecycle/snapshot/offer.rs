@@ -1,0 +1,154 @@
+//! The first message of a snapshot: a region's state at one applied position, without its data.
+
+use torpor_proto::message::{RegionBody, RegionMessage};
+use torpor_proto::raft::LogPosition;
+use torpor_proto::region::Peer;
+use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, Timestamp, codec};
+use torpor_raft::HardState;
+
+use super::rate_limit::Urgency;
+use crate::liveness::Liveness;
+use crate::region::{RegionRecord, RegionState, Tombstone};
+use crate::replica::Replica;
+use crate::worker::Environment;
+
+/// An offer is urgent if its sender's resolved timestamp is this many rounds late.
+const URGENT_LAG_ROUNDS: u32 = 5;
+
+pub(crate) struct Offer {
+    pub source: Peer,
+    pub recipient: ReplicaId,
+    /// `None` if the source does not lead. Such an offer can only create a replica.
+    pub leader_term: Option<Term>,
+    pub applied: LogPosition,
+    pub state: RegionState,
+    pub is_urgent: bool,
+    /// The third voter may be log-only.
+    pub is_data_needed: bool,
+}
+
+pub(crate) fn build_offer(
+    source: &Replica,
+    to: ReplicaId,
+    resolved_ts: Timestamp,
+    log_only_follower: Option<ReplicaId>,
+    env: &Environment,
+) -> RegionBody {
+    let voters = source.state.descriptor.voters.iter();
+    let mut other_voters = voters.filter(|it| ![source.id, to].contains(&it.replica));
+    RegionBody::SnapshotOffer {
+        leader_term: source.is_leader().then(|| source.get_term()),
+        applied: source.get_applied(),
+        state: codec::encode(&source.state).into(),
+        is_urgent: resolved_ts < env.round_ts.saturating_sub(env.get_rounds(URGENT_LAG_ROUNDS))
+            || other_voters.any(|voter| !env.liveness.can_replicate_to(voter.store)),
+        is_data_needed: log_only_follower.is_some_and(|follower| follower != to),
+    }
+}
+
+impl Offer {
+    /// Returns `None` unless `message` is a valid offer for a replica on this store.
+    pub fn decode_message(source: Peer, message: RegionMessage, env: &Environment) -> Option<Self> {
+        let RegionBody::SnapshotOffer { leader_term, applied, state, is_urgent, is_data_needed } =
+            message.body
+        else {
+            return None;
+        };
+        let (recipient, state) = (message.to, codec::decode(&state).ok()?);
+        let offer =
+            Self { source, recipient, leader_term, applied, state, is_urgent, is_data_needed };
+        let is_local = offer.state.descriptor.find_store(recipient) == Some(env.config.store);
+        (is_local && offer.has_valid_range() && offer.has_valid_members()).then_some(offer)
+    }
+
+    /// No region has an empty or inverted range, and the store's coverage cannot hold one.
+    fn has_valid_range(&self) -> bool {
+        !self.state.descriptor.range.is_empty() && !self.state.get_covered_range().is_empty()
+    }
+
+    /// Raft needs a voter, and replica IDs that are distinct and not 0.
+    fn has_valid_members(&self) -> bool {
+        let descriptor = &self.state.descriptor;
+        let list_ids = || descriptor.list_peers().map(|peer| peer.replica);
+        !descriptor.voters.is_empty()
+            && list_ids().all(|id| id.0 != 0 && list_ids().filter(|it| *it == id).count() == 1)
+    }
+
+    pub fn get_region_id(&self) -> RegionId {
+        self.state.descriptor.id
+    }
+
+    pub fn get_range(&self) -> &KeyRange {
+        &self.state.descriptor.range
+    }
+
+    /// Returns `false` if `replica` has missed a merge.
+    pub fn is_within(&self, replica: &Replica) -> bool {
+        replica.state.descriptor.range.contains_range(self.get_range())
+    }
+
+    pub fn address_reply(&self, body: RegionBody) -> RegionMessage {
+        let (from, to) = (self.recipient, self.source.replica);
+        RegionMessage { region: self.get_region_id(), from, to, body }
+    }
+
+    pub(super) fn is_for_voter(&self) -> bool {
+        self.state.descriptor.has_voter(self.recipient)
+    }
+
+    /// This store shares no region with the voter that it replaces, so it asks the source's opinion.
+    pub(super) fn get_urgency(&self, liveness: &Liveness) -> Urgency {
+        let mut voters = self.state.descriptor.voters.iter();
+        if self.is_for_voter() {
+            Urgency::Voter
+        } else if voters.any(|voter| liveness.is_cut_from(self.source.store, voter.store)) {
+            Urgency::Repair
+        } else {
+            Urgency::Rebalance
+        }
+    }
+
+    /// Returns whether the recipient is a voter, and the two others may be no majority.
+    pub(super) fn is_needed_for_majority(&self, liveness: &Liveness) -> bool {
+        let descriptor = &self.state.descriptor;
+        let mut other_voters = descriptor.voters.iter().filter(|it| it.replica != self.recipient);
+        descriptor.has_voter(self.recipient)
+            && (other_voters.any(|voter| liveness.is_suspected(voter.store))
+                || liveness.is_local_voter_needed(descriptor)
+                // A recovery can leave one replica, which cannot lead without a second.
+                || (self.leader_term.is_none() && descriptor.epoch.may_follow_recovery()))
+    }
+
+    /// Only complete replicas can end a joint configuration.
+    pub(super) fn should_precede_data(&self) -> bool {
+        self.is_urgent
+            && self.is_for_voter()
+            && !self.is_data_needed
+            && !self.state.descriptor.is_joint()
+    }
+
+    /// The source may hold what `tombstone` requires, and not know that it is committed. It cannot find
+    /// that out by an election, which needs the recipient's vote.
+    pub(super) fn explain_refusal(&self, tombstone: &Tombstone) -> Option<RegionBody> {
+        let descriptor = &self.state.descriptor;
+        match *tombstone {
+            Tombstone::DiscardedAtCommit { floor, .. } => Some(RegionBody::CommitNotice(floor)),
+            // This voter lacked the entry that ended the epoch, so both other voters have it.
+            Tombstone::Outdated { replica, epoch, .. } => (epoch == descriptor.epoch
+                && descriptor.has_voter(replica)
+                && descriptor.has_voter(self.source.replica))
+            .then_some(RegionBody::ChangeNotice { epoch }),
+            Tombstone::Removed(_) | Tombstone::Discarded { .. } => None,
+        }
+    }
+
+    /// Returns the record of the replica that this offer creates.
+    pub(super) fn build_record(&self, tombstone: Option<&Tombstone>) -> RegionRecord {
+        let (replica, applied, state) = (self.recipient, self.applied, self.state.clone());
+        let mut hard_state = HardState { term: applied.term, vote: None };
+        if let Some(kept) = tombstone.and_then(|it| it.find_hard_state(replica)) {
+            hard_state = hard_state.max(kept);
+        }
+        RegionRecord { replica, hard_state, applied, state, reported_epoch: Epoch(0) }
+    }
+}

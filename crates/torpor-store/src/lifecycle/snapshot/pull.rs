@@ -1,0 +1,95 @@
+//! The state of one region's pull, and the rules for changing its source.
+
+use bytes::Bytes;
+use torpor_proto::message::QueryId;
+use torpor_proto::{MonotonicTime, Timestamp};
+
+use super::import::ImportPermit;
+use super::{FIRST_CHUNK_DIVISOR, Offer};
+use crate::worker::Environment;
+
+/// A chunk is late after this many rounds. Its source is then probed, and may be replaced.
+pub(super) const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
+
+pub(super) struct Pull {
+    pub offer: Offer,
+    /// `None` if the pull creates the replica, and holds its range meanwhile.
+    pub since: Option<Timestamp>,
+    pub cursor: Bytes,
+    pub started_at: MonotonicTime,
+    /// The latest round in which the source's store answered.
+    pub source_heard_at: MonotonicTime,
+    /// `None` while the pull waits for its turn or for `import`.
+    pub request: Option<ChunkRequest>,
+    /// The request whose chunk a task is writing to the engine.
+    pub import: Option<QueryId>,
+    pub permit: ImportPermit,
+    /// What the latest request took from the rate limit.
+    pub reserved_cost: i64,
+    /// Rises with each change of the source, so that two slow ones cannot replace each other for ever.
+    pub timeout_doublings: u32,
+    pub first_request_at: Option<MonotonicTime>,
+}
+
+pub(super) struct ChunkRequest {
+    pub id: QueryId,
+    pub sent_at: MonotonicTime,
+    pub probe_at: MonotonicTime,
+    /// It counts in `in_flight_count`, until its source is silent.
+    pub is_counted: bool,
+}
+
+impl Pull {
+    pub fn new(offer: Offer, since: Option<Timestamp>, started_at: MonotonicTime) -> Self {
+        Self {
+            offer,
+            since,
+            cursor: Bytes::new(),
+            started_at,
+            source_heard_at: started_at,
+            first_request_at: None,
+            request: None,
+            import: None,
+            permit: ImportPermit::default(),
+            reserved_cost: 0,
+            timeout_doublings: 0,
+        }
+    }
+
+    pub fn get_chunk_divisor(&self) -> usize {
+        if self.cursor.is_empty() && self.offer.is_for_voter() { FIRST_CHUNK_DIVISOR } else { 1 }
+    }
+
+    pub fn has_received_data(&self) -> bool {
+        !self.cursor.is_empty() || self.import.is_some()
+    }
+
+    /// A creation that has received nothing has nothing to lose by a change of its source.
+    pub fn should_change_source(&self, offer: &Offer, env: &Environment) -> bool {
+        let timeout = env.get_rounds(CHUNK_TIMEOUT_ROUNDS << self.timeout_doublings);
+        self.since.is_none()
+            && !self.has_received_data()
+            && self.offer.recipient == offer.recipient
+            && self.offer.source != offer.source
+            && env.liveness.can_replicate_to(offer.source.store)
+            && (self.first_request_at.is_some_and(|time| env.now - time >= timeout)
+                || !env.liveness.can_replicate_to(self.offer.source.store))
+    }
+
+    /// Every replica that has applied the pulled state exports the same versions, so the cursor stays
+    /// valid. The exception is a lock's later deletion: a source that lacks it takes it for collected.
+    pub fn can_continue_from(&self, offer: &Offer) -> bool {
+        let mut locked_writes = self.offer.state.locks.iter().flat_map(|it| &it.content.mutations);
+        self.has_received_data()
+            && offer.recipient == self.offer.recipient
+            && offer.applied.index >= self.offer.applied.index
+            && offer.state.descriptor.epoch == self.offer.state.descriptor.epoch
+            && locked_writes.all(|mutation| mutation.value().is_some())
+    }
+
+    /// A new source becomes a neighbor only with its first check message.
+    pub fn is_source_silent(&self, env: &Environment) -> bool {
+        env.now - self.started_at >= env.config.tuning.get_response_timeout()
+            && !env.liveness.can_replicate_to(self.offer.source.store)
+    }
+}

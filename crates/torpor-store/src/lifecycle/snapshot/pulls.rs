@@ -1,0 +1,214 @@
+//! Requests and imports the chunks of a worker's pulls, within its limits.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use torpor_proto::message::{QueryId, RegionBody, SnapshotPull};
+use torpor_proto::{MonotonicTime, RegionId, Timestamp};
+
+use super::import::{ImportPermit, ImportResult, ImportedChunk};
+use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull};
+use super::{MAX_LEARNER_CHUNK_BYTES, Offer, RateLimit};
+use crate::Counter;
+use crate::worker::{Environment, Output};
+
+/// The most chunks that one worker has requested or is importing, one per region.
+const MAX_CHUNKS_IN_FLIGHT: usize = 16;
+const PROBE_INTERVAL_ROUNDS: u32 = 2;
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+
+pub(crate) struct Pulls {
+    pulls: BTreeMap<RegionId, Pull>,
+    /// The pulls of voters, and then those of learners, that wait for their turn.
+    queues: [VecDeque<RegionId>; 2],
+    in_flight_count: usize,
+    /// A request reserves a learner's chunk, and the import settles the difference.
+    rate_limit: RateLimit,
+}
+
+impl Pulls {
+    pub fn new(rate_limit: RateLimit) -> Self {
+        Self { pulls: BTreeMap::new(), queues: Default::default(), in_flight_count: 0, rate_limit }
+    }
+
+    pub fn contains(&self, region: RegionId) -> bool {
+        self.pulls.contains_key(&region)
+    }
+
+    pub fn find_offer(&self, region: RegionId) -> Option<&Offer> {
+        Some(&self.pulls.get(&region)?.offer)
+    }
+
+    pub(super) fn find_pull(&self, region: RegionId) -> Option<&Pull> {
+        self.pulls.get(&region)
+    }
+
+    fn get_queue(&mut self, region: RegionId) -> &mut VecDeque<RegionId> {
+        &mut self.queues[usize::from(!self.pulls[&region].offer.is_for_voter())]
+    }
+
+    pub(super) fn start_pull(
+        &mut self,
+        offer: Offer,
+        since: Option<Timestamp>,
+        now: MonotonicTime,
+    ) {
+        let region = offer.get_region_id();
+        self.pulls.insert(region, Pull::new(offer, since, now));
+        self.get_queue(region).push_back(region);
+    }
+
+    /// No chunk of the pull is written after this call.
+    pub(super) fn remove_pull(&mut self, region: RegionId) -> Option<Pull> {
+        let pull = self.pulls.remove(&region)?;
+        pull.permit.revoke();
+        self.in_flight_count -= usize::from(pull.request.as_ref().is_some_and(|it| it.is_counted));
+        Some(pull)
+    }
+
+    /// The region's pull has replaced one whose timeout had `previous_doublings`.
+    pub(super) fn double_timeout(&mut self, region: RegionId, previous_doublings: u32) {
+        if let Some(pull) = self.pulls.get_mut(&region) {
+            pull.timeout_doublings = (previous_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
+        }
+    }
+
+    pub(super) fn continue_pull_from(&mut self, offer: &Offer, now: MonotonicTime) {
+        let region = offer.get_region_id();
+        let pull = self.pulls.get_mut(&region).expect("the pull was just found");
+        (pull.offer.source, pull.offer.leader_term) = (offer.source, offer.leader_term);
+        (pull.started_at, pull.source_heard_at) = (now, now);
+        if let Some(id) = pull.request.as_ref().map(|request| request.id) {
+            self.repeat_lost_request(region, id);
+        }
+    }
+
+    /// Ends the request `id`. Returns the region's pull if that request was outstanding.
+    pub(super) fn finish_request(&mut self, region: RegionId, id: QueryId) -> Option<&Pull> {
+        let pull = self.pulls.get_mut(&region)?;
+        let request = pull.request.take_if(|request| request.id == id)?;
+        self.in_flight_count -= usize::from(request.is_counted);
+        Some(pull)
+    }
+
+    pub fn repeat_lost_request(&mut self, region: RegionId, id: QueryId) {
+        if self.finish_request(region, id).is_some() {
+            self.get_queue(region).push_front(region);
+        }
+    }
+
+    /// Returns the first waiting pull, if the limits admit another chunk of it.
+    fn take_next_pull(&mut self, env: &Environment) -> Option<&mut Pull> {
+        let tuning = &env.config.tuning;
+        loop {
+            let queue = self.queues.iter_mut().find(|queue| !queue.is_empty())?;
+            let is_waiting = |pull: &&mut Pull| pull.request.is_none() && pull.import.is_none();
+            let Some(pull) = self.pulls.get_mut(&queue[0]).filter(is_waiting) else {
+                queue.pop_front();
+                continue;
+            };
+            let urgency = pull.offer.get_urgency(&env.liveness);
+            let divisor = pull.get_chunk_divisor();
+            if self.in_flight_count >= divisor * MAX_CHUNKS_IN_FLIGHT
+                || !self.rate_limit.has_tokens(urgency, env.now, tuning)
+            {
+                return None;
+            }
+            pull.reserved_cost = urgency.get_cost(MAX_LEARNER_CHUNK_BYTES / divisor, tuning);
+            self.rate_limit.take_tokens(pull.reserved_cost);
+            self.in_flight_count += 1;
+            return self.pulls.get_mut(&queue.pop_front()?);
+        }
+    }
+
+    /// A request waits for the log, so a slow disk slows the transfer instead of filling memory.
+    pub fn request_chunks(&mut self, env: &Environment, output: &mut Output) {
+        while let Some(pull) = self.take_next_pull(env) {
+            let (id, offer) = (output.take_query_id(), &pull.offer);
+            let probe_at = env.now + env.get_rounds(CHUNK_TIMEOUT_ROUNDS);
+            pull.first_request_at.get_or_insert(env.now);
+            pull.request = Some(ChunkRequest { id, sent_at: env.now, probe_at, is_counted: true });
+            let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
+                id,
+                applied_index: offer.applied.index,
+                range: offer.get_range().clone(),
+                since: pull.since.unwrap_or_default(),
+                until: offer.state.summary.newest_commit_ts,
+                cursor: pull.cursor.clone(),
+                collection_point: env.engine.get_collection_point(),
+            }));
+            output.send_after_sync(offer.source.store, offer.address_reply(body));
+        }
+    }
+
+    /// Returns the permit for the task that writes the chunk of request `id`.
+    pub(super) fn start_import(&mut self, region: RegionId, id: QueryId) -> ImportPermit {
+        let pull = self.pulls.get_mut(&region).expect("the pull was just found");
+        pull.import = Some(id);
+        self.in_flight_count += 1;
+        pull.permit.clone()
+    }
+
+    /// Removes and returns the pull if this was its last chunk.
+    ///
+    /// The chunk of an abandoned pull needs no log record: no state will rely on it, and if its range
+    /// was released, the deletion waits for the task.
+    pub(super) fn finish_import(
+        &mut self,
+        result: ImportResult,
+        env: &Environment,
+        output: &mut Output,
+    ) -> Option<Pull> {
+        let ImportResult { region, id, imported } = result;
+        self.in_flight_count -= 1;
+        let pull = self.pulls.get_mut(&region)?;
+        pull.import.take_if(|import| *import == id)?;
+        if let Some(ImportedChunk { log_items, next_cursor }) = imported {
+            output.counters.increment(Counter::SnapshotChunks);
+            let urgency = pull.offer.get_urgency(&env.liveness);
+            let cost = urgency.get_cost(log_items.iter().map(Vec::len).sum(), &env.config.tuning);
+            self.rate_limit.take_tokens(cost - pull.reserved_cost);
+            output.log.encoded_items.extend(log_items);
+            let Some(cursor) = next_cursor else { return self.pulls.remove(&region) };
+            pull.cursor = cursor;
+        }
+        self.get_queue(region).push_front(region);
+        None
+    }
+
+    /// Once a round: asks each source that answers whether its late chunk is lost.
+    pub(super) fn probe_sources(&mut self, env: &Environment, output: &mut Output) {
+        let (now, min_interval) = (env.now, env.get_rounds(PROBE_INTERVAL_ROUNDS));
+        for Pull { offer, request, source_heard_at, .. } in self.pulls.values_mut() {
+            let is_answering = env.liveness.can_replicate_to(offer.source.store);
+            if is_answering {
+                *source_heard_at = now;
+            }
+            let Some(request) = request.as_mut().filter(|it| it.probe_at <= now) else { continue };
+            if is_answering {
+                request.probe_at =
+                    now + min_interval.max((now - request.sent_at) / 8).min(MAX_PROBE_INTERVAL);
+                let probe = offer.address_reply(RegionBody::ChunkProbe { id: request.id });
+                // It must not overtake its request.
+                output.send_after_sync(offer.source.store, probe);
+            } else {
+                self.in_flight_count -= usize::from(mem::take(&mut request.is_counted));
+            }
+        }
+    }
+
+    /// Omits those that have received data for `timeout`, since a transfer can delay the checks.
+    pub(super) fn list_silent_regions(
+        &self,
+        timeout: Duration,
+        env: &Environment,
+    ) -> Vec<RegionId> {
+        let silent_pulls = self.pulls.iter().filter(|(_, pull)| {
+            pull.is_source_silent(env)
+                && (!pull.has_received_data() || env.now - pull.source_heard_at >= timeout)
+        });
+        silent_pulls.map(|(region, _)| *region).collect()
+    }
+}
