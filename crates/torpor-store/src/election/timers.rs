@@ -6,6 +6,9 @@ use torpor_proto::{MonotonicTime, RegionId};
 
 use super::view::Trigger;
 
+/// Campaigns start in several small batches, so that both stores and their disks work at once.
+const MAX_BATCH_LENGTH: usize = 512;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TimerKind {
     /// The replica waits for its turn.
@@ -56,6 +59,17 @@ impl Timers {
         self.schedule(region, deadline.min(current), TimerKind::Waiting, Trigger::Required);
     }
 
+    /// Moves a region whose turn has come ahead of those that no request waits for.
+    pub fn expedite_turn(&mut self, region: RegionId, now: MonotonicTime) {
+        if let Some(&(deadline, kind, trigger)) = self.timers.get(&region)
+            && deadline <= now
+            && deadline != MonotonicTime::default()
+            && kind != TimerKind::Campaigning
+        {
+            self.schedule(region, MonotonicTime::default(), TimerKind::Waiting, trigger);
+        }
+    }
+
     fn find_first(&self, kind: TimerKind) -> Option<(MonotonicTime, RegionId)> {
         let &(deadline, region) = self.deadlines[kind as usize].first()?;
         Some((
@@ -87,7 +101,7 @@ impl Timers {
             self.schedule(region, deadline, TimerKind::Waiting, Trigger::Timeout);
         }
         let mut due = Vec::new();
-        while self.count_campaigns() + due.len() < max_campaigns
+        while due.len() < max_campaigns.saturating_sub(self.count_campaigns()).min(MAX_BATCH_LENGTH)
             && let Some((_, region)) = self.find_first_turn().filter(is_due)
         {
             due.extend(self.cancel(region).map(|trigger| (region, trigger)));
@@ -116,6 +130,21 @@ mod tests {
         assert_eq!(timers.take_due(expiry, 1), [(second, Trigger::Required)]);
         assert_eq!(timers.take_due(expiry, 1), [(first, Trigger::Timeout)]);
         assert_eq!(timers.poll_timeout(1), None);
+    }
+
+    #[test]
+    fn requested_region_goes_first_but_not_before_its_turn() {
+        let [start, turn, end] = [1, 5, 9].map(MonotonicTime);
+        let mut timers = Timers { yield_until: end, ..Timers::default() };
+        let [first, second, requested] = [1, 2, 3].map(RegionId);
+        for region in [first, second] {
+            timers.schedule(region, start, TimerKind::Waiting, Trigger::Timeout);
+        }
+        timers.schedule(requested, turn, TimerKind::Yielding, Trigger::Timeout);
+        for (now, expected) in [(start, first), (turn, requested)] {
+            timers.expedite_turn(requested, now);
+            assert_eq!(timers.take_due(now, 1), [(expected, Trigger::Timeout)]);
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use torpor_proto::cpu_cache::{BATCH_LENGTH, prefetch};
 use torpor_proto::feed::{
     FeedBatch, FeedFrame, FeedPoll, GroupId, MAX_FRAME_WRITE_BYTES, RegionSubscription,
 };
@@ -91,9 +91,13 @@ pub(super) struct Subscription {
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
     /// For each member of a group, its cursor when it joined. The group is that of its attachment.
-    members: FxHashMap<RegionId, (Epoch, Timestamp)>,
+    members: BTreeMap<RegionId, (Epoch, Timestamp)>,
     groups: BTreeMap<Attachment, Group>,
     created_group_count: u32,
+}
+
+fn prefetch_replicas<'a>(replicas: &Replicas, regions: impl Iterator<Item = &'a RegionId>) {
+    regions.filter_map(|region| replicas.get(region)).for_each(|replica| prefetch(&**replica));
 }
 
 impl Subscription {
@@ -112,7 +116,7 @@ impl Subscription {
             consumer_time: Duration::ZERO,
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
-            members: FxHashMap::default(),
+            members: BTreeMap::new(),
             groups: BTreeMap::new(),
             created_group_count: 0,
         }
@@ -190,25 +194,34 @@ impl Subscription {
 
     pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &dyn Engine) {
         self.ceiling = poll.ceiling;
-        for region in poll.removed.into_iter().chain(poll.added.iter().map(|added| added.region)) {
-            if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
-                self.detach_region(region, attachment);
-            }
-            self.cursors.remove(&region);
+        for regions in poll.removed.chunks(BATCH_LENGTH) {
+            prefetch_replicas(replicas, regions.iter());
+            regions.iter().for_each(|region| self.remove_region(*region, replicas));
         }
-        for RegionSubscription { region, epoch, from } in poll.added {
-            // The next frame drops a region that has no replica here.
-            let check_history = |replica: &Replica| {
-                self.selection.check_history(&replica.state.descriptor.range, from, engine)
-            };
-            match replicas.get(&region).map_or(Ok(()), |replica| check_history(replica)) {
-                Ok(()) => drop(
-                    self.cursors
-                        .insert(region, Cursor { epoch, sent_ts: from, has_left_group: false }),
-                ),
-                Err(error) => self.frame.dropped.push((region, error)),
+        for batch in poll.added.chunks(BATCH_LENGTH) {
+            prefetch_replicas(replicas, batch.iter().map(|added| &added.region));
+            for &RegionSubscription { region, epoch, from } in batch {
+                self.remove_region(region, replicas);
+                // The next frame drops a region that has no replica here.
+                let check_history = |replica: &Replica| {
+                    self.selection.check_history(&replica.state.descriptor.range, from, engine)
+                };
+                match replicas.get(&region).map_or(Ok(()), |replica| check_history(replica)) {
+                    Ok(()) => drop(
+                        self.cursors
+                            .insert(region, Cursor { epoch, sent_ts: from, has_left_group: false }),
+                    ),
+                    Err(error) => self.frame.dropped.push((region, error)),
+                }
             }
         }
+    }
+
+    fn remove_region(&mut self, region: RegionId, replicas: &Replicas) {
+        if let Some(attachment) = replicas.get(&region).and_then(|it| it.get_attachment()) {
+            self.detach_region(region, attachment);
+        }
+        self.cursors.remove(&region);
     }
 
     pub fn drop_region(&mut self, region: RegionId, error: Error) {
@@ -291,7 +304,12 @@ impl Subscription {
     ) -> Vec<(Timestamp, Timestamp, &'a Replica)> {
         let mut changed = Vec::new();
         let mut joined = BTreeMap::<Attachment, Vec<RegionId>>::new();
+        let regions = Vec::from_iter(self.cursors.keys().copied());
+        let mut batches = regions.chunks(BATCH_LENGTH).peekable();
         self.cursors.retain(|&region, cursor| {
+            if let Some(batch) = batches.next_if(|batch| batch[0] == region) {
+                prefetch_replicas(source.replicas, batch.iter());
+            }
             let replica = source.replicas.get(&region);
             let Some(replica) =
                 replica.filter(|it| it.is_serving() && it.state.has_range_of(cursor.epoch))

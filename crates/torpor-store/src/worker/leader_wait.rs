@@ -43,7 +43,8 @@ fn needs_leader(operation: &RegionOperation) -> bool {
 }
 
 impl Replica {
-    fn is_changing_leader(&self, context: &Context) -> bool {
+    /// Returns whether the region is changing its leader, and has that election go first.
+    fn await_leader_change(&self, context: &mut Context) -> bool {
         if self.is_leader() {
             return self.get_awake().is_some_and(|awake| awake.pipeline.is_none());
         }
@@ -55,7 +56,14 @@ impl Replica {
             Some(silence) if silence < undecided_silence.end => {
                 undecided_silence.contains(&silence)
             }
-            _ => context.elections.timers.contains(self.get_region_id()),
+            _ => {
+                // A large store takes many rounds to reconcile all of its regions.
+                if self.get_claimant().is_some() {
+                    self.reconcile(context);
+                }
+                context.elections.timers.expedite_turn(self.get_region_id(), context.env.now);
+                context.elections.timers.contains(self.get_region_id())
+            }
         };
         is_changing && self.has_answering_majority(&context.env.liveness)
     }
@@ -68,7 +76,7 @@ impl Worker {
             (&mut self.context, &mut self.leader_waits, &pending.request);
         if context.env.now < pending.leader_deadline
             && needs_leader(&request.operation)
-            && self.replicas.get(&request.region).is_some_and(|it| it.is_changing_leader(context))
+            && self.replicas.get(&request.region).is_some_and(|it| it.await_leader_change(context))
             && let Some((_, cost)) = classify_operation(&request.operation)
             && waits.total_cost + cost.0 <= context.env.config.tuning.max_queued_cost.0
         {
@@ -81,7 +89,7 @@ impl Worker {
     }
 
     pub(super) fn end_leader_waits(&mut self) {
-        let (context, waits) = (&self.context, &mut self.leader_waits);
+        let (context, waits) = (&mut self.context, &mut self.leader_waits);
         if waits.poll_timeout().is_none_or(|time| context.env.now < time) {
             return;
         }
@@ -89,7 +97,7 @@ impl Worker {
         waits.next_poll_at = context.env.now + interval.max(MIN_POLL_INTERVAL);
         let ended = waits.requests.extract_if(.., |region, requests| {
             requests[0].0.leader_deadline <= context.env.now
-                || !self.replicas.get(region).is_some_and(|it| it.is_changing_leader(context))
+                || !self.replicas.get(region).is_some_and(|it| it.await_leader_change(context))
         });
         for (pending, cost) in Vec::from_iter(ended.flat_map(|(_, requests)| requests)) {
             self.leader_waits.total_cost -= cost;

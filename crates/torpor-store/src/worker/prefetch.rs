@@ -30,9 +30,12 @@ impl Worker {
         found.iter().for_each(|(replica, _)| prefetch(*replica));
         let mut awake_replicas = SmallVec::<[_; BATCH_LENGTH]>::new();
         for (replica, depth) in found {
-            let range = &replica.state.descriptor.range;
-            prefetch(&*range.start);
-            prefetch(&*range.end);
+            // Elections and claims visit millions of hibernated replicas, and read no key.
+            if depth == PrefetchDepth::State || replica.get_awake().is_some() {
+                let range = &replica.state.descriptor.range;
+                prefetch(&*range.start);
+                prefetch(&*range.end);
+            }
             prefetch(replica.get_links());
             if let Activity::Awake(awake) = &replica.activity {
                 prefetch(&**awake);

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use torpor_proto::{NodeId, Timestamp};
 
-use super::state::{RouteSample, Slot, SpanId, Stream, Tick};
+use super::span_set::{SpanId, SpanSet};
+use super::state::{RouteSample, Slot, Stream, Tick};
 use super::{Frontier, MAX_PROGRESS_LAG, PREFERRED_SLOT};
 use crate::route_page::REPLICA_COUNT;
 
@@ -20,10 +21,9 @@ const ELECTION_TICKS: u32 = 23;
 const MIN_ELECTED_REGIONS: usize = 1024;
 /// A store that has sent no frame for 300 ms does not count as answering.
 const SILENCE_TICKS: u32 = 12;
-/// Hedging a region takes about a microsecond, and loads the other stores. So the groups of a large
-/// subscription wait about as long as hedging all of it would take, up to 2 s in total.
-const SLOTS_PER_STALL_TICK: usize = 32_768;
-const MAX_GROUP_STALL_TICKS: u32 = 80;
+/// A needless hedge costs the consumer about 0.2 µs for each region. So the groups of a large
+/// subscription wait about as long as that would take.
+const SLOTS_PER_STALL_TICK: usize = 131_072;
 /// While its store's frames are full, a span waits up to 5 s for its turn.
 const BACKLOG_STALL_TICKS: u32 = 200;
 /// Full frames can also mean a slow disk. So a span that is less than `MAX_LIVE_LAG` behind, and
@@ -59,8 +59,7 @@ fn get_election_ticks(stream: &Stream) -> u32 {
 }
 
 fn get_group_stall_ticks(stream: &Stream) -> u32 {
-    let extra_ticks = (stream.count_active_slots() / SLOTS_PER_STALL_TICK) as u32;
-    (STALL_TICKS + extra_ticks).min(MAX_GROUP_STALL_TICKS)
+    STALL_TICKS + (stream.active.len() / SLOTS_PER_STALL_TICK) as u32
 }
 
 impl Frontier {
@@ -76,13 +75,18 @@ impl Frontier {
         if self.tick.count_since(Tick::default()).is_multiple_of(STALL_ROUTE_CHECK_INTERVAL_TICKS) {
             self.check_stalled_routes();
         }
-        for id in self.stall_timers.remove(&self.tick).into_iter().flatten() {
-            // The ID can have been reused, which causes at most an early check.
-            if self.spans.get(id).is_some_and(|span| span.has_stall_timer) {
-                self.spans[id].has_stall_timer = false;
-                self.check_stall(id);
-            }
-        }
+        let due_spans = self.stall_timers.remove(&self.tick).unwrap_or_default();
+        self.visit_prefetched(
+            &due_spans,
+            |id| *id,
+            |frontier, id| {
+                // The ID can have been reused, which causes at most an early check.
+                if frontier.spans.get(id).is_some_and(|span| span.has_stall_timer) {
+                    frontier.spans[id].has_stall_timer = false;
+                    frontier.check_stall(id);
+                }
+            },
+        );
         while let Some((_, id, slot_index)) =
             self.dropped_slots.pop_front_if(|(tick, ..)| *tick == self.tick)
         {
@@ -95,7 +99,7 @@ impl Frontier {
 
     /// Queues every slot at `store` for a new subscription, after a poll has failed.
     pub fn reset_stream(&mut self, store: NodeId, is_store_down: bool) {
-        for id in self.streams[&store].list_active_spans() {
+        for id in Vec::from_iter(self.streams[&store].active.iter()) {
             let slot_index = self.spans[id].find_slot(store).expect("the span has a slot there");
             self.set_slot(id, slot_index, Slot::Queued);
         }
@@ -128,7 +132,7 @@ impl Frontier {
     }
 
     fn hedge_queued_spans(&mut self, store: NodeId) {
-        for id in self.streams[&store].queued.clone() {
+        for id in Vec::from_iter(self.streams[&store].queued.iter()) {
             if !self.spans[id].find_slot(store).is_some_and(|index| self.is_standby(id, index)) {
                 self.hedge_span(id);
             }
@@ -144,9 +148,10 @@ impl Frontier {
         if left_count == 0 && tick.count_since(previous.tick) < ROUTE_SAMPLE_TICKS {
             return;
         }
-        let mut spans = queued.range(previous.cursor..).chain(queued.range(..previous.cursor));
+        let mut spans = queued.list_from(previous.cursor);
         self.route_checks.ids.extend(spans.by_ref().take(1 + ROUTE_SAMPLE_GROWTH * left_count));
-        let cursor = spans.next().copied().unwrap_or_default();
+        let cursor = spans.next().unwrap_or_default();
+        drop(spans);
         let sample = RouteSample { tick, queued_count: queued.len(), cursor };
         self.get_stream_mut(store).route_sample = sample;
     }
@@ -199,6 +204,7 @@ impl Frontier {
     pub(super) fn handle_advance(&mut self, id: SpanId, slot_index: usize, advance: Advance) {
         if advance.slot_ts > advance.resolved_ts {
             self.spans[id].is_route_suspected = false;
+            self.hedged_spans.ids.remove(id);
             self.record_progress(id);
         } else if slot_index != PREFERRED_SLOT
             || advance.slot_ts.saturating_add(MAX_TAKEOVER_LAG) < advance.resolved_ts
@@ -275,12 +281,11 @@ impl Frontier {
     }
 
     fn hedge_stalled_groups(&mut self) {
-        let mut stalled_groups = Vec::new();
-        for (store, stream) in &mut self.streams {
+        let mut members = SpanSet::default();
+        for stream in self.streams.values_mut() {
             let stall_ticks =
                 get_group_stall_ticks(stream).max(STALL_TICKS + get_election_ticks(stream));
-            for (group_id, group) in stream.groups.iter_mut().filter(|(_, group)| !group.is_stalled)
-            {
+            for group in stream.groups.values_mut().filter(|group| !group.is_stalled) {
                 let (tick, member_count) = group.election_progress;
                 if group.members.len() + MIN_ELECTED_REGIONS <= member_count {
                     group.election_progress = (self.tick, group.members.len());
@@ -288,13 +293,14 @@ impl Frontier {
                     group.election_progress = (group.progress_tick, group.members.len());
                 }
                 if self.tick.count_since(group.election_progress.0) >= stall_ticks {
-                    stalled_groups.push((*store, *group_id));
+                    group.is_stalled = true;
+                    members.insert_all(&group.members);
                 }
             }
         }
-        for (store, group_id) in stalled_groups {
-            self.get_group_mut(store, group_id).is_stalled = true;
-            for id in self.list_followers(store, group_id) {
+        // The groups interleave, so one pass over all of them reads the spans sequentially.
+        for id in members.iter() {
+            if self.find_followed_group(id).is_some_and(|group| group.is_stalled) {
                 self.hedge_span(id);
             }
         }

@@ -1,10 +1,12 @@
 //! Applies a store's frame to the frontier.
 
+use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::feed::{FeedBatch, FeedFrame, GroupId};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp};
 
 use super::failover::Advance;
-use super::state::{Group, Slot, SpanId};
+use super::span_set::SpanId;
+use super::state::{Group, Slot};
 use super::{Frontier, MAX_PROGRESS_LAG};
 use crate::FeedEvent;
 
@@ -52,26 +54,38 @@ impl Frontier {
                 None => {}
             }
         }
-        for batch in frame.batches {
-            self.apply_batch(Source { store, progress_ts: batch_ts }, batch);
+        let mut batches = frame.batches.into_iter();
+        while let Some(chunk) = batches.as_slice().chunks(BATCH_LENGTH).next() {
+            self.spans.prefetch_regions(chunk.iter().map(|batch| batch.region));
+            for batch in batches.by_ref().take(BATCH_LENGTH) {
+                self.apply_batch(Source { store, progress_ts: batch_ts }, batch);
+            }
         }
         // A region leaves its old group before that advances, and joins the new one after.
         let mut joined_slots = Vec::new();
         for (group, regions) in frame.joined {
-            let slots = regions.into_iter().filter_map(|it| self.find_active_slot(store, it));
-            joined_slots.extend(slots.map(|(id, slot_index)| (id, slot_index, group)));
-        }
-        for &(id, slot_index, _) in &joined_slots {
-            self.make_slot_solo(id, slot_index);
+            for chunk in regions.chunks(BATCH_LENGTH) {
+                self.spans.prefetch_regions(chunk.iter().copied());
+                for region in chunk {
+                    if let Some((id, slot_index)) = self.find_active_slot(store, *region) {
+                        self.make_slot_solo(id, slot_index);
+                        joined_slots.push((id, slot_index, group));
+                    }
+                }
+            }
         }
         let source = Source { store, progress_ts };
         self.get_stream_mut(store).groups.values_mut().for_each(|group| group.is_reported = false);
         for (group, resolved_ts) in frame.groups {
             self.apply_group_ts(source, group, resolved_ts);
         }
-        for (id, slot_index, group) in joined_slots {
-            self.join_group(source, id, slot_index, group);
-        }
+        self.visit_prefetched(
+            &joined_slots,
+            |slot| slot.0,
+            |frontier, (id, slot_index, group)| {
+                frontier.join_group(source, id, slot_index, group);
+            },
+        );
         let groups = &mut self.get_stream_mut(store).groups;
         groups.retain(|_, group| group.is_reported || !group.members.is_empty());
         Ok(())
@@ -133,7 +147,7 @@ impl Frontier {
         if is_progress {
             (group.progress_tick, group.is_stalled) = (tick, false);
         }
-        let watched: Vec<SpanId> = group.watched.iter().copied().collect();
+        let watched: Vec<SpanId> = group.watched.iter().collect();
         if let Group { number, follower_count: 1.., .. } = *group {
             self.holders.remove(old_ts);
             self.holders.insert(new_ts);
@@ -145,7 +159,7 @@ impl Frontier {
             let resolved_ts = if is_follower { old_ts } else { self.get_resolved_ts(id) };
             let advance = Advance { slot_ts: new_ts, resolved_ts };
             if !self.examine_member(id, slot_index, group_id, advance, is_progress) {
-                self.get_group_mut(store, group_id).watched.remove(&id);
+                self.get_group_mut(store, group_id).watched.remove(id);
             }
         }
     }
@@ -205,8 +219,8 @@ impl Frontier {
         self.list_hedges(id, slot_index).next().is_some()
     }
 
-    pub(super) fn list_followers(&self, store: NodeId, group_id: GroupId) -> Vec<SpanId> {
-        let members = self.streams[&store].groups[&group_id].members.iter().copied();
+    fn list_followers(&self, store: NodeId, group_id: GroupId) -> Vec<SpanId> {
+        let members = self.streams[&store].groups[&group_id].members.iter();
         let group = Some((store, group_id));
         members.filter(|id| self.spans[*id].find_followed_group() == group).collect()
     }

@@ -14,6 +14,7 @@
 mod failover;
 mod frame;
 mod routes;
+mod span_set;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -22,16 +23,20 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::feed::{FeedPoll, GroupId, RegionSubscription};
 use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
 
-use self::state::{Floor, Group, Slot, SpanId, SpanRing, SpanTable, Stream, Tick, TimestampCounts};
+use self::span_set::{SpanId, SpanRing};
+use self::state::{Floor, Group, Slot, SpanTable, Stream, Tick, TimestampCounts};
 use super::{Delivery, FeedEvent};
 
 /// The frontier's only clock is the number of calls to `handle_tick`, one in this interval.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
-/// The most regions that one poll adds or removes.
-const MAX_CHANGES_PER_POLL: usize = 16_384;
+/// One poll adds or removes this share of a store's regions, within the bounds below. A store with
+/// many regions has several workers, which share a poll.
+const POLLS_PER_SUBSCRIPTION: usize = 32;
+const CHANGES_PER_POLL: (usize, usize) = (16_384, 65_536);
 /// The slot of the nearest replica. It stays subscribed, so that the span can return to it.
 const PREFERRED_SLOT: usize = 0;
 /// A replica that advances, but stays this far behind the newest timestamp, makes no progress.
@@ -137,29 +142,30 @@ impl Frontier {
 
     /// Returns true if nothing is subscribed at `store`, whose subscription must then be abandoned.
     pub fn remove_unused_stream(&mut self, store: NodeId) -> bool {
-        self.streams[&store].slot_count == 0 && self.streams.remove(&store).is_some()
+        self.streams[&store].count_slots() == 0 && self.streams.remove(&store).is_some()
     }
 
     /// Returns the number of regions that the subscription at `store` holds.
     pub fn count_active_slots(&self, store: NodeId) -> usize {
-        self.streams[&store].count_active_slots()
+        self.streams[&store].active.len()
     }
 
     /// Yields the stores of one region that waits to be subscribed at `store`.
     pub fn list_neighbors(&self, store: NodeId) -> impl Iterator<Item = NodeId> {
-        let span = self.streams[&store].queued.first().map(|id| &self.spans[*id]);
+        let span = self.streams[&store].queued.iter().next().map(|id| &self.spans[id]);
         span.into_iter().flat_map(|span| span.get_route().stores)
     }
 
     /// Moves queued changes of the subscription at `store` into `poll`. Returns whether any remain.
     pub fn fill_poll(&mut self, store: NodeId, poll: &mut FeedPoll) -> bool {
-        let removed = &mut self.get_stream_mut(store).removed;
-        poll.removed = removed.split_off(removed.len().saturating_sub(MAX_CHANGES_PER_POLL));
+        let stream = self.get_stream_mut(store);
+        let limit = (stream.count_slots() / POLLS_PER_SUBSCRIPTION)
+            .clamp(CHANGES_PER_POLL.0, CHANGES_PER_POLL.1);
+        poll.removed = stream.removed.split_off(stream.removed.len().saturating_sub(limit));
         // Additions wait until no removal remains, because one region can be in both.
-        let ids =
-            self.streams[&store].queued.iter().take(MAX_CHANGES_PER_POLL - poll.removed.len());
+        let ids = self.list_queued_spans(store, limit - poll.removed.len());
         // In a loop of their own, the cache misses of the spans and their routes overlap.
-        let routes: Vec<_> = ids.map(|id| (*id, self.spans[*id].get_route())).collect();
+        let routes: Vec<_> = ids.into_iter().map(|id| (id, self.spans[id].get_route())).collect();
         for (id, route) in routes {
             let (span, from) = (&self.spans[id], self.get_resolved_ts(id));
             let slot_index = span.find_slot(store).expect("the span is queued at this store");
@@ -171,6 +177,31 @@ impl Frontier {
         }
         let stream = &self.streams[&store];
         !stream.removed.is_empty() || !stream.queued.is_empty()
+    }
+
+    /// The two hedges of a span take their queues from opposite ends. So each store adds about half
+    /// of a failed store's spans, whose other hedge is cancelled before it is sent.
+    fn list_queued_spans(&self, store: NodeId, limit: usize) -> Vec<SpanId> {
+        let queued = self.streams[&store].queued.iter();
+        if self.list_neighbors(store).skip(PREFERRED_SLOT + 1).max() != Some(store) {
+            return queued.take(limit).collect();
+        }
+        let mut ids = Vec::from_iter(queued.rev().take(limit));
+        ids.reverse();
+        ids
+    }
+
+    /// Calls `visit` for each of `items`, whose spans are prefetched a batch at a time.
+    fn visit_prefetched<T: Copy>(
+        &mut self,
+        items: &[T],
+        get_id: impl Fn(&T) -> SpanId + Clone,
+        mut visit: impl FnMut(&mut Self, T),
+    ) {
+        for batch in items.chunks(BATCH_LENGTH) {
+            self.spans.prefetch_spans(batch.iter().map(get_id.clone()));
+            batch.iter().for_each(|item| visit(self, *item));
+        }
     }
 
     fn get_stream_mut(&mut self, store: NodeId) -> &mut Stream {
@@ -203,8 +234,7 @@ impl Frontier {
         let old_slot = span.replace_slot(slot_index, slot);
         let route = span.get_route();
         let stream = self.get_stream_mut(route.stores[slot_index]);
-        stream.remove_slot(id, old_slot);
-        stream.insert_slot(id, slot);
+        stream.replace_slot(id, old_slot, slot);
         if old_slot.is_active() && !slot.is_active() {
             stream.removed.push(route.region);
         }

@@ -8,7 +8,8 @@ use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, Timestamp};
 
 use super::Frontier;
-use super::state::{Floor, LoadedPage, Slot, Span, SpanId};
+use super::span_set::SpanId;
+use super::state::{Floor, LoadedPage, Slot, Span};
 use crate::ranges::{find_overlapping, subtract_range};
 use crate::route_page::{REPLICA_COUNT, RoutePage};
 
@@ -107,8 +108,8 @@ impl Frontier {
     fn replace_span_with_gaps(&mut self, id: SpanId) {
         // This also moves the span's keys to a group of its own, which never advances again.
         (0..REPLICA_COUNT).for_each(|slot_index| self.set_slot(id, slot_index, Slot::Empty));
-        self.route_checks.ids.remove(&id);
-        self.hedged_spans.ids.remove(&id);
+        self.route_checks.ids.remove(id);
+        self.hedged_spans.ids.remove(id);
         let span = self.spans.remove_span(id);
         self.holders.remove(span.own_ts);
         let floors = self.floors.remove(&id).unwrap_or_else(|| {

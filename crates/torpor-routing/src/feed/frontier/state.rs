@@ -2,14 +2,15 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::cpu_cache::prefetch;
 use torpor_proto::feed::GroupId;
 use torpor_proto::{Key, KeyRange, NodeId, RegionId, Timestamp};
 
+use super::span_set::{SpanId, SpanSet};
 use crate::route_page::{REPLICA_COUNT, Route, RoutePage};
 
 const SPANS_PER_CHUNK: usize = 4096;
@@ -26,29 +27,6 @@ impl Tick {
 
     pub fn count_since(self, earlier: Self) -> u32 {
         self.0.wrapping_sub(earlier.0)
-    }
-}
-
-/// Reused after its span is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct SpanId(NonZeroU32);
-
-impl SpanId {
-    fn from_index(index: usize) -> Self {
-        let number = u32::try_from(index + 1).ok().and_then(NonZeroU32::new);
-        Self(number.expect("the span count is below 2^32"))
-    }
-
-    /// Returns the index of its chunk, and its index in that chunk.
-    fn get_position(self) -> (usize, usize) {
-        let index = self.0.get() as usize - 1;
-        (index / SPANS_PER_CHUNK, index % SPANS_PER_CHUNK)
-    }
-}
-
-impl Default for SpanId {
-    fn default() -> Self {
-        Self::from_index(0)
     }
 }
 
@@ -193,13 +171,34 @@ pub(super) struct SpanTable {
 }
 
 impl SpanTable {
+    /// Returns the index of the span's chunk, and its index in that chunk.
+    fn get_position(id: SpanId) -> (usize, usize) {
+        let index = id.get_index() as usize;
+        (index / SPANS_PER_CHUNK, index % SPANS_PER_CHUNK)
+    }
+
+    /// Has no effect except on speed.
+    pub fn prefetch_spans(&self, ids: impl Iterator<Item = SpanId> + Clone) {
+        for (chunk_index, index) in ids.clone().map(Self::get_position) {
+            prefetch(&self.chunks[chunk_index][index]);
+        }
+        for span in ids.filter_map(|id| self.get(id)) {
+            prefetch(&span.loaded.page.routes[span.page_index as usize]);
+        }
+    }
+
+    pub fn prefetch_regions(&self, regions: impl Iterator<Item = RegionId>) {
+        let ids = Vec::from_iter(regions.map(|region| self.find_region(region)));
+        self.prefetch_spans(ids.iter().flatten().copied());
+    }
+
     pub fn get(&self, id: SpanId) -> Option<&Span> {
-        let (chunk_index, index) = id.get_position();
+        let (chunk_index, index) = Self::get_position(id);
         self.chunks[chunk_index][index].as_ref()
     }
 
     fn get_entry_mut(&mut self, id: SpanId) -> &mut Option<Span> {
-        let (chunk_index, index) = id.get_position();
+        let (chunk_index, index) = Self::get_position(id);
         &mut self.chunks[chunk_index][index]
     }
 
@@ -211,11 +210,13 @@ impl SpanTable {
         let index = self.count_entries();
         self.chunks.resize_with(index / SPANS_PER_CHUNK + 1, Vec::new);
         self.chunks[index / SPANS_PER_CHUNK].push(None);
-        SpanId::from_index(index)
+        SpanId::from_index(index as u32)
     }
 
     pub fn list_ids(&self) -> impl Iterator<Item = SpanId> {
-        (0..self.count_entries()).map(SpanId::from_index).filter(|id| self.get(*id).is_some())
+        (0..self.count_entries() as u32)
+            .map(SpanId::from_index)
+            .filter(|id| self.get(*id).is_some())
     }
 
     pub fn find_region(&self, region: RegionId) -> Option<SpanId> {
@@ -290,20 +291,20 @@ pub(super) struct Group {
     pub is_stalled: bool,
     /// Whether the latest frame gave its timestamp.
     pub is_reported: bool,
-    pub members: BTreeSet<SpanId>,
+    pub members: SpanSet,
     pub follower_count: usize,
     /// The members to examine when the group advances: those that do not follow it yet, and
     /// followers with hedges to cancel. The others cost nothing.
-    pub watched: BTreeSet<SpanId>,
+    pub watched: SpanSet,
 }
 
 /// The slots at one store.
 #[derive(Default)]
 pub(super) struct Stream {
-    pub queued: BTreeSet<SpanId>,
-    pub solo: BTreeSet<SpanId>,
+    pub queued: SpanSet,
+    /// The solo slots, and the members of every group.
+    pub active: SpanSet,
     pub groups: BTreeMap<GroupId, Group>,
-    pub slot_count: usize,
     /// The regions that a later poll removes.
     pub removed: Vec<RegionId>,
     /// Set from a failed poll until the next frame.
@@ -328,54 +329,20 @@ pub(super) struct RouteSample {
 }
 
 impl Stream {
-    pub fn insert_slot(&mut self, id: SpanId, slot: Slot) {
-        if let Some(spans) = self.find_slot_set(slot) {
-            spans.insert(id);
-            self.slot_count += 1;
+    pub fn replace_slot(&mut self, id: SpanId, old_slot: Slot, new_slot: Slot) {
+        self.queued.update_membership(id, old_slot == Slot::Queued, new_slot == Slot::Queued);
+        self.active.update_membership(id, old_slot.is_active(), new_slot.is_active());
+        if let Some(group) = old_slot.get_group().and_then(|group| self.groups.get_mut(&group)) {
+            group.members.remove(id);
+            group.watched.remove(id);
+        }
+        if let Some(group) = new_slot.get_group().and_then(|group| self.groups.get_mut(&group)) {
+            group.members.insert(id);
         }
     }
 
-    pub fn remove_slot(&mut self, id: SpanId, slot: Slot) {
-        if let Some(spans) = self.find_slot_set(slot) {
-            spans.remove(&id);
-            self.slot_count -= 1;
-        }
-        if let Some(group) = slot.get_group().and_then(|group| self.groups.get_mut(&group)) {
-            group.watched.remove(&id);
-        }
-    }
-
-    pub fn count_active_slots(&self) -> usize {
-        self.slot_count - self.queued.len()
-    }
-
-    pub fn list_active_spans(&self) -> Vec<SpanId> {
-        let members = self.groups.values().flat_map(|group| &group.members);
-        members.chain(&self.solo).copied().collect()
-    }
-
-    fn find_slot_set(&mut self, slot: Slot) -> Option<&mut BTreeSet<SpanId>> {
-        match slot {
-            Slot::Empty => None,
-            Slot::Queued => Some(&mut self.queued),
-            Slot::Solo => Some(&mut self.solo),
-            Slot::Member(_) => Some(&mut self.groups.get_mut(&slot.get_group()?)?.members),
-        }
-    }
-}
-
-/// A set of spans that is served round-robin, so that one which returns often starves no other.
-#[derive(Default)]
-pub(super) struct SpanRing {
-    pub ids: BTreeSet<SpanId>,
-    cursor: SpanId,
-}
-
-impl SpanRing {
-    pub fn pop_next(&mut self) -> Option<SpanId> {
-        let id = *self.ids.range(self.cursor..).next().or(self.ids.first())?;
-        self.cursor = SpanId(id.0.saturating_add(1));
-        self.ids.take(&id)
+    pub fn count_slots(&self) -> usize {
+        self.active.len() + self.queued.len()
     }
 }
 
