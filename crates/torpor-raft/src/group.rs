@@ -10,7 +10,7 @@ use crate::Configuration;
 use crate::convert::{
     from_library_entry, from_library_message, to_library_entry, to_library_message,
 };
-use crate::log_tail::{DurableState, HardState, LogAppend, LogTail, make_snapshot};
+use crate::log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogTail, make_snapshot};
 
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 128;
@@ -510,6 +510,28 @@ impl RaftGroup {
     pub fn discard_entries_through(&mut self, index: LogIndex) {
         let index = index.min(LogIndex(self.raft.raft_log.applied));
         self.raft.mut_store().discard_through(index);
+    }
+
+    pub fn has_applied_entries(&self) -> bool {
+        self.raft.store().base != self.get_applied()
+    }
+
+    pub fn get_applied_entries(&self) -> AppliedEntries {
+        let tail = self.raft.store();
+        let entries = tail.entries.range(..tail.get_offset(tail.applied.index.next()));
+        AppliedEntries { base: tail.base, entries: entries.cloned().collect() }
+    }
+
+    /// Extends the log backward, if `applied` ends where the log starts.
+    pub fn restore_applied_entries(&mut self, applied: AppliedEntries) {
+        let tail = self.raft.mut_store();
+        if applied.get_last_position() == tail.base {
+            tail.base = applied.base;
+            for entry in applied.entries.into_iter().rev() {
+                tail.entry_bytes += entry.data.len();
+                tail.entries.push_front(entry);
+            }
+        }
     }
 
     /// `raft-rs` requires its applied index to be durable, so it can lag the real one.

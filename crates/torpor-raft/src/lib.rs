@@ -15,4 +15,4 @@ mod log_tail;
 
 pub use configuration::Configuration;
 pub use group::{Outgoing, RaftGroup};
-pub use log_tail::{DurableState, HardState, LogAppend, LogGap};
+pub use log_tail::{AppliedEntries, DurableState, HardState, LogAppend, LogGap};

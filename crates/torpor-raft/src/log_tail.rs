@@ -47,6 +47,29 @@ pub struct DurableState {
     pub entries: Vec<Entry>,
 }
 
+/// The applied entries that a group keeps for its followers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedEntries {
+    /// The position before `entries`.
+    pub base: LogPosition,
+    pub entries: Vec<Entry>,
+}
+
+impl AppliedEntries {
+    pub fn get_last_position(&self) -> LogPosition {
+        let index = LogIndex(self.base.index.0 + self.entries.len() as u64);
+        LogPosition { index, term: self.entries.last().map_or(self.base.term, |entry| entry.term) }
+    }
+
+    /// Appends the entry after `previous`. Drops the earlier entries unless they end there.
+    pub fn push_entry(&mut self, previous: LogPosition, entry: Entry) {
+        if self.get_last_position() != previous {
+            *self = Self { base: previous, entries: Vec::new() };
+        }
+        self.entries.push(entry);
+    }
+}
+
 /// An append does not connect to the entries before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogGap {

@@ -297,6 +297,32 @@ fn voter_keeps_its_data_while_another_is_log_only() {
     });
 }
 
+/// The returning voter has missed a collected deletion, so only the log can update it in place.
+#[test]
+fn returning_voter_needs_no_snapshot_after_the_log_only_replica_has_failed() {
+    let config = ClusterConfig { checkpoint_interval: 3600 * SECOND, ..create_collection_config() };
+    for restart in [|_: &mut Script, _| {}, Script::restart_node, restart_after_checkpoint] {
+        run_script_with_config(config.clone(), |script| {
+            let (leader, [follower, returning]) = script.get_roles();
+            let faults = make_follower_log_only(script);
+            script.start_checkpoint(leader);
+            script.advance(SECOND);
+            script.delete_key(get_key(REGION, 2));
+            script.advance(15 * SECOND);
+            script.cut_power(follower);
+            script.advance(MAX_LAG);
+            restart(script, leader);
+            script.hold_messages(leader, returning, filters::SNAPSHOT_CHUNKS);
+            script.repair(faults.absence);
+
+            script.wait_until(MAX_LAG, |it| it.get_age(it.get_resolved_ts(returning)) < SECOND);
+            script.put(&get_key(REGION, 3), "without the log-only replica").unwrap();
+            assert_has_all_writes(script, returning);
+            assert_eq!(script.get(&get_key(REGION, 2), returning), Ok(None));
+        });
+    }
+}
+
 #[test]
 fn log_only_replica_that_missed_a_collected_deletion_drops_only_its_data() {
     run_script_with_config(create_collection_config(), |script| {

@@ -2,6 +2,9 @@
 //!
 //! A voter that lacks a committed entry may drop its data or its log, because the two others hold
 //! everything up to that entry. That is false if one of them is log-only, so the leader's offers say so.
+//!
+//! The third voter then cannot become log-only or be rebuilt. So that it needs no snapshot, the leader
+//! keeps every entry that it lacks, also across a restart. The log-only voter's own limit bounds them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,14 +29,27 @@ impl LogOnlyFollowers {
         Some(self.by_region.get(&region)?.replica)
     }
 
+    /// Returns the last index that `replica` may discard, if it has a log-only follower.
+    pub fn find_discard_limit(&self, replica: &Replica) -> Option<LogIndex> {
+        let follower = self.find_follower(replica.get_region_id())?;
+        let third_voter = replica.get_links().iter().find(|link| {
+            link.peer.replica != follower && replica.state.descriptor.has_voter(link.peer.replica)
+        });
+        Some(third_voter.map_or(LogIndex(0), |link| link.matched_index))
+    }
+
     pub fn load_follower(&mut self, region: RegionId, follower: LogOnlyFollower) {
         self.by_region.insert(region, follower);
     }
 
     /// For a checkpoint.
-    pub fn log_followers(&self, output: &mut Output) {
+    pub fn log_followers(&self, replicas: &Replicas, output: &mut Output) {
         for (&region, &follower) in &self.by_region {
             output.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
+            if let Some(awake) = replicas.get(&region).and_then(|replica| replica.get_awake()) {
+                let entries = awake.group.get_applied_entries();
+                output.log.items.push(LogItem::RetainedEntries { region, entries });
+            }
         }
     }
 

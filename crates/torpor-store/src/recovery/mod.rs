@@ -14,7 +14,7 @@ use torpor_proto::inventory::Inventory;
 use torpor_proto::message::DataChunk;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Timestamp};
-use torpor_raft::{DurableState, LogAppend, LogGap};
+use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
 
 use crate::engine::{Engine, WriteBatch};
 use crate::inventory::add_replica;
@@ -94,6 +94,7 @@ pub struct Recovery {
     import_bounds: BTreeMap<RegionId, Timestamp>,
     log_only_replicas: BTreeMap<RegionId, HeldData>,
     log_only_followers: BTreeMap<RegionId, Option<LogOnlyFollower>>,
+    retained_entries: BTreeMap<RegionId, AppliedEntries>,
     /// The chunks of regions with a tombstone or a log-only record, until the log shows whether they
     /// precede it.
     deferred_chunks: BTreeMap<RegionId, Vec<DataChunk>>,
@@ -126,6 +127,7 @@ impl Recovery {
             import_bounds: BTreeMap::new(),
             log_only_replicas,
             log_only_followers: BTreeMap::new(),
+            retained_entries: BTreeMap::new(),
             deferred_chunks: BTreeMap::new(),
         })
     }
@@ -181,6 +183,16 @@ impl Recovery {
                 LogItem::LogOnlyFollower { region, follower } => {
                     self.log_only_followers.insert(region, follower);
                 }
+                LogItem::RetainedEntries { region, entries } => {
+                    // Otherwise the engine's record is from another checkpoint.
+                    if self
+                        .records
+                        .get(&region)
+                        .is_some_and(|it| it.applied == entries.get_last_position())
+                    {
+                        self.retained_entries.insert(region, entries);
+                    }
+                }
                 LogItem::Import { region, chunk, collection_point } => {
                     self.replay_import(region, *chunk, collection_point);
                 }
@@ -233,14 +245,22 @@ impl Recovery {
         let Some((record, log)) = self.find_replica(region)? else { return Ok(()) };
         let (mut batch, mut children) = (WriteBatch::default(), Vec::new());
         log.commit = log.commit.max(index);
-        for (index, entry) in log.take_committed_entries() {
-            let effects = record.state.apply_entry(index, &entry.data);
+        let (mut previous, entries) = (log.applied, log.take_committed_entries());
+        for (index, entry) in &entries {
+            let effects = record.state.apply_entry(*index, &entry.data);
             batch.writes.extend(effects.write);
             batch.retry_records.extend(effects.record);
             let child = effects.change.and_then(|change| change.child);
             children.extend(child.map(|state| RegionRecord::for_new_region(record.replica, state)));
         }
         record.applied = log.applied;
+        if let Some(Some(_)) = self.log_only_followers.get(&region) {
+            let retained = self.retained_entries.entry(region).or_default();
+            for (_, entry) in entries {
+                retained.push_entry(previous, entry);
+                previous = retained.get_last_position();
+            }
+        }
         if !batch.is_empty() {
             self.engine.write(batch);
         }
@@ -352,6 +372,11 @@ impl Recovery {
             }
             if let Some(follower) = self.log_only_followers.remove(&region).flatten() {
                 worker.context.log_only_followers.load_follower(region, follower);
+                if let Some(entries) = self.retained_entries.remove(&region) {
+                    worker.with_replica(region, |replica, context| {
+                        replica.wake(context).group.restore_applied_entries(entries)
+                    });
+                }
             }
         }
         for (region, tombstone) in self.tombstones {

@@ -6,7 +6,7 @@ use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
-use torpor_raft::{HardState, LogAppend};
+use torpor_raft::{AppliedEntries, HardState, LogAppend};
 
 use super::RegionState;
 
@@ -152,5 +152,10 @@ pub(crate) enum LogItem {
     LogOnlyFollower {
         region: RegionId,
         follower: Option<LogOnlyFollower>,
+    },
+    /// What a replica with a log-only follower keeps for the third voter, as of a checkpoint.
+    RetainedEntries {
+        region: RegionId,
+        entries: AppliedEntries,
     },
 }

@@ -143,11 +143,14 @@ impl Replica {
             (link.is_accepting && link.matched_index == awake.group.get_last_index())
                 || !context.env.liveness.can_replicate_to(link.peer.store)
         };
+        let has_log_only_follower =
+            context.log_only_followers.find_follower(self.get_region_id()).is_some();
         awake.group.is_idle()
             // A hibernated candidate would forget its candidacy, and ignore the votes.
             && !context.elections.timers.contains(self.get_region_id())
             && !awake.is_touched
             && awake.log_only.is_none()
+            && !(has_log_only_follower && awake.group.has_applied_entries())
             && self.state.locks.is_empty()
             && awake.apply_waiters.is_empty()
             && self.state.merge.is_none()

@@ -279,7 +279,8 @@ impl Replica {
             }
             link.retransmit_at = Some(next_retransmit_at);
         }
-        awake.group.discard_entries_through(discard_index);
+        let limit = context.log_only_followers.find_discard_limit(self).unwrap_or(discard_index);
+        self.wake(context).group.discard_entries_through(discard_index.min(limit));
         self.pace_catch_up(context);
     }
 }
