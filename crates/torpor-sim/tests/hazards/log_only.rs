@@ -278,7 +278,11 @@ fn voter_keeps_its_data_while_another_is_log_only() {
         script.advance(15 * SECOND);
         let crash = script.cut_power(follower);
         restart_after_checkpoint(script, leader);
+        // The leader's log could update the returning voter, so an offer must overtake it.
+        script.hold_messages(leader, returning, filters::APPENDS);
         script.repair(faults.absence);
+        script.wait_until(MAX_LAG, |script| script.find_leader(REGION) == Some(leader));
+        deliver_body(script, REGION, returning, leader, RegionBody::ReplicaMissing);
         script.expect_message(filters::SNAPSHOT_CHUNKS);
         script.advance(20 * MILLISECOND);
         let chunks = script.hold_messages(leader, NodeSet::ALL, filters::SNAPSHOT_CHUNKS);
