@@ -242,6 +242,25 @@ impl RaftGroup {
         self.raft.become_follower(self.raft.term, INVALID_ID);
     }
 
+    /// Returns whether this leader's last entry is at `index`, of its own term, durable and uncommitted.
+    pub fn can_withdraw_entry(&self, index: LogIndex) -> bool {
+        self.is_leader()
+            && self.get_last_position() == LogPosition { index, term: self.get_term() }
+            && self.raft.raft_log.persisted == index.0
+            && self.get_commit().index < index
+    }
+
+    /// Drops that entry and steps down. No other leader has counted this copy, so this equals a crash
+    /// before its sync. Until it is overwritten a restart brings it back, like a delayed append.
+    pub fn withdraw_entry(&mut self, index: LogIndex) {
+        assert!(self.can_withdraw_entry(index), "entry {index} may be committed");
+        let log = &mut self.raft.raft_log;
+        log.store.append(index, &[]);
+        (log.unstable.offset, log.persisted) = (index.0, index.0 - 1);
+        self.unconfirmed_entry = None;
+        self.step_down();
+    }
+
     /// On a follower, learns that the entry at `commit` is committed. If this log holds an entry of
     /// that term at or below that index, it equals the leader's log up to there.
     pub fn observe_commit(&mut self, commit: LogPosition) {

@@ -97,6 +97,8 @@ pub enum Counter {
     SnapshotsBlocked,
     /// Times that a replica took a snapshot's state and the log before the data.
     LogOnlyStarts,
+    /// Splits, merges and moves that a leader dropped, because only a log-only voter could commit them.
+    ChangesWithdrawn,
     /// Replicas created by a split or a snapshot.
     ReplicasCreated,
     /// Replicas removed after a move or a merge.

@@ -16,8 +16,13 @@ const LOG_SUFFIXES: MessageFilter = MessageFilter {
     matches: |message| matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::LogSuffix { .. })),
 };
 
+const LOG_ONLY_ACCEPTANCES: MessageFilter = MessageFilter {
+    name: "LOG_ONLY_ACCEPTANCES",
+    matches: |message| matches!(message, NodeMessage::Region(it) if matches!(it.body, RegionBody::LogOnlyAcceptance { .. })),
+};
+
 /// Repairing `chunks` completes the first follower, and repairing `absence` brings back the second.
-struct Faults {
+pub struct Faults {
     chunks: FaultId,
     absence: FaultId,
 }
@@ -38,7 +43,7 @@ fn start_log_only_after_cut(script: &mut Script, cut: FaultId) -> Faults {
 }
 
 /// Also commits "logged", which only the leader and the log-only replica hold.
-fn make_follower_log_only(script: &mut Script) -> Faults {
+pub fn make_follower_log_only(script: &mut Script) -> Faults {
     let faults = start_log_only(script);
     script.put(&get_key(REGION, 1), "logged").unwrap();
     faults
@@ -71,17 +76,47 @@ fn restart_after_checkpoint(script: &mut Script, store: NodeId) {
 #[test]
 fn leader_fails_while_a_follower_pulls() {
     run_script(|script| {
-        let follower = script.followers[0];
-        let cut = script.make_snapshot_necessary(follower);
-        script.hold_messages(NodeSet::ALL, follower, filters::SNAPSHOT_CHUNKS);
-        script.repair(cut);
-        script.expect_message(filters::SNAPSHOT_CHUNKS);
+        start_endless_pull(script);
         let writer = script.start_writer(get_key(REGION, 1));
 
         script.cut_power(script.leader);
         assert!(script.measure_max_lag(2 * MAX_LAG) < FAILOVER_TIMEOUT);
         assert!(writer.success_count.get() > 100);
         assert_eq!(script.get_count("snapshot_chunks"), 0);
+    });
+}
+
+/// That store's gateway forwards the polls to the leader.
+#[test]
+fn feed_stays_fresh_if_only_a_log_only_replica_reaches_the_consumer() {
+    run_script_with_config(create_config(3, 1), |script| {
+        make_follower_log_only(script);
+        script.cut_links([script.leader, script.followers[1]], script.consumer);
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG);
+    });
+}
+
+/// The pull has one chunk in flight, and each takes a round trip, two tasks and a sync.
+#[test]
+fn region_serves_while_its_majority_waits_for_a_pull_in_chunks_of_300_bytes() {
+    let mut config = create_config(3, 1);
+    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
+    run_script_with_config(config, |script| {
+        let follower = script.followers[0];
+        let cut = script.cut_links(follower, script.get_stores());
+        let value: &str = "v".repeat(300).leak();
+        for _ in 0..1600 {
+            script.put(&get_key(REGION, 1), value).unwrap();
+        }
+        script.advance(MAX_LAG);
+        script.repair(cut);
+        script.expect_message(filters::SNAPSHOT_CHUNKS);
+        script.cut_power(script.leader);
+
+        assert!(script.measure_max_lag(10 * SECOND) < MAX_LAG);
+        script.put_value("not blocked");
+        assert!(script.is_behind(follower));
+        script.wait_until(120 * SECOND, |script| !script.is_behind(follower));
     });
 }
 
@@ -221,6 +256,97 @@ fn log_only_replica_commits_no_split() {
 
         script.repair(faults.chunks);
         script.wait_for_count("splits", MAX_LAG);
+    });
+}
+
+/// Leaves the first follower in a pull that receives no chunk. The other two voters are the majority.
+pub fn start_endless_pull(script: &mut Script) {
+    let follower = script.followers[0];
+    let cut = script.make_snapshot_necessary(follower);
+    script.hold_messages(NodeSet::ALL, follower, filters::SNAPSHOT_CHUNKS);
+    script.repair(cut);
+    script.expect_message(filters::SNAPSHOT_CHUNKS);
+}
+
+#[test]
+fn split_that_only_a_log_only_replica_could_commit_is_withdrawn() {
+    run_script(|script| {
+        start_endless_pull(script);
+        script.start_writer(get_key(REGION, 1));
+        script.cut_links(script.followers[1], script.get_stores());
+        script.start_split();
+
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG);
+        script.put_value("not blocked");
+        assert_eq!((script.get_count("changes_withdrawn"), script.get_count("splits")), (1, 0));
+    });
+}
+
+#[test]
+fn split_is_withdrawn_although_the_first_answer_of_the_log_only_replica_is_lost() {
+    run_script(|script| {
+        let (leader, [follower, other]) = script.get_roles();
+        start_endless_pull(script);
+        let acceptances = script.hold_messages(follower, leader, LOG_ONLY_ACCEPTANCES);
+        script.cut_links(other, script.get_stores());
+        script.start_split();
+        script.expect_message(LOG_ONLY_ACCEPTANCES);
+        script.break_connections(leader, follower);
+        script.repair(acceptances);
+
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG);
+    });
+}
+
+#[test]
+fn withdrawn_split_commits_if_the_voter_that_holds_it_leads_next() {
+    run_script(|script| {
+        let (leader, [_, other]) = script.get_roles();
+        start_endless_pull(script);
+        script.hold_messages(other, leader, filters::APPEND_ACCEPTANCES);
+        script.start_split();
+        script.advance(20 * MILLISECOND);
+        let absence = script.cut_links(other, script.get_stores());
+        script.wait_for_count("changes_withdrawn", MAX_LAG);
+        script.hold_messages(leader, NodeSet::ALL, filters::CAMPAIGN_STARTS);
+        script.repair(absence);
+
+        script.wait_for_count("splits", MAX_LAG);
+    });
+}
+
+/// The third voter holds the split and its confirmation, which it takes as proof of the commit.
+#[test]
+fn split_is_not_withdrawn_after_its_confirmation_is_appended() {
+    run_script(|script| {
+        let (leader, [_, other]) = script.get_roles();
+        start_endless_pull(script);
+        script.start_split();
+        while script.expect_message(filters::APPEND_ACCEPTANCES).from != other {}
+        script.hold_messages(other, leader, filters::APPEND_ACCEPTANCES);
+        script.advance(20 * MILLISECOND);
+        script.cut_links(other, script.get_stores());
+        script.wait_for_count("log_only_starts", MAX_LAG);
+        script.advance(SECOND / 2);
+
+        assert_eq!((script.get_count("changes_withdrawn"), script.get_count("splits")), (0, 0));
+    });
+}
+
+#[test]
+fn move_that_only_a_log_only_replica_could_commit_is_withdrawn() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [_, other]) = script.get_roles();
+        start_endless_pull(script);
+        let incoming = script.start_move(REGION, other);
+        let offers = script.hold_messages(leader, incoming, filters::SNAPSHOT_OFFERS);
+        script.wait_until(SECOND, |script| script.get_move_phase(leader).is_some());
+        script.cut_links(other, script.get_stores());
+        script.repair(offers);
+
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG);
+        script.put_value("not blocked");
+        assert_eq!(script.get_count("changes_withdrawn"), 1);
     });
 }
 

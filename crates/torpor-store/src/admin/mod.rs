@@ -23,10 +23,17 @@ use crate::region::{AdminCommand, Change, Command, LogItem, RegionRecord, Region
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
+/// An [`AdminCommand`] that is appended and not applied.
+#[derive(Clone, Copy)]
+struct PendingChange {
+    index: LogIndex,
+    is_freeze: bool,
+    needs_data: bool,
+}
+
 /// What a leader keeps about changes, for one term.
 pub(crate) struct Administration {
-    /// The [`AdminCommand`] that is appended and not applied, and whether it is a freeze.
-    pending: Option<(LogIndex, bool)>,
+    pending: Option<PendingChange>,
     /// The empty entry that must commit before the exit from a joint configuration.
     joint_entry_index: Option<LogIndex>,
     transfer: Option<Transfer>,
@@ -89,7 +96,7 @@ impl Replica {
     pub(crate) fn can_confirm(&self) -> bool {
         let pipeline = self.get_awake().and_then(|awake| awake.pipeline.as_ref());
         let is_freezing =
-            pipeline.is_some_and(|it| matches!(it.administration.pending, Some((_, true))));
+            pipeline.is_some_and(|it| it.administration.pending.is_some_and(|it| it.is_freeze));
         self.is_majority_with_one_voter() && !self.state.is_frozen() && !is_freezing
     }
 
@@ -107,8 +114,10 @@ impl Replica {
     fn propose_admin(&mut self, command: AdminCommand, context: &mut Context) {
         self.fail_unappended_requests("is changing the region", context);
         let is_freeze = matches!(command, AdminCommand::Freeze { .. });
+        let needs_data = command.needs_data();
         let index = self.append_command(&Command::Admin(Box::new(command)), context);
-        self.get_administration().expect("a leader proposes").pending = Some((index, is_freeze));
+        self.get_administration().expect("a leader proposes").pending =
+            Some(PendingChange { index, is_freeze, needs_data });
     }
 
     pub(crate) fn handle_command(&mut self, command: RegionCommand, context: &mut Context) {
@@ -149,10 +158,27 @@ impl Replica {
         if self.state.merge.is_some() && context.env.is_retry_round {
             self.check_merge(context);
         }
+        self.withdraw_blocked_change(context);
         if self.is_leader() {
             self.check_transfer(context);
             self.continue_changes(context);
             self.check_size(context);
+        }
+    }
+
+    /// A change that only a log-only follower could commit would block the log for the whole transfer.
+    /// The leader drops it, and the next term continues without it.
+    fn withdraw_blocked_change(&mut self, context: &mut Context) {
+        if let Some(change) = self.get_administration().and_then(|it| it.pending)
+            && change.needs_data
+            // The next leader would propose the exit again.
+            && !self.state.descriptor.is_joint()
+            && !self.can_commit_change(context)
+            && self.wake(context).group.can_withdraw_entry(change.index)
+        {
+            context.output.counters.increment(Counter::ChangesWithdrawn);
+            context.output.needs_extra_round = true;
+            self.update_group(context, |group| group.withdraw_entry(change.index));
         }
     }
 
@@ -162,7 +188,7 @@ impl Replica {
         let region = self.get_region_id();
         context.output.log.items.push(LogItem::Applied { region, index });
         let is_proposer = self.get_pipeline().is_some_and(|pipeline| {
-            pipeline.administration.pending.take_if(|pending| pending.0 == index).is_some()
+            pipeline.administration.pending.take_if(|pending| pending.index == index).is_some()
         });
         if is_proposer {
             self.send_change_notice(context);

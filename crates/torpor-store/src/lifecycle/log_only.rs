@@ -133,6 +133,8 @@ impl Replica {
             return;
         }
         log_only.request_offer_at = context.env.now + context.env.get_rounds(OFFER_REQUEST_ROUNDS);
+        // The leader learns of the block from an answer to an append, which may have been lost.
+        log_only.blocked_term = None;
         let unknown_peer = self.get_awake().and_then(|awake| awake.unknown_peer);
         for peer in self.state.descriptor.list_peers().chain(unknown_peer) {
             if peer.replica != self.id && context.env.liveness.can_replicate_to(peer.store) {
