@@ -32,7 +32,8 @@ const PROBE_RATE: u32 = 500;
 const WATCHED_REGION_COUNT: usize = 128;
 /// A replica stays awake for at least 1 s, and two checks are at most twice this interval apart.
 const WATCH_INTERVAL: Duration = Duration::from_millis(400);
-const RATE_INTERVAL: Duration = Duration::from_secs(1);
+const SCRAPE_INTERVAL: Duration = Duration::from_secs(1);
+const LEADERS_METRIC: &str = "torpor_leaders";
 
 #[derive(Debug, Serialize)]
 pub struct FaultImpact {
@@ -53,6 +54,17 @@ pub struct PeriodImpact {
     pub puts: Latencies,
     /// The busiest second of the nodes that do not fail.
     pub timestamp_requests_max_per_s: u64,
+    /// The most regions that the stores that do not fail led at one time.
+    pub surviving_leaders_max: u64,
+}
+
+/// The metrics of the nodes that do not fail, for one `SCRAPE_INTERVAL`.
+struct MetricSample {
+    /// The middle of the interval.
+    time: Instant,
+    timestamp_requests_per_s: u64,
+    /// At the end of the interval.
+    leader_count: u64,
 }
 
 pub struct ImpactProbes {
@@ -63,8 +75,7 @@ pub struct ImpactProbes {
     failing_stores: Vec<(Node, Key)>,
     watched_region_count: usize,
     woken_regions: Arc<Mutex<BTreeSet<RegionId>>>,
-    /// The requests per second, by the middle of their interval.
-    timestamp_rates: Arc<Mutex<Vec<(Instant, u64)>>>,
+    metric_samples: Arc<Mutex<Vec<MetricSample>>>,
     _tasks: JoinSet<()>,
 }
 
@@ -105,10 +116,10 @@ impl ImpactProbes {
             async move |client: &Client, index| client.put(choose_key(index), "").await.map(drop);
 
         let (mut tasks, watched_region_count) = (JoinSet::new(), watched.len());
-        let (woken_regions, timestamp_rates) = (Arc::default(), Arc::default());
+        let (woken_regions, metric_samples) = (Arc::default(), Arc::default());
         tasks.spawn(watch_regions(cluster.connect().await?, watched, Arc::clone(&woken_regions)));
         let addresses = surviving.iter().map(|node| node.http_address.clone()).collect();
-        tasks.spawn(sample_timestamp_rates(addresses, Arc::clone(&timestamp_rates)));
+        tasks.spawn(sample_metrics(addresses, Arc::clone(&metric_samples)));
         Ok(Self {
             gets: Probe::start(config.clone(), PROBE_RATE, get).await?,
             puts: Probe::start(config, PROBE_RATE, put).await?,
@@ -116,7 +127,7 @@ impl ImpactProbes {
             client,
             watched_region_count,
             woken_regions,
-            timestamp_rates,
+            metric_samples,
             _tasks: tasks,
         })
     }
@@ -136,12 +147,21 @@ impl ImpactProbes {
 
     pub fn summarize(self, fault_periods: &[Range<Instant>], plan: &FaultPlan) -> FaultImpact {
         let summarize_periods = |periods: &[Range<Instant>]| {
-            let rates = self.timestamp_rates.lock();
-            let rates = rates.iter().filter(|(time, _)| periods.iter().any(|it| it.contains(time)));
+            let get_max = |get_value: fn(&MetricSample) -> u64| {
+                let is_in_periods =
+                    |sample: &&MetricSample| periods.iter().any(|it| it.contains(&sample.time));
+                self.metric_samples
+                    .lock()
+                    .iter()
+                    .filter(is_in_periods)
+                    .map(get_value)
+                    .fold(0, u64::max)
+            };
             PeriodImpact {
                 gets: self.gets.summarize(periods),
                 puts: self.puts.summarize(periods),
-                timestamp_requests_max_per_s: rates.map(|(_, rate)| *rate).max().unwrap_or(0),
+                timestamp_requests_max_per_s: get_max(|sample| sample.timestamp_requests_per_s),
+                surviving_leaders_max: get_max(|sample| sample.leader_count),
             }
         };
         let first_start = fault_periods[0].start;
@@ -198,15 +218,18 @@ async fn watch_regions(
     }
 }
 
-async fn sample_timestamp_rates(addresses: Vec<String>, rates: Arc<Mutex<Vec<(Instant, u64)>>>) {
+async fn sample_metrics(addresses: Vec<String>, samples: Arc<Mutex<Vec<MetricSample>>>) {
     let mut previous = (ClusterMetrics::scrape(&addresses, None).await, Instant::now());
     loop {
-        sleep(RATE_INTERVAL).await;
+        sleep(SCRAPE_INTERVAL).await;
         let current = (ClusterMetrics::scrape(&addresses, None).await, Instant::now());
         let request_count = EventCounts::new(&previous.0, &current.0).timestamp_requests;
         let interval = current.1 - previous.1;
-        let rate = request_count as f64 / interval.as_secs_f64();
-        rates.lock().push((previous.1 + interval / 2, rate as u64));
+        samples.lock().push(MetricSample {
+            time: previous.1 + interval / 2,
+            timestamp_requests_per_s: (request_count as f64 / interval.as_secs_f64()) as u64,
+            leader_count: current.0.sum_nodes(LEADERS_METRIC) as u64,
+        });
         previous = current;
     }
 }
