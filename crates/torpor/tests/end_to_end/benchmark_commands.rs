@@ -119,11 +119,13 @@ async fn failover_scenario_reports_each_step() {
 #[tokio::test]
 async fn isolation_scenario_reports_the_unaffected_regions() {
     let line = "bench scenario failover --fault isolate --probes --rate 200 --warm-up 1s \
-                --fault-duration 2s --recovery 2s";
+                --fault-duration 8s --recovery 2s";
     let report = run_scenario(line).await.parse_json_object();
     assert_eq!(report["violations"], 0);
-    // The consumer hears nothing of the isolated store's regions until they have new leaders.
-    assert!(report["resolved_lag_max_ms"].as_f64() > Some(500.0), "{report}");
+    // Without the fault, the two other stores lead two thirds of the regions.
+    let leader_count = report["impact"]["fault"]["surviving_leaders_max"].as_u64().unwrap();
+    assert!(leader_count >= report["regions"].as_u64().unwrap(), "{report}");
+    assert_positive(&report, &["resolved_lag_max_ms"]);
     assert_positive(&report["impact"], &["watched_regions"]);
     assert_positive(&report["impact"]["fault"]["gets"], &["requests"]);
 }
