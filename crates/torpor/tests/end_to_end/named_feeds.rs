@@ -109,7 +109,8 @@ async fn feed_holds_its_history_until_it_is_dropped_or_exceeds_max_hold() {
     cluster.run(&format!("feed create late --from {early_ts}")).await.assert_error(&["[too_old]"]);
     cluster.run(&format!("feed seek held --to {early_ts}")).await.assert_error(&["[too_old]"]);
 
-    assert_eq!(get_shard_status(&cluster, "limited").await["state"], "failed");
+    let has_failed = async || get_shard_status(&cluster, "limited").await["state"] == "failed";
+    wait_until("the feed has exceeded max_hold", has_failed).await;
     cluster.run("feed --name limited").await.assert_error(&["[too_old]", "max-hold"]);
     // Without the feed, one more collection interval would take the point past its changes.
     tokio::time::sleep(Duration::from_secs(6)).await;
