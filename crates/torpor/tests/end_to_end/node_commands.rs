@@ -72,13 +72,14 @@ async fn drained_store_is_empty_and_exits_when_it_is_removed() {
 
 #[tokio::test]
 async fn removed_store_is_rebuilt_and_the_cluster_reopens_without_it() {
-    let cluster = start_cluster_with_rows().await;
+    let mut cluster = start_cluster_with_rows().await;
     let (old, client) = (cluster.get_node_id("store-1"), cluster.connect().await);
     client.get("a").await.unwrap();
     cluster.local.kill_node("store-1").await.unwrap();
     cluster.run(&format!("node remove {old} --yes")).await.assert_error(&["zone-a", "add a store"]);
 
-    let new = cluster.add_store("zone-a").await;
+    // Unlike the command, this keeps the store's ports reserved while the cluster is down.
+    let new = cluster.local.add_store("zone-a").await.unwrap().id.into();
     assert_eq!(
         cluster.run_json_object(&format!("node remove {old} --yes")).await["complete"],
         true
