@@ -96,27 +96,47 @@ fn feed_stays_fresh_if_only_a_log_only_replica_reaches_the_consumer() {
     });
 }
 
-/// The pull has one chunk in flight, and each takes a round trip, two tasks and a sync.
-#[test]
-fn region_serves_while_its_majority_waits_for_a_pull_in_chunks_of_300_bytes() {
+/// Runs `steps` when the first follower begins a pull of about 46 s, in chunks of 300 bytes.
+fn run_script_with_slow_pull(steps: impl Fn(&mut Script)) {
     let mut config = create_config(3, 1);
     (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
+    let value: &str = "v".repeat(300).leak();
     run_script_with_config(config, |script| {
         let follower = script.followers[0];
         let cut = script.cut_links(follower, script.get_stores());
-        let value: &str = "v".repeat(300).leak();
         for _ in 0..1600 {
             script.put(&get_key(REGION, 1), value).unwrap();
         }
         script.advance(MAX_LAG);
         script.repair(cut);
         script.expect_message(filters::SNAPSHOT_CHUNKS);
-        script.cut_power(script.leader);
-
-        assert!(script.measure_max_lag(10 * SECOND) < MAX_LAG);
-        script.put_value("not blocked");
+        steps(script);
         assert!(script.is_behind(follower));
-        script.wait_until(120 * SECOND, |script| !script.is_behind(follower));
+        script.wait_until(60 * SECOND, |script| !script.is_behind(follower));
+    });
+}
+
+#[test]
+fn region_serves_while_its_majority_includes_a_slow_pull() {
+    run_script_with_slow_pull(|script| {
+        script.advance(MAX_LAG);
+        script.start_writer(get_key(REGION, 2));
+        script.cut_power(script.followers[1]);
+
+        assert!(script.measure_max_lag(10 * SECOND) < FAILOVER_TIMEOUT);
+        script.put_value("not blocked");
+    });
+}
+
+#[test]
+fn leader_repeats_no_offer_during_a_slow_pull_that_no_majority_needs() {
+    run_script_with_slow_pull(|script| {
+        script.advance(SECOND);
+        let retransmission_count = script.get_count("retransmissions");
+        script.advance(10 * SECOND);
+
+        assert_eq!(script.get_count("retransmissions"), retransmission_count);
+        assert_ne!(check_stop(script, script.leader), [""; 0]);
     });
 }
 

@@ -28,7 +28,7 @@ pub(crate) use self::log_only_followers::LogOnlyFollowers;
 pub(crate) use self::ranges::Ranges;
 pub(crate) use self::snapshot::{
     BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls, RateLimit,
-    build_offer,
+    build_offer, is_offer_urgent,
 };
 pub(crate) use self::vacancy::VacancyRequest;
 use crate::Counter;

@@ -97,6 +97,8 @@ pub(crate) struct FollowerLink {
     pub is_accepting: bool,
     /// The follower has applied this hibernated leader's log. Unlike `matched_index`, a crash can undo it.
     pub is_current: bool,
+    /// The follower has requested a chunk since `retransmit_at` last expired.
+    pub has_pulled: bool,
     /// As of the latest round.
     pub matched_index: LogIndex,
     /// When to send again if `matched_index` has not moved. `None` while nothing is outstanding.
@@ -170,7 +172,14 @@ pub(crate) struct Awake {
 
 impl FollowerLink {
     pub fn new(peer: Peer, matched_index: LogIndex) -> Self {
-        Self { peer, is_accepting: false, is_current: false, matched_index, retransmit_at: None }
+        Self {
+            peer,
+            is_accepting: false,
+            is_current: false,
+            has_pulled: false,
+            matched_index,
+            retransmit_at: None,
+        }
     }
 }
 

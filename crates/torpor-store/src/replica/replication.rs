@@ -12,7 +12,7 @@ use torpor_raft::{Outgoing, RaftGroup};
 
 use super::{Activity, Awake, Replica, Role};
 use crate::Counter;
-use crate::lifecycle::build_offer;
+use crate::lifecycle::{build_offer, is_offer_urgent};
 use crate::region::LogItem;
 use crate::worker::Context;
 
@@ -220,15 +220,34 @@ impl Replica {
     }
 
     pub fn send_offer(&self, to: Peer, context: &mut Context) {
-        let resolved_ts = self.get_resolved_ts(&context.sessions);
+        let is_urgent = is_offer_urgent(self, to.replica, &context.sessions, &context.env);
         let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
-        let offer = build_offer(self, to.replica, resolved_ts, log_only_follower, &context.env);
-        self.send_message(to, offer, &mut context.output);
+        let is_data_needed = log_only_follower.is_some_and(|follower| follower != to.replica);
+        self.send_message(to, build_offer(self, is_urgent, is_data_needed), &mut context.output);
+    }
+
+    /// Counts a request of `follower` for a chunk as progress.
+    pub fn record_pull(&mut self, follower: Peer, running_time: Duration) {
+        // The next commit may wait for this transfer, and another leader would only repeat it.
+        if let Activity::Awake(awake) = &mut self.activity {
+            awake.commit_progress.1 = running_time;
+        }
+        if let Role::Leader { links } = &mut self.role {
+            links.iter_mut().for_each(|link| link.has_pulled |= link.peer == follower);
+        }
     }
 
     /// Once a round: retransmits to followers without progress, and frees applied entries.
     /// `log_use` is the used share of the worker's budget for log tails.
     pub fn check_replication(&mut self, log_use: f64, context: &mut Context) {
+        // In an idle region, a pull that advances needs another offer only to become log-only.
+        let pulling_followers = self
+            .get_links()
+            .iter()
+            .filter(|link| link.has_pulled && self.is_past_hibernation_delay(context));
+        let pulling_follower = pulling_followers
+            .map(|link| link.peer.replica)
+            .find(|it| !is_offer_urgent(self, *it, &context.sessions, &context.env));
         let Activity::Awake(awake) = &mut self.activity else { return };
         // One round's entries stay, so that a new leader can serve a follower that is just behind.
         let applied_index = awake.group.get_applied().index;
@@ -243,6 +262,7 @@ impl Replica {
             let matched_index = awake.group.get_matched_index(follower);
             let has_progress =
                 mem::replace(&mut link.matched_index, matched_index) != matched_index;
+            link.has_pulled &= !has_progress;
             let next_retransmit_at = context.env.now + context.env.get_rounds(RETRANSMIT_ROUNDS);
             // A follower that ignores its claim may have dropped its replica, which an append reveals.
             let is_unclaimed =
@@ -267,13 +287,16 @@ impl Replica {
             match link.retransmit_at {
                 Some(deadline) if !has_progress && context.env.now < deadline => continue,
                 Some(_) if !has_progress => {
-                    context.output.counters.increment(Counter::Retransmissions);
                     if self.state.descriptor.has_voter(follower) {
                         context.sessions.record_stalled_voter(link.peer.store);
                     }
                     context.doubts.add(self.state.descriptor.id, context.env.now);
-                    awake.group.retransmit_if_lost(follower);
-                    awake.touch(self.state.descriptor.id, context);
+                    link.has_pulled = false;
+                    if pulling_follower != Some(follower) {
+                        context.output.counters.increment(Counter::Retransmissions);
+                        awake.group.retransmit_if_lost(follower);
+                        awake.touch(self.state.descriptor.id, context);
+                    }
                 }
                 _ => {}
             }

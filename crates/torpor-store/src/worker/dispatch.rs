@@ -14,7 +14,7 @@ use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
 use crate::lifecycle::Offer;
 use crate::read::{IndexRequester, check_checksum_request};
 use crate::region::LogOnlyFollower;
-use crate::replica::{Activity, Replica};
+use crate::replica::Replica;
 use crate::task::{Job, JobResult};
 use crate::txn::{Prefetch, Proposal, Submission};
 
@@ -88,10 +88,7 @@ impl Worker {
             Some(replica) if !message.body.is_snapshot_data() => {
                 return match message.body {
                     RegionBody::SnapshotPull(pull) => {
-                        // The next commit may wait for this transfer, and another leader would only repeat it.
-                        if let Activity::Awake(awake) = &mut replica.activity {
-                            awake.commit_progress.1 = context.env.running_time;
-                        }
+                        replica.record_pull(from, context.env.running_time);
                         let Context { env, output, .. } = context;
                         self.exports.serve_pull(replica, from, *pull, env, output)
                     }

@@ -25,7 +25,7 @@ pub(super) use self::export::build_refusal;
 pub(crate) use self::export::{Export, Exports};
 pub(crate) use self::import::{Import, ImportResult};
 pub(crate) use self::import_bounds::ImportBounds;
-pub(crate) use self::offer::{Offer, build_offer};
+pub(crate) use self::offer::{Offer, build_offer, is_offer_urgent};
 pub(crate) use self::pulls::Pulls;
 pub(crate) use self::rate_limit::RateLimit;
 

@@ -3,10 +3,11 @@
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
-use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, Timestamp, codec};
+use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, codec};
 use torpor_raft::HardState;
 
 use super::rate_limit::Urgency;
+use crate::leader_check::SessionViews;
 use crate::liveness::Liveness;
 use crate::region::{RegionRecord, RegionState, Tombstone};
 use crate::replica::Replica;
@@ -27,23 +28,24 @@ pub(crate) struct Offer {
     pub is_data_needed: bool,
 }
 
-pub(crate) fn build_offer(
+/// Returns whether the region's majority may need replica `to`.
+pub(crate) fn is_offer_urgent(
     source: &Replica,
     to: ReplicaId,
-    resolved_ts: Timestamp,
-    log_only_follower: Option<ReplicaId>,
+    sessions: &SessionViews,
     env: &Environment,
-) -> RegionBody {
+) -> bool {
     let voters = source.state.descriptor.voters.iter();
     let mut other_voters = voters.filter(|it| ![source.id, to].contains(&it.replica));
-    RegionBody::SnapshotOffer {
-        leader_term: source.is_leader().then(|| source.get_term()),
-        applied: source.get_applied(),
-        state: codec::encode(&source.state).into(),
-        is_urgent: resolved_ts < env.round_ts.saturating_sub(env.get_rounds(URGENT_LAG_ROUNDS))
-            || other_voters.any(|voter| !env.liveness.can_replicate_to(voter.store)),
-        is_data_needed: log_only_follower.is_some_and(|follower| follower != to),
-    }
+    source.get_resolved_ts(sessions)
+        < env.round_ts.saturating_sub(env.get_rounds(URGENT_LAG_ROUNDS))
+        || other_voters.any(|voter| !env.liveness.can_replicate_to(voter.store))
+}
+
+pub(crate) fn build_offer(source: &Replica, is_urgent: bool, is_data_needed: bool) -> RegionBody {
+    let leader_term = source.is_leader().then(|| source.get_term());
+    let (applied, state) = (source.get_applied(), codec::encode(&source.state).into());
+    RegionBody::SnapshotOffer { leader_term, applied, state, is_urgent, is_data_needed }
 }
 
 impl Offer {
