@@ -311,6 +311,7 @@ fn split_is_withdrawn_although_the_first_answer_of_the_log_only_replica_is_lost(
         script.cut_links(other, script.get_stores());
         script.start_split();
         script.expect_message(LOG_ONLY_ACCEPTANCES);
+        script.advance(50 * MILLISECOND);
         script.break_connections(leader, follower);
         script.repair(acceptances);
 
