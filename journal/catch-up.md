@@ -86,11 +86,71 @@ state, so a pull now continues from the next source.
 
 `node remove` still counts a running store whose voter is merely behind.
 
-### What remains
+### The stalls that were left
 
-- The region stalls for the transfer if W alone reaches the consumer or the timestamp service, or if a split or a move is
-  in flight. A leader begins none while it depends on W.
-- If W fails and X needs a rebuild, X refuses, and the region waits for W. The alternative leaves acknowledged writes on one disk.
+The first version listed four, all from reading. Each now has a script. Two remain in part or in full.
+
+**Only W reaches the consumer.** This was wrong: the script passed without a change. W's gateway forwards the polls to L.
+
+**W fails after it has counted, and X returns.** X may neither drop its data nor become log-only. So the region stalled for
+X's transfer, which the list had missed, and waited for W if X needed a rebuild.
+
+| Option | Verdict |
+| --- | --- |
+| Let X drop its data, or become log-only too | Acknowledged writes would be on one disk |
+| Rebuild X in place, chunk by chunk | It needs a new engine operation, and a recovery from half-replaced data |
+| L keeps the entries that X lacks | Chosen. X has the log up to W's base, and W's limit of 64 MB bounds the rest |
+
+L does not hibernate while it holds such entries. A checkpoint logs them again, since an operator is likely to restart the
+last running replica. That costs L what it already cost W, and was not measured. One case remains, by argument: X led before,
+committed through its two followers, and lost those entries in a power loss. L may have discarded them before it learns of W.
+
+**W must commit a split or a move.** The long window is the detection of X's failure, during which L still proposes.
+
+| Option | Verdict |
+| --- | --- |
+| Begin no change while any follower pulls | One slow follower would keep a region from splitting. It does not help if W returns later |
+| Advance the resolved timestamp below the change | Writes still wait, and one lock stops it |
+| Let W accept the split | W's log of the parent would be the child's second copy, and completing the parent drops it |
+| L drops the entry and steps down | Chosen |
+
+L drops only its last entry, of its own term, that it has not committed. A later leader counts L's copy only after L has
+acknowledged it in that later term. So this equals a crash before L's sync, which the protocol already allows. If X holds the
+entry and wins, it commits. Nothing is logged: until the entry is overwritten, a restart brings it back like a delayed append.
+W now answers a blocked append every 300 ms, since L learns of the block from that answer. Seeds 0 to 999 withdrew five changes.
+
+An entry that may be committed cannot be dropped: an inherited change, a split with its confirmation, or a joint configuration.
+**Those still stall**, if X fails within these round trips. No argument shows that every protocol must.
+
+**Only W reaches the timestamp service. This still stalls.** W's store could relay L's timestamps and decisions. Under its own
+name that is unsafe: a store that was declared lost would get timestamps again, and with them commits and reads in all its regions. So the
+members must see the origin and answer through the relay, which is a new path in the wire protocol. It was not built.
+
+## A slow pull
+
+Seed 305 fails the recovery check's fixed 5 s while a replica pulls chunks of 300 bytes. Its script misses 1,600 writes of 300 bytes,
+and a task or a sync takes up to 15 ms.
+
+| Chunk size | Chunks | Simulated time |
+| --- | --- | --- |
+| 300 bytes | 1,867 | 46.5 s |
+| 3,000 bytes | 261 | 6.5 s |
+| 1 MiB, the default | 2 | 0.03 s |
+
+Each chunk takes a round trip, an export, an import and a sync. Overlapping them would gain a factor of about three, by estimate,
+and the script needs six. Several chunks for one request are a larger chunk, which that configuration exists to avoid. With
+any bounded window, some backlog exceeds a fixed deadline, so the pull was left as it is. P4 does not depend on it: a script
+loses the third voter during this pull, and the lag stays below 1.5 s.
+
+The measurement found another fault. The leader repeated a probe and an offer every 300 ms throughout, which broke P5. It now
+omits them while the pull advances, the region is idle and the offer is not urgent. Omitting them under writes too sent 10.5% more
+than was written in a script with a slow link, for a reason that was not examined.
+
+## A consumer and a new store
+
+A consumer accepts no connections, and can dial only an address that it was given or told. If it is cut from every node that it
+knows, it receives the same messages, none, whatever address a new store takes. So no protocol connects the two. The same
+holds if the cut precedes the news, which takes some time in any protocol. The 500 ms are Torpor's own bound for that time.
 
 ## The end of a joint configuration
 
@@ -106,6 +166,11 @@ Taking every configuration on append, as in the Raft thesis, needs a rollback wh
 So the leader first commits an empty entry in the joint configuration. It carries the commit index, and no replica without
 it can win an old majority. From then on every quorum includes a majority of the new voters, and holding the exit proves
 that. It stays true if the exit is overwritten, so nothing is rolled back. A move confirms no read for one more round trip.
+
+No protocol can move a voter so that any two of three suffice at every moment. From ABC to ABD, one step of one node would pass the
+authority from BC to AD. These are disjoint, so one of them lacks that node, cannot tell whether the step has happened, and acts
+beside the other. But P4 needs no condition for it: the region then has four voters, and any three include two old and two new
+ones. A script fails each of the four, and lets only the incoming voter reach the consumer and the timestamp service if it runs.
 
 A configuration that is still joint needs both majorities, as in every Raft. They must also reach each other, which the
 checker does not require: it reports a cut between the two halves that lasts 3 s. No protocol survives that cut at every
