@@ -1,14 +1,14 @@
-//! The feed consumer. It has a thread of its own, so the load does not delay it.
+//! The feed consumer. It has threads of its own, so the load does not delay it.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
-use futures::TryStreamExt;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
 use crate::check::{Checker, FeedChecker};
 use crate::local_thread::LocalThread;
@@ -18,6 +18,9 @@ use crate::store::{FeedItem, Store};
 pub const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// How long `wait_for_resolved` tolerates a resolved timestamp that does not advance.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The client decodes frames in one task, and orders their changes in another. Together with the
+/// checks that takes about 8 µs for a transaction, which one thread cannot sustain.
+const CLIENT_THREAD_COUNT: usize = 2;
 
 pub struct Consumer<S> {
     _thread: LocalThread<S>,
@@ -33,7 +36,9 @@ impl<S: Store> Consumer<S> {
         start_ts: Timestamp,
     ) -> Result<Self> {
         let connect = async move || Ok(S::connect(&config, &zone).await?);
-        let thread = LocalThread::start("bench-feed".into(), connect).await?;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(CLIENT_THREAD_COUNT).thread_name("bench-feed-io");
+        let thread = LocalThread::start_with_runtime("bench-feed".into(), builder, connect).await?;
         let feed_checker = FeedChecker::new(checker.clone(), start_ts);
         let range = checker.get_partition().build_key_range();
         let termination = thread
@@ -91,14 +96,21 @@ async fn consume_feed(
     mut feed_checker: FeedChecker,
     recorder: &Mutex<Recorder>,
 ) -> Result<(), Error> {
-    let mut feed = pin!(client.subscribe(range, start_ts).await?);
-    while let Some(item) = feed.try_next().await? {
-        match item {
-            FeedItem::Transaction(write) => {
-                feed_checker.check_transaction(write.commit_ts, &write.mutations);
-                recorder.lock().counts.feed_events += write.mutations.len() as u64;
+    let feed = client.subscribe(range, start_ts).await?;
+    let mut chunks = pin!(feed.ready_chunks(cpu_cache::BATCH_LENGTH));
+    while let Some(items) = chunks.next().await {
+        feed_checker.prefetch_writes(items.iter().filter_map(|item| match item {
+            Ok(FeedItem::Transaction(write)) => Some(&**write),
+            _ => None,
+        }));
+        for item in items {
+            match item? {
+                FeedItem::Transaction(write) => {
+                    feed_checker.check_transaction(write.commit_ts, &write.mutations);
+                    recorder.lock().counts.feed_events += write.mutations.len() as u64;
+                }
+                FeedItem::Resolved(resolved_ts) => feed_checker.check_resolved(resolved_ts),
             }
-            FeedItem::Resolved(resolved_ts) => feed_checker.check_resolved(resolved_ts),
         }
     }
     Ok(())

@@ -4,6 +4,7 @@
 use std::rc::Rc;
 
 use anyhow::{Context, Result};
+use tokio::runtime::Builder;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{LocalSet, spawn_local};
 
@@ -19,6 +20,15 @@ impl<T: 'static> LocalThread<T> {
         name: String,
         create_state: impl AsyncFnOnce() -> Result<T> + Send + 'static,
     ) -> Result<Self> {
+        Self::start_with_runtime(name, Builder::new_current_thread(), create_state).await
+    }
+
+    /// The jobs run on the new thread, and the tasks of `tokio::spawn` on the runtime of `builder`.
+    pub async fn start_with_runtime(
+        name: String,
+        mut builder: Builder,
+        create_state: impl AsyncFnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<Self> {
         let (jobs, mut job_receiver) = mpsc::channel::<Job<T>>(1);
         let (result_sender, result_receiver) = oneshot::channel();
         let run_jobs = async move || match create_state().await {
@@ -32,7 +42,7 @@ impl<T: 'static> LocalThread<T> {
             }
         };
         std::thread::Builder::new().name(name).spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = builder.enable_all().build();
             LocalSet::new().block_on(&runtime.expect("cannot create a tokio runtime"), run_jobs());
         })?;
         result_receiver.await.context("a load thread panicked")??;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use torpor_proto::Timestamp;
-use torpor_proto::txn::Mutation;
+use torpor_proto::txn::{CommittedWrite, Mutation};
+use torpor_proto::{Timestamp, cpu_cache};
 
 use super::ledger::Digest;
 use super::row_state::Version;
@@ -31,6 +31,21 @@ impl FeedChecker {
             checksums: vec![Checksum::NONE; checker.rows.len()],
             balances: vec![INITIAL_BALANCE; checker.key_space.count_account_rows() as usize],
             checker,
+        }
+    }
+
+    /// Overlaps the cache misses that checking `writes` would take one after another.
+    pub fn prefetch_writes<'a>(&self, writes: impl Iterator<Item = &'a CommittedWrite> + Clone) {
+        writes.clone().for_each(cpu_cache::prefetch);
+        writes.clone().for_each(|write| cpu_cache::prefetch(&*write.mutations));
+        let mutations = writes.flat_map(|write| &write.mutations);
+        let buffers = mutations.clone().flat_map(|it| [Some(it.key()), it.value()]).flatten();
+        buffers.for_each(|bytes| cpu_cache::prefetch(&bytes[..]));
+        for mutation in mutations {
+            if let Some(Target::Row(row)) = self.checker.key_space.parse_key(mutation.key()) {
+                cpu_cache::prefetch(self.checker.get_row(row));
+                cpu_cache::prefetch(&self.checksums[row.0 as usize]);
+            }
         }
     }
 
