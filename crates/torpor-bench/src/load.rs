@@ -24,6 +24,10 @@ const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(100);
 /// A thread with at least `BUSY_RATE` would otherwise spend most of its time on wake-ups.
 const BUSY_WAKE_INTERVAL: Duration = Duration::from_micros(400);
 const BUSY_RATE: f64 = 8000.0;
+/// A thread is saturated if this many wake-ups in a row each find over `MAX_DUE_COUNT` arrivals. It then
+/// starts only the newest of them, since its run queue would add seconds to each operation's latency.
+const SATURATED_WAKE_COUNT: u32 = 3;
+const MAX_DUE_COUNT: f64 = 2048.0;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Load {
@@ -86,7 +90,7 @@ async fn start_arrivals<S: Store>(
         draw_arrival(Duration::ZERO, rate, burst, &mut shard.operation_rng.borrow_mut());
     let wake_interval = if rate < BUSY_RATE { MIN_WAKE_INTERVAL } else { BUSY_WAKE_INTERVAL };
     let mut wake_offset = Duration::ZERO;
-    let mut client_index = 0;
+    let (mut client_index, mut late_wake_count) = (0, 0);
     while arrival < duration {
         if shard.context.is_load_stopped.load(Ordering::Relaxed) {
             return Ok(());
@@ -96,12 +100,20 @@ async fn start_arrivals<S: Store>(
         let rng = &mut *shard.operation_rng.borrow_mut();
         // Every due arrival starts or is refused now. With a limit per wake-up, a saturated thread
         // would fall behind its schedule and offer less than `rate`.
+        let is_late =
+            |arrival| wake_offset.saturating_sub(arrival).as_secs_f64() * rate > MAX_DUE_COUNT;
+        late_wake_count = if is_late(arrival) { late_wake_count + 1 } else { 0 };
         while arrival < wake_offset.min(duration) {
             let operation = shard.context.generator.draw_operation(arrival, rng);
             let scheduled_time = start_time + arrival;
-            spawn_with_slot(shard, slots, move |shard| async move {
-                shard.execute(client_index, operation, scheduled_time).await;
-            });
+            if late_wake_count >= SATURATED_WAKE_COUNT && is_late(arrival) {
+                let message = "a load thread is saturated; raise --threads";
+                shard.recorder.lock().record_error("not_sent".into(), &message);
+            } else {
+                spawn_with_slot(shard, slots, move |shard| async move {
+                    shard.execute(client_index, operation, scheduled_time).await;
+                });
+            }
             client_index += 1;
             arrival = draw_arrival(arrival, rate, burst, rng);
         }
