@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::ClientId;
 
-use crate::Cost;
+use crate::{Cost, WorkClass};
 
 /// Counts against its window until it is dropped.
 pub struct Permit {
@@ -48,7 +48,6 @@ struct Waiter<T> {
     /// Includes that of the response.
     cost: Cost,
     request_cost: Cost,
-    arrival_time: MonotonicTime,
     expiry: MonotonicTime,
 }
 
@@ -56,6 +55,23 @@ struct ClientQueue<T> {
     /// Not empty.
     waiters: VecDeque<Waiter<T>>,
     queued_cost: u64,
+    /// Each period lasts half of `max_wait`.
+    period_end: MonotonicTime,
+    /// The waiters that have left in this period and the two before. `usize::MAX` means unknown.
+    departure_counts: [usize; 3],
+}
+
+impl<T> ClientQueue<T> {
+    /// Returns whether a new waiter would wait longer than `period`. The age of the first waiter
+    /// shows that a period late, when a client at twice the capacity has already queued two.
+    fn check_long_wait(&mut self, period: Duration, now: MonotonicTime) -> bool {
+        if now >= self.period_end {
+            let [current_count, previous_count, _] = self.departure_counts;
+            self.departure_counts = [0, current_count, previous_count];
+            self.period_end = now + period;
+        }
+        self.departure_counts.iter().all(|count| self.waiters.len() > *count)
+    }
 }
 
 pub struct Window<T> {
@@ -136,26 +152,31 @@ impl<T> Window<T> {
         now: MonotonicTime,
     ) -> Result<(), T> {
         let total_cost = Cost(cost.0 + response_cost.0);
-        let queue = self.queues.get(&client);
+        // A short scan shares the window of the long ones, but not their wait limit.
+        let max_wait = match total_cost.is_bulk() {
+            true => self.max_wait,
+            false => self.max_wait.min(WorkClass::Read.get_max_wait()),
+        };
+        let (queue, period) = (self.queues.get(&client), max_wait / 2);
         let share = self.max_queued_cost.0 / (self.queues.len() as u64 + 1);
         let is_full = self.has_waiters()
             && self.queued_cost + cost.0 > self.max_queued_cost.0
             && queue.map_or(0, |queue| queue.queued_cost) + cost.0 > share;
-        if is_full || queue.is_some_and(|it| now - it.waiters[0].arrival_time > self.max_wait / 2) {
+        if is_full || self.queues.get_mut(&client).is_some_and(|it| it.check_long_wait(period, now))
+        {
             return Err(item);
         }
         let queue = self.queues.entry(client).or_insert_with(|| {
             self.schedule.insert((self.virtual_time + total_cost.0, client));
-            ClientQueue { waiters: VecDeque::new(), queued_cost: 0 }
+            ClientQueue {
+                waiters: VecDeque::new(),
+                queued_cost: 0,
+                period_end: now + period,
+                departure_counts: [0, 0, usize::MAX],
+            }
         });
-        let expiry = deadline.min(now + self.max_wait);
-        queue.waiters.push_back(Waiter {
-            item,
-            cost: total_cost,
-            request_cost: cost,
-            arrival_time: now,
-            expiry,
-        });
+        let expiry = deadline.min(now + max_wait);
+        queue.waiters.push_back(Waiter { item, cost: total_cost, request_cost: cost, expiry });
         queue.queued_cost += cost.0;
         self.queued_cost += cost.0;
         Ok(())
@@ -247,6 +268,18 @@ mod tests {
     fn modest_client_is_served_in_full_and_greedy_ones_share_the_rest_by_cost() {
         assert_eq!(measure_shares([(4, 50), (100, 25), (1, 2000)]), [200, 400, 400]);
         assert_eq!(measure_shares([(400, 25)]), [1000]);
+    }
+
+    #[test]
+    fn client_at_twice_the_capacity_waits_half_the_limit() {
+        let mut window = Window::new(Cost(1), Cost(1_000_000), MAX_WAIT);
+        for now in (0..5000).map(|time_ms| MonotonicTime(time_ms * 1000)) {
+            for _ in 0..2 {
+                _ = window.enqueue(now, ClientId(1), Cost(1), NO_DEADLINE, now);
+            }
+            let is_prompt = matches!(window.poll_waiter(now), Some(Admission::Granted(time, _)) if now - time < MAX_WAIT * 6 / 10);
+            assert!(is_prompt || now.0 < 1_500_000, "{now:?}");
+        }
     }
 
     #[test]

@@ -41,7 +41,8 @@ const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
     Backlog { item_count: 1536, bytes: 2 << 20 },
     Backlog::MAX,
     Backlog { item_count: 512, ..Backlog::MAX },
-    Backlog { item_count: 512, ..Backlog::MAX },
+    // The windows bound how many of these start. Time in this queue counts toward no wait limit.
+    Backlog { item_count: 2048, ..Backlog::MAX },
 ];
 /// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
 const CONGESTION_BYTES: usize = 12 << 20;
@@ -238,8 +239,8 @@ impl WorkerDriver {
             let has_backlog = backlog_bytes >= CONGESTION_BYTES
                 || handle.inbox.get_queue_delay(MESSAGE_QUEUE) >= CONGESTION_DELAY;
             let now = clock::get_time();
-            let is_saturated = driver.feed_saturation.check_saturation(now);
             driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
+            let is_saturated = driver.feed_saturation.check_saturation(now);
             driver.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
             driver.run_batch(handle, &mut items);
             driver.pacer.finish_batch();
