@@ -19,9 +19,12 @@ pub enum DecodeError {
     InvalidValue(&'static str),
 }
 
+pub fn count_encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    serialized_size(value).expect("every type has a known length")
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let size = serialized_size(value).expect("every type has a known length");
-    let mut buffer = Vec::with_capacity(size);
+    let mut buffer = Vec::with_capacity(count_encoded_bytes(value));
     encode_into(value, &mut buffer);
     buffer
 }

@@ -40,7 +40,7 @@ pub enum WorkerInput {
     FromControl(ToWorker),
     /// Whether the driver's queues hold much data or old messages for this worker, or much data for the log.
     SetBacklog(bool),
-    /// Whether a thread that encodes and sends feed frames has no idle time.
+    /// Whether a thread that encodes and sends feed frames is busy for most of its time.
     SetFeedThreadSaturation(bool),
     /// Every [`WorkerAction::AppendLog`] of this worker up to `sequence` is durable.
     LogSynced {

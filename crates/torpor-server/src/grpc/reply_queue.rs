@@ -10,6 +10,7 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use torpor_api::direct::{self, Coalescer, TARGET_BATCH_BYTES};
 use torpor_flow::{MemoryAccount, MemoryCharge};
+use torpor_proto::codec;
 use torpor_proto::request::{ClientId, Reply, Response};
 
 use crate::access::Caller;
@@ -66,9 +67,13 @@ impl ReplyQueue {
         let is_discardable = matches!(reply, Ok(Response::Read(_) | Response::Placement(_)));
         let masked_reply = self.caller.mask_reply(reply);
         let (reply, start) = (masked_reply.as_ref().unwrap_or(reply), payload.len());
+        let is_frame = matches!(reply, Ok(Response::Feed(_) | Response::FeedAfterRecovery { .. }));
+        if is_frame {
+            // Growing by doubling would copy the frame again, and touch twice its memory.
+            payload.reserve(codec::count_encoded_bytes(&(id, reply)));
+        }
         let mut result =
             append_bounded_reply(payload, |payload| direct::append_entry(payload, id, reply));
-        let is_frame = matches!(reply, Ok(Response::Feed(_) | Response::FeedAfterRecovery { .. }));
         // A consumer that misses a frame subscribes again.
         if payload.len() - start >= MIN_DISCARDED_BYTES
             && (is_discardable

@@ -1,36 +1,47 @@
-//! Detects that a thread of a runtime has no idle time.
+//! Detects that a thread of a runtime is busy for most of its time.
 
 use std::time::Duration;
 
 use tokio::runtime::{Handle, RuntimeMetrics};
 use torpor_proto::MonotonicTime;
 
-/// Longer than the encoding of one feed frame.
-const MIN_SATURATED_DURATION: Duration = Duration::from_millis(100);
+/// Frames are sent in bursts, once a round.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Includes the time in which the thread waits for a core. A thread that limits its feeds still idles
+/// while their polls are with the workers.
+const MIN_BUSY_SHARE: f32 = 0.6;
 
 pub struct SaturationMonitor {
     metrics: RuntimeMetrics,
-    /// For each thread, how often it has parked or unparked, and since when.
-    transitions: Vec<(u64, MonotonicTime)>,
+    sampled_at: MonotonicTime,
+    /// For each thread, how often it had parked or unparked, and its busy time.
+    samples: Vec<(u64, Duration)>,
+    is_saturated: bool,
 }
 
 impl SaturationMonitor {
     pub fn new(runtime: &Handle, now: MonotonicTime) -> Self {
         let metrics = runtime.metrics();
-        Self { transitions: vec![(0, now); metrics.num_workers()], metrics }
+        let samples = vec![Default::default(); metrics.num_workers()];
+        Self { metrics, sampled_at: now, samples, is_saturated: false }
     }
 
     pub fn check_saturation(&mut self, now: MonotonicTime) -> bool {
-        let mut is_saturated = false;
-        for (thread_index, (count, changed_at)) in self.transitions.iter_mut().enumerate() {
-            let current_count = self.metrics.worker_park_unpark_count(thread_index);
-            if std::mem::replace(count, current_count) != current_count {
-                *changed_at = now;
-            }
-            let is_running = current_count.is_multiple_of(2);
-            is_saturated |= is_running && now - *changed_at >= MIN_SATURATED_DURATION;
+        let interval = now - self.sampled_at;
+        if interval < SAMPLE_INTERVAL {
+            return self.is_saturated;
         }
-        is_saturated
+        (self.sampled_at, self.is_saturated) = (now, false);
+        for (thread_index, sample) in self.samples.iter_mut().enumerate() {
+            let count = self.metrics.worker_park_unpark_count(thread_index);
+            let busy_time = self.metrics.worker_total_busy_duration(thread_index);
+            let (old_count, old_busy_time) = std::mem::replace(sample, (count, busy_time));
+            // A thread that does not park publishes its busy time only now and then.
+            let has_run_throughout = count == old_count && count.is_multiple_of(2);
+            self.is_saturated |=
+                has_run_throughout || busy_time - old_busy_time > interval.mul_f32(MIN_BUSY_SHARE);
+        }
+        self.is_saturated
     }
 }
 

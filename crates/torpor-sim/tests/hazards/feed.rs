@@ -1,6 +1,7 @@
 //! Change feeds that could skip a write, or stall. The feed checker compares what each consumer has
 //! received with the committed transactions.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use torpor_proto::{NodeId, Timestamp};
@@ -69,6 +70,45 @@ fn resolved_timestamp_does_not_overtake_a_rare_write_at_a_slow_consumer() {
             wait_for_checkpoint(script, &options, last_ts);
         });
     }
+}
+
+/// Each frame is full and needs the engine, which takes about as long as the quickest of these consumers.
+#[test]
+fn slow_or_hung_consumer_slows_no_writer() {
+    let success_counts = [None, Some(15), Some(200), Some(700), Some(60_000)].map(|pause_ms| {
+        let mut config = ClusterConfig::default();
+        config.latencies.disk = 20 * MILLISECOND;
+        let tuning = &mut config.store_tuning;
+        (tuning.feed_frame_bytes, tuning.recent_write_bytes, tuning.unsent_write_bytes) =
+            (2000, 1, 0);
+        let success_count = Cell::new(0);
+        run_script_with_config(config, |script| {
+            let client = script.consumer;
+            let consumer = pause_ms.map(|pause_ms| {
+                let processing_duration = pause_ms * MILLISECOND;
+                script.start_consumer(
+                    client,
+                    ConsumerOptions { processing_duration, ..Default::default() },
+                )
+            });
+            script.advance(SECOND);
+            let writers = Vec::from_iter((0..10).map(|index| {
+                script.start_loop(script.get_clients()[1], async move |session, _| {
+                    session.put(get_key(REGION, index), vec![0; 1000]).await.is_ok()
+                })
+            }));
+            script.advance(5 * SECOND);
+            success_count.set(writers.iter().map(|writer| writer.success_count.get()).sum());
+            assert_eq!(script.get_count("feed_congested_rounds"), 0, "pause_ms {pause_ms:?}");
+            assert!(script.get_count("feed_catch_up_batches") > 0);
+            if let Some(consumer) = consumer {
+                consumer.cancel();
+            }
+        });
+        success_count.get()
+    });
+    let min_count = success_counts[0] * 9 / 10;
+    assert!(success_counts.iter().all(|count| *count > min_count), "{success_counts:?}");
 }
 
 #[test]

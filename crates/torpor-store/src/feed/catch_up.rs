@@ -13,8 +13,8 @@ use crate::io::Token;
 
 /// The most regions in one task, so that a frame is not delayed by many small reads.
 pub(super) const MAX_CATCH_UP_REGIONS: usize = 1024;
-/// The most bytes of one task. A get from disk takes about 10 µs, or much more on a busy store, and
-/// a consumer that waits 500 ms for a frame asks the other replicas to read the same changes.
+/// The most bytes of one task of a feed that is not live. A get from disk takes about 10 µs, or much
+/// more on a busy store, and a consumer that waits 500 ms for a frame asks the other replicas too.
 const MAX_CATCH_UP_BYTES: usize = 512 << 10;
 /// A larger value is still one get, so its other bytes count only against the frame's limit.
 const MAX_COUNTED_MUTATION_BYTES: usize = 32 << 10;
@@ -39,6 +39,7 @@ pub(crate) struct CatchUp {
     pub(super) selection: Arc<Selection>,
     pub(super) intervals: Vec<Interval>,
     pub(super) byte_limit: usize,
+    pub(super) is_live: bool,
     pub(super) old_value_cache: Option<Arc<OldValueCache>>,
 }
 
@@ -49,6 +50,7 @@ pub(crate) struct CatchUpResult {
     pub(super) batches: Vec<FeedBatch>,
     pub(super) dropped: Vec<(RegionId, Error)>,
     pub(super) has_more: bool,
+    pub(super) byte_count: usize,
     pub(super) incomplete_commits: Vec<Timestamp>,
 }
 
@@ -60,25 +62,28 @@ impl CatchUp {
             batches: Vec::new(),
             dropped: Vec::new(),
             has_more: false,
+            byte_count: 0,
             incomplete_commits: Vec::new(),
         };
         let mut reader = Reader {
             engine,
             selection: &self.selection,
             old_value_cache: self.old_value_cache.as_deref(),
-            remaining_bytes: self.byte_limit.min(MAX_CATCH_UP_BYTES),
+            remaining_bytes: match self.is_live {
+                true => self.byte_limit,
+                false => self.byte_limit.min(MAX_CATCH_UP_BYTES),
+            },
             incomplete_commits: &mut result.incomplete_commits,
         };
-        let mut frame_bytes = 0;
         for interval in self.intervals {
-            if reader.remaining_bytes == 0 || frame_bytes >= self.byte_limit {
+            if reader.remaining_bytes == 0 || result.byte_count >= self.byte_limit {
                 result.has_more = true;
                 break;
             }
             let Interval { region, from, to, .. } = interval;
             let range = interval.range.clone();
             let page = reader.read_interval(interval);
-            frame_bytes += count_page_bytes(&page);
+            result.byte_count += count_page_bytes(&page);
             match self.selection.check_history(&range, from, engine) {
                 Ok(()) => {
                     result.has_more |= page.to < to;
@@ -200,8 +205,16 @@ mod tests {
         let intervals =
             vec![Interval { region, range, from, to, newest_commit_ts: to, recent_writes }];
         let (subscription, token) = (SubscriptionId(1), Token(1));
-        CatchUp { subscription, token, selection, intervals, byte_limit, old_value_cache: None }
-            .run(engine)
+        CatchUp {
+            subscription,
+            token,
+            selection,
+            intervals,
+            byte_limit,
+            is_live: false,
+            old_value_cache: None,
+        }
+        .run(engine)
     }
 
     fn list_old_values(result: &CatchUpResult) -> Vec<Option<&[u8]>> {

@@ -24,23 +24,28 @@ use self::old_values::OldValueCache;
 pub(crate) use self::recent_writes::{ExpiredWrites, RecentWrites};
 use self::selection::Selection;
 use self::subscription::{PollState, Source, Subscription};
-use crate::Counter;
 use crate::io::Token;
 use crate::leader_check::Attachment;
 use crate::task::Job;
 use crate::worker::{Context, Worker};
+use crate::{Counter, Tuning};
 
 const MAX_SUBSCRIPTIONS: usize = 1024;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A feed is busy if its latest frame exceeds this part of `feed_frame_bytes`: by default 32 KiB.
+const BUSY_FRAME_DIVISOR: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Feeds {
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
-    /// As of the latest round, a live feed lags because this store reads or encodes its changes too slowly.
+    /// As of the latest round, the polls of live feeds wait for the engine or for a feed thread.
     pub is_congested: bool,
     pub is_thread_saturated: bool,
     pub expired_writes: ExpiredWrites,
+    /// The bytes of the live feeds' full frames minus those of all other frames, halved in each round.
+    backlog_byte_balance: i64,
+    busy_feed_count: usize,
     /// Exists while several subscriptions have old values.
     old_value_cache: Option<Arc<OldValueCache>>,
 }
@@ -54,6 +59,24 @@ impl Feeds {
 
     pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
         self.subscriptions.values().filter_map(|it| it.find_oldest_live_cursor(round_ts)).min()
+    }
+
+    /// Returns the timestamp above which some feed has a backlog that is not yet history.
+    pub fn find_backlog_start(&self, round_ts: Timestamp) -> Option<Timestamp> {
+        self.subscriptions.values().filter_map(|it| it.find_backlog_start(round_ts)).min()
+    }
+
+    fn update_congestion(&mut self, now: MonotonicTime, tuning: &Tuning) {
+        let live_feeds = self.subscriptions.values().filter(|it| it.is_live);
+        self.busy_feed_count = live_feeds
+            .clone()
+            .filter(|it| it.frame_bytes > tuning.feed_frame_bytes / BUSY_FRAME_DIVISOR)
+            .count();
+        // A thread that is busy with anything else says nothing about the cause of a full frame.
+        let is_thread_limiting = self.is_thread_saturated && self.backlog_byte_balance > 0;
+        self.is_congested = is_thread_limiting
+            || live_feeds.clone().any(|it| it.is_delayed_by_engine(tuning.round_interval, now));
+        self.backlog_byte_balance /= 2;
     }
 
     fn admit_poll(
@@ -81,7 +104,7 @@ impl Feeds {
                     id.0, poll.sequence
                 ))
             })?;
-        subscription.record_poll(now, self.is_thread_saturated);
+        subscription.record_poll(poll, now);
         Ok(subscription)
     }
 }
@@ -92,6 +115,9 @@ impl Context {
         subscription.poll_state = PollState::Answered;
         subscription.frame.is_isolated = self.env.liveness.status.links.is_empty();
         let frame = Box::new(subscription.take_frame(self.env.now));
+        let frame_bytes = subscription.frame_bytes as i64;
+        let is_backlog = subscription.is_live && frame.has_more;
+        self.feeds.backlog_byte_balance += if is_backlog { frame_bytes } else { -frame_bytes };
         self.output.counters.increment(Counter::FeedFrames);
         self.output.reply(token, Ok(Response::Feed(frame)));
     }
@@ -124,9 +150,7 @@ impl Worker {
                 || now - subscription.last_poll_at < SUBSCRIPTION_TIMEOUT
         });
         let feeds = &mut self.context.feeds;
-        feeds.is_congested = feeds.subscriptions.values().any(|it| {
-            it.has_live_backlog(now) && (feeds.is_thread_saturated || it.is_limited_by_engine())
-        });
+        feeds.update_congestion(now, &self.context.env.config.tuning);
         if feeds.is_congested {
             self.context.output.counters.increment(Counter::FeedCongestedRounds);
         }
@@ -150,18 +174,20 @@ impl Worker {
             sessions: &context.sessions,
             config: &context.env.config,
             worker_index: context.output.worker_index,
+            busy_feed_count: context.feeds.busy_feed_count,
         });
         if intervals.is_empty() {
             return context.send_frame(id, token);
         }
-        subscription.poll_state = PollState::AwaitingCatchUp;
-        let selection = Arc::clone(&subscription.selection);
+        subscription.poll_state = PollState::AwaitingCatchUp(context.env.now);
+        let (selection, is_live) = (Arc::clone(&subscription.selection), subscription.is_live);
         let job = CatchUp {
             subscription: id,
             token,
             selection,
             intervals,
             byte_limit,
+            is_live,
             old_value_cache: context.feeds.old_value_cache.clone(),
         };
         context.output.run_task(Job::CatchUp(job), context.env.now);
@@ -171,6 +197,7 @@ impl Worker {
         let context = &mut self.context;
         let subscription = context.feeds.subscriptions.get_mut(&result.subscription);
         let subscription = subscription.expect("a subscription with an open poll is kept");
+        subscription.next_frame_bytes += result.byte_count;
         subscription.frame.has_more |= result.has_more;
         subscription.frame.incomplete_commits = result.incomplete_commits;
         for (region, error) in result.dropped {
@@ -181,5 +208,60 @@ impl Worker {
             subscription.advance_cursor(batch);
         }
         context.send_frame(result.subscription, result.token);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_time(time_ms: u64) -> MonotonicTime {
+        MonotonicTime(1000 * (time_ms + 10_000))
+    }
+
+    /// Adds a feed whose consumer polls at time 0, `pause_ms` after a frame that was not full.
+    fn add_feed(feeds: &mut Feeds, pause_ms: u64) -> &mut Subscription {
+        let mut poll = FeedPoll {
+            subscription: SubscriptionId(pause_ms),
+            sequence: 0,
+            ranges: Vec::new(),
+            filter: Default::default(),
+            removed: Vec::new(),
+            added: Vec::new(),
+            ceiling: Timestamp::MAX,
+            is_immediate: false,
+        };
+        feeds.admit_poll(&mut poll, MonotonicTime(create_time(0).0 - 1000 * pause_ms)).unwrap();
+        poll.sequence = 1;
+        let subscription = feeds.admit_poll(&mut poll, create_time(0)).unwrap();
+        subscription.update_liveness();
+        subscription
+    }
+
+    #[test]
+    fn slow_engine_read_is_congestion_only_for_a_consumer_that_waits() {
+        for (pause_ms, read_ms, expected) in [
+            (0, 50, false),
+            (0, 150, true),
+            (400, 450, false),
+            (1100, 2000, false),
+            (0, 3000, false),
+        ] {
+            let mut feeds = Feeds::default();
+            add_feed(&mut feeds, pause_ms).poll_state = PollState::AwaitingCatchUp(create_time(0));
+            feeds.update_congestion(create_time(read_ms), &Tuning::default());
+            assert_eq!(feeds.is_congested, expected, "pause_ms {pause_ms}, read_ms {read_ms}");
+        }
+    }
+
+    #[test]
+    fn saturated_thread_is_congestion_only_if_it_mostly_serves_a_live_backlog() {
+        for (backlog_byte_balance, is_thread_saturated, expected) in
+            [(1, true, true), (-1, true, false), (1, false, false)]
+        {
+            let mut feeds = Feeds { backlog_byte_balance, is_thread_saturated, ..Feeds::default() };
+            feeds.update_congestion(create_time(0), &Tuning::default());
+            assert_eq!(feeds.is_congested, expected, "backlog_byte_balance {backlog_byte_balance}");
+        }
     }
 }

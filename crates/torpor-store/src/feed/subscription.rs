@@ -23,22 +23,16 @@ use crate::replica::Replica;
 use crate::worker::Replicas;
 
 /// A feed gets one frame for each batch of its worker, and a batch can apply several frames of writes.
-/// So the frames of a live feed grow up to this factor, while they are full and the next poll is prompt.
+/// So the frames of a live feed are larger by this factor. Those of a feed that is less than
+/// `MAX_LIVE_LAG` behind grow up to it, while they are full and the next poll is prompt.
 const MAX_FRAME_FACTOR: usize = 8;
 const MAX_PROMPT_POLL_DELAY: Duration = Duration::from_millis(250);
 /// A large frame's transfer adds to that delay, at 16 MB/s.
 const TRANSFER_BYTES_PER_US: usize = 16;
 /// A feed that is further behind reads history, which yields to other work.
 const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
-/// A live feed whose frames have been full for this long receives less than is written. Its lag shows
-/// that too late: at a quarter of the write rate, it grows to four times the reaction time.
-const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(100);
-/// A feed that has fallen this far behind counts as reading history.
-const MAX_BACKLOG_LAG: Duration = Duration::from_secs(6);
-const MAX_BACKLOG_POLL_DELAY: Duration = Duration::from_secs(1);
-/// The engine limits a feed whose tasks take this share of its time. The rest includes the queues
-/// of this store, in which a frame waits about as long as its task.
-const MIN_LIMITING_ENGINE_SHARE: f32 = 1.0 / 3.0;
+/// A consumer that takes longer to poll again is slow, and its feed is not live.
+const MAX_LIVE_PAUSE: Duration = Duration::from_secs(1);
 
 struct Cursor {
     /// The consumer expects the range of this epoch.
@@ -58,8 +52,8 @@ struct Group {
 pub(super) enum PollState {
     Answered,
     AwaitingRound(Token),
-    /// The frame lacks only the batches that a task is reading.
-    AwaitingCatchUp,
+    /// The frame lacks only the batches that a task has been reading since this time.
+    AwaitingCatchUp(MonotonicTime),
 }
 
 /// What a frame is built from.
@@ -68,6 +62,8 @@ pub(super) struct Source<'a> {
     pub sessions: &'a SessionViews,
     pub config: &'a StoreConfig,
     pub worker_index: usize,
+    /// The live feeds with large frames, which share `MAX_FRAME_WRITE_BYTES`.
+    pub busy_feed_count: usize,
 }
 
 pub(super) struct Subscription {
@@ -77,17 +73,20 @@ pub(super) struct Subscription {
     pub poll_state: PollState,
     /// The frame under construction.
     pub frame: FeedFrame,
-    /// The bytes of the last frame's writes, if it was full.
-    full_frame_bytes: Option<usize>,
-    frame_factor: usize,
+    /// The bytes of the latest frame's writes.
+    pub frame_bytes: usize,
+    /// The same for `frame`.
+    pub next_frame_bytes: usize,
+    was_frame_full: bool,
     /// The oldest change of the latest frame follows this timestamp.
-    frame_from_ts: Timestamp,
-    /// Since then every frame has been full, and the first of them was live.
-    backlog_since: Option<MonotonicTime>,
-    /// Sums since the last frame that was not full: from a poll to its frame, and from there to the
-    /// next poll. They do not decay, because a slow ordered consumer polls quickly between its pauses.
-    engine_time: Duration,
-    consumer_time: Duration,
+    frame_from_ts: Option<Timestamp>,
+    frame_factor: usize,
+    /// The consumer has had every change and waited for a round. It has neither paused since, nor
+    /// fallen `MAX_LIVE_LAG` behind. So a large frame is due to this store, not to the consumer.
+    pub is_live: bool,
+    /// From the previous frame to the current poll. It decays, since a pause enlarges several frames.
+    pause: Duration,
+    is_poll_immediate: bool,
     ceiling: Timestamp,
     cursors: BTreeMap<RegionId, Cursor>,
     /// For each member of a group, its cursor when it joined. The group is that of its attachment.
@@ -108,12 +107,14 @@ impl Subscription {
             last_poll_at: now,
             poll_state: PollState::Answered,
             frame: FeedFrame::default(),
-            full_frame_bytes: None,
+            frame_bytes: 0,
+            next_frame_bytes: 0,
+            was_frame_full: false,
+            frame_from_ts: None,
             frame_factor: 1,
-            frame_from_ts: Timestamp::ZERO,
-            backlog_since: None,
-            engine_time: Duration::ZERO,
-            consumer_time: Duration::ZERO,
+            is_live: false,
+            pause: Duration::ZERO,
+            is_poll_immediate: true,
             ceiling: Timestamp::ZERO,
             cursors: BTreeMap::new(),
             members: BTreeMap::new(),
@@ -123,73 +124,64 @@ impl Subscription {
     }
 
     pub fn take_frame(&mut self, now: MonotonicTime) -> FeedFrame {
-        let duration = now - std::mem::replace(&mut self.last_poll_at, now);
-        // The poll after a full frame waits for no round.
-        if self.full_frame_bytes.is_some() {
-            self.engine_time += duration;
-        }
-        if !self.frame.has_more {
-            (self.engine_time, self.consumer_time) = Default::default();
-        }
-        let is_live =
-            self.frame_from_ts >= self.frame.newest_ts.saturating_sub(self.get_max_live_lag());
-        // A feed that approaches from history is gaining, and needs no throttling.
-        let is_catching_up = self.full_frame_bytes.is_some() && self.backlog_since.is_none();
-        self.backlog_since = (self.frame.has_more && is_live && !is_catching_up)
-            .then(|| self.backlog_since.unwrap_or(now));
-        let writes = self.frame.batches.iter().flat_map(|batch| &batch.writes);
-        self.full_frame_bytes =
-            self.frame.has_more.then(|| writes.map(|write| write.count_bytes()).sum());
+        (self.last_poll_at, self.was_frame_full) = (now, self.frame.has_more);
+        self.frame_bytes = std::mem::take(&mut self.next_frame_bytes);
         std::mem::take(&mut self.frame)
     }
 
-    pub fn record_poll(&mut self, now: MonotonicTime, is_thread_saturated: bool) {
-        let is_prompt = |frame_bytes| {
-            let transfer_time = Duration::from_micros((frame_bytes / TRANSFER_BYTES_PER_US) as u64);
-            now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY + transfer_time
-        };
-        // Larger frames do not help a saturated thread, and would hide the feed's backlog.
-        let may_grow = !is_thread_saturated && self.full_frame_bytes.is_some_and(is_prompt);
-        self.frame_factor = match may_grow {
+    pub fn record_poll(&mut self, poll: &FeedPoll, now: MonotonicTime) {
+        let transfer_time =
+            Duration::from_micros((self.frame_bytes / TRANSFER_BYTES_PER_US) as u64);
+        let is_prompt = now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY + transfer_time;
+        self.frame_factor = match self.was_frame_full && is_prompt {
             true => MAX_FRAME_FACTOR.min(2 * self.frame_factor),
             false => self.frame_factor.div_ceil(2),
         };
-        self.consumer_time += now - self.last_poll_at;
+        self.pause = (now - self.last_poll_at).max(self.pause / 2);
+        self.is_poll_immediate = poll.is_immediate;
         self.next_sequence += 1;
         self.last_poll_at = now;
     }
 
-    fn get_max_live_lag(&self) -> Duration {
-        if self.backlog_since.is_some() { MAX_BACKLOG_LAG } else { MAX_LIVE_LAG }
-    }
-
     pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
         let timestamps = self.cursors.values().map(|cursor| cursor.sent_ts);
-        timestamps
-            .filter(|sent_ts| *sent_ts >= round_ts.saturating_sub(self.get_max_live_lag()))
-            .min()
+        timestamps.filter(|sent_ts| *sent_ts >= round_ts.saturating_sub(MAX_LIVE_LAG)).min()
     }
 
-    /// Is false for a consumer that has stopped polling, and for one that reads history.
-    pub fn has_live_backlog(&self, now: MonotonicTime) -> bool {
-        self.backlog_since.is_some_and(|time| now - time >= MIN_BACKLOG_DURATION)
-            && now - self.last_poll_at < MAX_BACKLOG_POLL_DELAY
+    pub fn find_backlog_start(&self, round_ts: Timestamp) -> Option<Timestamp> {
+        let live_ts = round_ts.saturating_sub(MAX_LIVE_LAG);
+        self.frame_from_ts.filter(|from| self.was_frame_full && *from >= live_ts)
     }
 
-    pub fn is_limited_by_engine(&self) -> bool {
-        self.engine_time
-            > (self.engine_time + self.consumer_time).mul_f32(MIN_LIMITING_ENGINE_SHARE)
+    /// Returns whether a live feed's poll has waited `min_delay` for the engine. The frame also holds
+    /// the writes of the consumer's pause, so the engine has that much more time.
+    pub fn is_delayed_by_engine(&self, min_delay: Duration, now: MonotonicTime) -> bool {
+        let PollState::AwaitingCatchUp(start_time) = self.poll_state else { return false };
+        self.is_live && (min_delay + self.pause..MAX_LIVE_LAG).contains(&(now - start_time))
     }
 
-    /// Returns the byte limit of a frame whose oldest change follows `from`.
-    fn get_frame_limit(&self, from: Timestamp, config: &StoreConfig) -> usize {
-        let min_bytes = config.tuning.feed_frame_bytes;
-        if from < self.frame.newest_ts.saturating_sub(MAX_LIVE_LAG) {
-            return min_bytes;
+    fn exceeds_lag(&self, lag: Duration) -> bool {
+        self.frame_from_ts.is_some_and(|ts| ts < self.frame.newest_ts.saturating_sub(lag))
+    }
+
+    pub fn update_liveness(&mut self) {
+        let is_current = !self.is_poll_immediate
+            && self.ceiling >= self.frame.newest_ts
+            && !self.exceeds_lag(MAX_LIVE_PAUSE);
+        self.is_live = (self.is_live || is_current)
+            && !self.exceeds_lag(MAX_LIVE_LAG)
+            && self.pause <= MAX_LIVE_PAUSE;
+    }
+
+    fn get_frame_limit(&self, source: &Source<'_>) -> usize {
+        let base_bytes = source.config.tuning.feed_frame_bytes;
+        if self.exceeds_lag(MAX_LIVE_LAG) {
+            return base_bytes;
         }
-        (self.frame_factor * min_bytes)
-            .min(MAX_FRAME_WRITE_BYTES / 2 / config.worker_count)
-            .max(min_bytes)
+        let factor = if self.is_live { MAX_FRAME_FACTOR } else { self.frame_factor };
+        let total_bytes = (MAX_FRAME_WRITE_BYTES / source.config.worker_count).max(2 * base_bytes);
+        (total_bytes / source.busy_feed_count.max(2))
+            .clamp(base_bytes.div_ceil(4), factor * base_bytes)
     }
 
     pub fn apply_poll(&mut self, poll: FeedPoll, replicas: &Replicas, engine: &dyn Engine) {
@@ -254,8 +246,9 @@ impl Subscription {
         let mut changed = self.advance_unchanged_regions(source);
         // The regions that are furthest behind hold the consumer back, so they go first.
         changed.sort_unstable_by_key(|&(from, _, replica)| (from, replica.get_region_id()));
-        let oldest_ts = changed.first().map_or(Timestamp::ZERO, |(from, ..)| *from);
-        let mut remaining_bytes = self.get_frame_limit(oldest_ts, source.config);
+        self.frame_from_ts = changed.first().map(|(from, ..)| *from);
+        self.update_liveness();
+        let mut remaining_bytes = self.get_frame_limit(source);
         let mut intervals = Vec::new();
         for (from, to, replica) in changed {
             if remaining_bytes == 0 || intervals.len() == MAX_CATCH_UP_REGIONS {
@@ -271,6 +264,7 @@ impl Subscription {
                     let mut batch = FeedBatch { region, from, to, writes };
                     let batch_bytes = batch.truncate_writes(remaining_bytes);
                     remaining_bytes = remaining_bytes.saturating_sub(batch_bytes);
+                    self.next_frame_bytes += batch_bytes;
                     self.frame.has_more |= batch.to < to;
                     self.advance_cursor(batch);
                 }
@@ -293,7 +287,6 @@ impl Subscription {
             self.frame.groups.push((group.id, group.sent_ts));
             self.frame.newest_ts = self.frame.newest_ts.max(group.sent_ts);
         }
-        self.frame_from_ts = oldest_ts;
         (intervals, remaining_bytes.max(1))
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_flow::{
-    Admission, Cost, Permit, ResponseCostEstimator, Window, WorkClass, classify_operation,
-    measure_response,
+    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, Window, WorkClass,
+    classify_operation, measure_response,
 };
 use torpor_proto::check::Congestion;
 use torpor_proto::request::{ClientId, RegionRequest, Reply, Response};
@@ -23,8 +23,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_STARTS_PER_FLUSH: usize = 1024;
 /// A throttled class admits one window in this time: by default about 2,000 small writes a second.
 const THROTTLED_WINDOW_DURATION: Duration = Duration::from_millis(512);
-/// Many feeds can be slower than that rate, so each round of [`Congestion::Feeds`] lowers it further.
-const MAX_THROTTLE_DIVISOR: u32 = 8;
 /// Longer than a busy worker's batch, which would otherwise start only one request.
 const MAX_THROTTLED_BURST: Duration = Duration::from_millis(50);
 /// About 7 KB, or a dozen keys. [`Congestion::Storage`] does not throttle such writes.
@@ -86,8 +84,8 @@ pub(crate) struct AdmissionControl {
     pub has_backlog: bool,
     /// As of the latest round.
     pub neighbor_congestion: Congestion,
-    /// Divides the throttled rate.
-    throttle_divisor: u32,
+    /// Follows [`Congestion::Feeds`].
+    feed_rate_limit: AdaptiveRateLimit,
 }
 
 impl AdmissionControl {
@@ -110,7 +108,7 @@ impl AdmissionControl {
             batch_permits: Vec::new(),
             has_backlog: false,
             neighbor_congestion: Congestion::None,
-            throttle_divisor: 1,
+            feed_rate_limit: AdaptiveRateLimit::new(tuning.admission_window),
         }
     }
 
@@ -200,14 +198,14 @@ impl Worker {
     }
 
     /// Is called once a round.
-    pub(super) fn update_throttle_divisor(&mut self) {
-        let congestion =
-            self.get_congestion().max(self.context.output.admission.neighbor_congestion);
-        let divisor = &mut self.context.output.admission.throttle_divisor;
-        *divisor = match congestion {
-            Congestion::Feeds => MAX_THROTTLE_DIVISOR.min(*divisor + 1),
-            Congestion::None | Congestion::Storage => 1,
-        };
+    pub(super) fn update_feed_rate_limit(&mut self) {
+        let Context { feeds, output, env, .. } = &mut self.context;
+        let admission = &mut output.admission;
+        if env.is_retry_round {
+            let is_congested =
+                feeds.is_congested || admission.neighbor_congestion == Congestion::Feeds;
+            admission.feed_rate_limit.finish_round(is_congested);
+        }
     }
 
     pub(super) fn get_congestion(&self) -> Congestion {
@@ -233,12 +231,14 @@ impl Worker {
             || self.get_congestion().max(context.output.admission.neighbor_congestion);
         match class {
             WorkClass::Write | WorkClass::Lock => {
+                let is_rate_limited = context.output.admission.feed_rate_limit.is_active();
                 match (context.env.engine.get_flush_backlog(), get_congestion()) {
                     (FlushBacklog::Critical, _) => ClassState::Closed,
-                    (_, Congestion::None) => ClassState::Open,
+                    (_, Congestion::None) if !is_rate_limited => ClassState::Open,
                     _ if throttle_delay >= MAX_THROTTLED_BURST => ClassState::Closed,
-                    (FlushBacklog::Large, _) | (_, Congestion::Feeds) => ClassState::Throttled,
-                    (_, Congestion::Storage) => ClassState::PartlyThrottled,
+                    (FlushBacklog::Large, _) => ClassState::Throttled,
+                    (_, Congestion::None) => ClassState::Open,
+                    (_, Congestion::Storage | Congestion::Feeds) => ClassState::PartlyThrottled,
                 }
             }
             WorkClass::BulkWrite if get_congestion() != Congestion::None => ClassState::Closed,
@@ -258,13 +258,18 @@ impl Worker {
             ClassState::PartlyThrottled => permit.get_cost().0.saturating_sub(MAX_SMALL_WRITE_COST),
             ClassState::Open | ClassState::Closed => 0,
         };
-        if throttled_cost > 0 {
-            let share =
-                throttled_cost as f64 / self.context.env.config.tuning.admission_window.0 as f64;
-            let window_duration =
-                THROTTLED_WINDOW_DURATION * self.context.output.admission.throttle_divisor;
-            let time = &mut self.context.output.admission.throttle_times[class as usize];
-            *time = self.context.env.now.max(*time) + window_duration.mul_f64(share);
+        let Context { output, env, .. } = &mut self.context;
+        let (admission, config) = (&mut output.admission, &env.config);
+        let window_share = throttled_cost as f64 / config.tuning.admission_window.0 as f64;
+        let round_share = match class {
+            WorkClass::Read | WorkClass::BulkRead => 0.0,
+            _ => admission.feed_rate_limit.record_admission(permit.get_cost()),
+        };
+        if window_share > 0.0 || round_share > 0.0 {
+            let duration = (THROTTLED_WINDOW_DURATION.mul_f64(window_share))
+                .max(config.tuning.round_interval.mul_f64(round_share));
+            let time = &mut admission.throttle_times[class as usize];
+            *time = env.now.max(*time) + duration;
         }
         let estimator = self.context.output.admission.estimators.get(class as usize).cloned();
         let client = pending.request.client;

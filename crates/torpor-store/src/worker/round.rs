@@ -64,7 +64,7 @@ impl Worker {
         self.check_doubts();
         self.check_hand_overs();
         self.send_feed_frames();
-        self.update_throttle_divisor();
+        self.update_feed_rate_limit();
         self.context.shrink_buffers();
         let report = RoundReport {
             congestion: self.get_congestion(),
@@ -145,6 +145,7 @@ impl Worker {
         let unsent_floor_ts = (excess_bytes.filter(|bytes| *bytes < tuning.unsent_write_bytes))
             .and_then(|_| context.feeds.find_oldest_live_cursor(context.env.round_ts))
             .unwrap_or(Timestamp::MAX);
+        let backlog_ts = context.feeds.find_backlog_start(context.env.round_ts);
         let (mut awake_leader_count, mut log_only_count, mut log_only_regions) = (0, 0, Vec::new());
         let regions = Vec::from_iter(context.regions.awake.iter().copied());
         context.feeds.expired_writes.drop_all();
@@ -165,7 +166,10 @@ impl Worker {
                 replica.check_changes(context);
                 replica.check_replication(log_use, context);
                 replica.trim_recent_writes(recent_write_use, unsent_floor_ts, context);
-                replica.try_hibernate(context);
+                // Hibernation drops the recent writes, and each feed would read them from the engine.
+                if backlog_ts.is_none_or(|ts| replica.state.summary.newest_commit_ts <= ts) {
+                    replica.try_hibernate(context);
+                }
                 if let Some(awake) = replica.get_awake() {
                     awake_leader_count += u64::from(replica.is_leader());
                     log_only_count += u64::from(

@@ -80,6 +80,8 @@ pub enum OverloadCase {
     SlowFeeds,
     /// 1,000 transactions of 150 keys in flight, with four consumers of old values.
     OldValues,
+    /// The same with 16 consumers.
+    ManyOldValues,
     /// 1,000 transactions of 10 keys in flight, with 31 consumers.
     ManyFeeds,
     /// 200 transactions of 150 keys a second, with three consumers of old values that must not cause
@@ -94,6 +96,7 @@ impl OverloadCase {
     pub(super) fn get_consumer_count(self) -> usize {
         match self {
             Self::OldValues => 4,
+            Self::ManyOldValues => 16,
             Self::ManyFeeds => 31,
             _ => 1,
         }
@@ -210,7 +213,9 @@ impl LoadGenerator {
             LargeValues | UnaryLargeValues => Arrivals { rate: 250, ..none },
             LargeBurst => Arrivals { rate: 30, burst_count: 500, ..none },
             LargeTxns => Arrivals { in_flight_count: 32, ..none },
-            ManyKeys | OldValues | ManyFeeds => Arrivals { in_flight_count: 1000, ..none },
+            ManyKeys | OldValues | ManyOldValues | ManyFeeds => {
+                Arrivals { in_flight_count: 1000, ..none }
+            }
             ManyRegions => Arrivals { in_flight_count: 200, ..none },
             ScanBurst => Arrivals { burst_count: 1000, ..none },
             QueueHead => Arrivals { rate: 20, burst_count: 2000, ..none },
@@ -316,7 +321,9 @@ impl LoadGenerator {
                     .await
                     .unwrap_or(Ok(()));
             }
-            OldValues | LateFeeds => return write(self.create_adjacent_puts(index, 150)).await,
+            OldValues | ManyOldValues | LateFeeds => {
+                return write(self.create_adjacent_puts(index, 150)).await;
+            }
             ManyFeeds => return write(self.create_adjacent_puts(index, 10)).await,
             ManyRegions => {
                 return write(Vec::from_iter(

@@ -89,7 +89,7 @@ impl Lag {
 }
 
 async fn follow_feed(client: &Client, case: OverloadCase, lag: &Mutex<Lag>) -> Result<()> {
-    let has_old_values = case == OverloadCase::OldValues;
+    let has_old_values = matches!(case, OverloadCase::OldValues | OverloadCase::ManyOldValues);
     let mut feed =
         client.subscribe(FeedOptions { has_old_values, ..FeedOptions::default() }).await?;
     lag.lock().resolved_ts = Some(feed.get_start_ts());
