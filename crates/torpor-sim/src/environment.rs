@@ -24,7 +24,7 @@ use crate::time::{EventQueue, VirtualTime};
 use crate::trace::{Topic, Trace};
 
 pub(crate) enum Event {
-    Arrival(Packet),
+    Arrival(Box<Packet>),
     /// Ignored unless the process with this generation number still runs.
     Local {
         node: NodeId,
@@ -104,14 +104,14 @@ impl Environment {
     }
 
     pub fn send_payload(&mut self, from: NodeId, to: NodeId, payload: Payload) {
-        let packet = Packet { from, to, sent_at: self.now, payload };
+        let packet = Box::new(Packet { from, to, sent_at: self.now, payload });
         if let Some(message) = packet.get_message() {
             self.observe_message(from, to, message);
         }
         self.transmit(packet);
     }
 
-    pub fn transmit(&mut self, packet: Packet) {
+    pub fn transmit(&mut self, packet: Box<Packet>) {
         let nodes = (packet.from, packet.to);
         let description = packet.get_message().filter(|_| self.trace.is_enabled());
         let description = description.map(|message| (find_topic(message), format_message(message)));

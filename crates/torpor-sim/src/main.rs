@@ -16,6 +16,9 @@ use torpor_sim::{
     CoverageSummary, NodeSet, RunOptions, RunReport, TraceFilter, Violation, VirtualTime, run_seed,
 };
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// The number of lines in the trace that `run` prints for its first failure.
 const FAILURE_TRACE_LINE_COUNT: usize = 40;
 const MAX_MESSAGE_BYTES: usize = 400;

@@ -1,5 +1,6 @@
 //! The links between nodes: their delays, their faults and the messages that they hold.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_proto::message::{Lane, NodeMessage};
@@ -43,13 +44,13 @@ pub(crate) struct SimulatedNetwork {
     faults: Vec<Fault>,
     /// For each sender, the receivers whose link has a fault.
     faulty_receivers: [NodeSet; NODE_ID_LIMIT],
-    held_packets: Vec<Packet>,
+    held_packets: VecDeque<Box<Packet>>,
     /// The size of all messages that were sent under [`Fault::LimitBandwidth`].
     pub limited_byte_count: usize,
 }
 
 pub(crate) enum Transit {
-    Arrives(VirtualTime, Packet),
+    Arrives(VirtualTime, Box<Packet>),
     Lost,
     Held,
 }
@@ -63,7 +64,7 @@ impl SimulatedNetwork {
             links: vec![Link::default(); NODE_ID_LIMIT * NODE_ID_LIMIT],
             faults: Vec::new(),
             faulty_receivers: Default::default(),
-            held_packets: Vec::new(),
+            held_packets: VecDeque::new(),
             limited_byte_count: 0,
         }
     }
@@ -77,7 +78,10 @@ impl SimulatedNetwork {
     }
 
     /// Replaces the faults, and returns the held packets, which the caller transmits again.
-    pub fn set_faults<'a>(&mut self, faults: impl Iterator<Item = &'a Fault>) -> Vec<Packet> {
+    pub fn set_faults<'a>(
+        &mut self,
+        faults: impl Iterator<Item = &'a Fault>,
+    ) -> VecDeque<Box<Packet>> {
         self.faults = faults.filter(|fault| fault.get_links().is_some()).cloned().collect();
         for sender in NodeSet::ALL.iter() {
             let links = self.faults.iter().filter_map(Fault::get_links);
@@ -99,7 +103,12 @@ impl SimulatedNetwork {
         packet.sent_at >= self.links[get_link_index(packet.from, packet.to)].connected_at
     }
 
-    pub fn transmit(&mut self, now: VirtualTime, random: &mut Random, packet: Packet) -> Transit {
+    pub fn transmit(
+        &mut self,
+        now: VirtualTime,
+        random: &mut Random,
+        packet: Box<Packet>,
+    ) -> Transit {
         let (from, to) = (packet.from, packet.to);
         let is_same_zone = self.get_zone_index(from) == self.get_zone_index(to);
         let latency =
@@ -113,7 +122,7 @@ impl SimulatedNetwork {
                 _ if !fault.get_links().is_some_and(|links| links.contains(from, to)) => {}
                 Fault::HoldMessages(_, filter) => {
                     if packet.get_message().is_some_and(filter.matches) {
-                        self.held_packets.push(packet);
+                        self.held_packets.push_back(packet);
                         return Transit::Held;
                     }
                 }

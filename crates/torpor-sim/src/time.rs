@@ -60,8 +60,8 @@ impl fmt::Display for VirtualTime {
 
 /// Returns events in order of time, and those with equal times in order of insertion.
 pub(crate) struct EventQueue<E> {
-    /// Time, insertion number and slot index. Events are large, so the heap does not move them.
-    heap: BinaryHeap<Reverse<(VirtualTime, u32, u32)>>,
+    /// Time, insertion number and slot index, packed so that a comparison needs no branch.
+    heap: BinaryHeap<Reverse<u128>>,
     slots: Vec<Option<E>>,
     free_slots: Vec<u32>,
     insertion_count: u32,
@@ -84,12 +84,14 @@ impl<E> EventQueue<E> {
         });
         self.slots[slot_index as usize] = Some(event);
         self.insertion_count += 1;
-        self.heap.push(Reverse((time, self.insertion_count, slot_index)));
+        let order = u128::from(time.0) << 64 | u128::from(self.insertion_count) << 32;
+        self.heap.push(Reverse(order | u128::from(slot_index)));
     }
 
     /// Removes the first event, unless it is after `deadline`.
     pub fn pop_until(&mut self, deadline: VirtualTime) -> Option<(VirtualTime, E)> {
-        let &Reverse((time, _, slot_index)) = self.heap.peek()?;
+        let &Reverse(key) = self.heap.peek()?;
+        let (time, slot_index) = (VirtualTime((key >> 64) as u64), key as u32);
         if time > deadline {
             return None;
         }

@@ -235,7 +235,7 @@ impl Node {
                 self.storage.is_first_start = false;
             }
             (Event::Local { event, .. }, Some(process)) => process.handle_event(environment, event),
-            (Event::Arrival(packet), Some(process)) => process.handle_packet(environment, packet),
+            (Event::Arrival(packet), Some(process)) => process.handle_packet(environment, *packet),
             (Event::Arrival(packet), None) if !self.conditions.is_powered_off => {
                 let call_id = match packet.get_message() {
                     Some(&NodeMessage::Request { id, .. }) => Some(id),
