@@ -11,12 +11,14 @@ use torpor_proto::{Error, NodeId, Term, Timestamp, codec};
 use crate::clock::RunningTime;
 use crate::counters::{Counter, Counters};
 use crate::io::{Action, Token};
-use crate::message::{BatchRequest, BatchResult};
+use crate::message::{BatchRequest, BatchResult, Body, Outbox};
 
 /// Further requests wait in a batch, so the leader's message rate does not follow the store count.
 const MAX_BATCHES_IN_FLIGHT: usize = 4;
 /// The queues of descriptor reports and of statistics reports.
 const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
+/// The first queues, of timestamps and decisions. A store needs them to keep its leaderships.
+const RELAYED_QUEUE_COUNT: usize = 2;
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
 const MAX_MERGED_ATTEMPTS: usize = 4096;
@@ -26,11 +28,23 @@ const MAX_MERGE_AGE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Requester {
-    Store { store: NodeId, id: BatchId },
+    Store {
+        store: NodeId,
+        id: BatchId,
+    },
+    /// A follower that is cut from the leader.
+    Member {
+        member: NodeId,
+        id: BatchId,
+    },
     Local(Token),
 }
 
 impl BatchRequest {
+    pub fn can_be_relayed(&self) -> bool {
+        matches!(self, Self::Timestamps { .. } | Self::Decisions(_))
+    }
+
     /// Returns the number of timestamps, decisions or flags in the result.
     fn count_results(&self) -> usize {
         match self {
@@ -93,9 +107,9 @@ struct Batch {
     requesters: Vec<(Requester, usize)>,
     byte_count: usize,
     created_at: RunningTime,
-    /// The term of the leader that the batch was last sent to, and when. A batch that has been sent
+    /// The term and its known leader when the batch was last sent, and that time. A batch that has been sent
     /// takes no further request: its message confirms the term only for what preceded it.
-    last_sent: Option<(Term, RunningTime)>,
+    last_sent: Option<((Term, Option<NodeId>), RunningTime)>,
 }
 
 struct Queue {
@@ -199,21 +213,23 @@ impl Batcher {
         Ok(())
     }
 
-    /// Returns the batches to send to the leader of `term`: new ones, and those whose answer is
-    /// overdue or was expected from an earlier leader.
+    /// Returns the batches to send: new ones, and those whose answer is overdue or was expected from
+    /// another leader. Without a `leader`, it returns only those that can be relayed.
     pub fn take_due_batches(
         &mut self,
         now: RunningTime,
         term: Term,
+        leader: Option<NodeId>,
     ) -> Vec<(BatchId, BatchRequest)> {
         let mut due_batches = Vec::new();
-        for queue in &mut self.queues {
+        let queue_count = if leader.is_some() { self.queues.len() } else { RELAYED_QUEUE_COUNT };
+        for queue in &mut self.queues[..queue_count] {
             for batch in queue.batches.iter_mut().take(queue.max_in_flight_count) {
-                let is_due = batch.last_sent.is_none_or(|(sent_term, sent_at)| {
-                    sent_term != term || now >= sent_at + queue.resend_interval
+                let is_due = batch.last_sent.is_none_or(|(recipient, sent_at)| {
+                    recipient != (term, leader) || now >= sent_at + queue.resend_interval
                 });
                 if is_due {
-                    batch.last_sent = Some((term, now));
+                    batch.last_sent = Some(((term, leader), now));
                     due_batches.push((batch.id, batch.request.clone()));
                 }
             }
@@ -228,6 +244,12 @@ impl Batcher {
         requesters.any(|(requester, _)| *requester == Requester::Store { store, id })
     }
 
+    /// Returns whether a batch that can be relayed still waits for the answer to `requester`.
+    pub fn has_relayed_request(&self, requester: Requester) -> bool {
+        let batches = self.queues[..RELAYED_QUEUE_COUNT].iter().flat_map(|queue| &queue.batches);
+        batches.flat_map(|batch| &batch.requesters).any(|entry| entry.0 == requester)
+    }
+
     pub fn has_sendable_batch(&self) -> bool {
         self.queues.iter().flat_map(Queue::list_window).any(|batch| batch.last_sent.is_none())
     }
@@ -239,11 +261,18 @@ impl Batcher {
         id: BatchId,
         result: BatchResult,
         actions: &mut Vec<Action>,
+        outbox: &mut Outbox,
     ) {
         let Some(batch) = self.remove_batch(now, id) else { return };
         let mut offset = 0;
         for (requester, result_count) in batch.requesters {
-            actions.push(make_answer(requester, &result, offset..offset + result_count));
+            let result = result.get_part(offset..offset + result_count);
+            match requester {
+                Requester::Member { member, id } => {
+                    outbox.push((member, Body::BatchResult { id, result }))
+                }
+                _ => actions.push(make_answer(requester, result)),
+            }
             offset += result_count;
         }
     }
@@ -283,8 +312,20 @@ impl Batcher {
     }
 }
 
-fn make_answer(requester: Requester, result: &BatchResult, part: std::ops::Range<usize>) -> Action {
-    let get_timestamp = |first: &Timestamp| Timestamp(first.0 + part.start as u64);
+impl BatchResult {
+    fn get_part(&self, part: std::ops::Range<usize>) -> Self {
+        match self {
+            Self::Timestamps { first } => {
+                Self::Timestamps { first: Timestamp(first.0 + part.start as u64) }
+            }
+            Self::Decisions(decisions) => Self::Decisions(decisions[part].to_vec()),
+            Self::Regions { is_removed } => Self::Regions { is_removed: is_removed[part].to_vec() },
+            Self::Directory(result) => Self::Directory(result.clone()),
+        }
+    }
+}
+
+fn make_answer(requester: Requester, result: BatchResult) -> Action {
     let send = |to, message| Action::Send {
         to,
         lane: Lane::Interactive,
@@ -292,21 +333,21 @@ fn make_answer(requester: Requester, result: &BatchResult, part: std::ops::Range
     };
     match (requester, result) {
         (Requester::Store { store, id }, BatchResult::Timestamps { first }) => {
-            send(store, FromPlacement::Timestamps { id, first: get_timestamp(first) })
+            send(store, FromPlacement::Timestamps { id, first })
         }
         (Requester::Store { store, id }, BatchResult::Decisions(decisions)) => {
-            send(store, FromPlacement::Decisions { id, decisions: decisions[part].to_vec() })
+            send(store, FromPlacement::Decisions { id, decisions })
         }
         (Requester::Store { store, id }, BatchResult::Regions { is_removed }) => {
-            send(store, FromPlacement::Regions { id, is_removed: is_removed[part].to_vec() })
+            send(store, FromPlacement::Regions { id, is_removed })
         }
         (Requester::Local(token), BatchResult::Timestamps { first }) => {
-            Action::Reply { token, reply: Ok(Response::Timestamp(get_timestamp(first))) }
+            Action::Reply { token, reply: Ok(Response::Timestamp(first)) }
         }
         (Requester::Local(token), BatchResult::Directory(result)) => {
-            let reply = result.clone().map(|response| Response::Placement(Box::new(response)));
+            let reply = result.map(|response| Response::Placement(Box::new(response)));
             Action::Reply { token, reply }
         }
-        _ => unreachable!("{requester:?} made no request that gives {result:?}"),
+        (_, result) => unreachable!("{requester:?} made no request that gives {result:?}"),
     }
 }

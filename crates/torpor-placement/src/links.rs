@@ -12,6 +12,8 @@ use crate::clock::RunningTime;
 
 /// An older round trip or report is ignored.
 const MAX_SAMPLE_AGE: Duration = Duration::from_millis(500);
+/// A leader and a follower exchange four heartbeats in this time.
+const MAX_ECHO_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LinkReport {
@@ -51,6 +53,12 @@ impl Links {
             .and_then(|voter| self.0.get(voter)?.round_trip)
             .and_then(|(latency, sent_at)| (now < sent_at + MAX_SAMPLE_AGE).then_some(latency));
         LinkReport { probe: Probe { sent_at: now, echo }, third_round_trip }
+    }
+
+    /// Returns whether both directions of the link to `leader` work.
+    pub fn is_answering(&self, now: RunningTime, leader: NodeId) -> bool {
+        let round_trip = self.0.get(&leader).and_then(|link| link.round_trip);
+        round_trip.is_some_and(|(latency, sent_at)| now < sent_at + latency + MAX_ECHO_INTERVAL)
     }
 
     pub fn are_all_slow(&self, now: RunningTime, voters: [NodeId; 2]) -> bool {

@@ -205,13 +205,25 @@ impl Member {
         if self.is_leader() { Some(self.config.id) } else { self.election.get_leader() }
     }
 
+    fn is_leader_answering(&self) -> bool {
+        let is_answering = |leader| self.links.is_answering(self.clock.running, leader);
+        self.is_leader() || self.get_leader().is_some_and(is_answering)
+    }
+
+    /// One cut link deposes no leader, so the other follower relays. A store may reach only this member.
     fn send_batches(&mut self) {
-        let Some(leader) = self.get_leader() else { return };
-        for (id, request) in self.batcher.take_due_batches(self.clock.running, self.get_term()) {
+        let (now, term, leader) = (self.clock.running, self.get_term(), self.get_leader());
+        for (id, request) in self.batcher.take_due_batches(now, term, leader) {
             self.counters.add(Counter::BatchesSent, 1);
-            match &mut self.leadership {
-                Some(leadership) => leadership.add_batch(leader, id, request),
-                None => self.outbox.push((leader, Body::Batch { id, request })),
+            if request.can_be_relayed() && !self.is_leader_answering() {
+                for voter in self.peer_samples.voters.into_iter().filter(|it| Some(*it) != leader) {
+                    self.outbox.push((voter, Body::Batch { id, request: request.clone() }));
+                }
+            }
+            match (&mut self.leadership, leader) {
+                (Some(leadership), _) => leadership.add_batch(self.config.id, id, request),
+                (None, Some(leader)) => self.outbox.push((leader, Body::Batch { id, request })),
+                (None, None) => {}
             }
         }
     }
@@ -242,7 +254,13 @@ impl Member {
         leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
         for (origin, result) in leadership.take_confirmed_answers() {
             if origin.member == self.config.id {
-                self.batcher.handle_result(now, origin.id, result, &mut self.actions);
+                self.batcher.handle_result(
+                    now,
+                    origin.id,
+                    result,
+                    &mut self.actions,
+                    &mut self.outbox,
+                );
             } else {
                 self.outbox.push((origin.member, Body::BatchResult { id: origin.id, result }));
             }

@@ -59,7 +59,7 @@ impl Member {
             }
             (Body::Resignation { leader, term }, None) => self.handle_resignation(leader, term),
             (Body::BatchResult { id, result }, _) => {
-                self.batcher.handle_result(now, id, result, &mut self.actions);
+                self.batcher.handle_result(now, id, result, &mut self.actions, &mut self.outbox);
             }
             (Body::SnapshotChunk(chunk), _) => {
                 if self.accept_leader(from, chunk.transfer.term) {
@@ -72,6 +72,7 @@ impl Member {
             (Body::Batch { id, request }, Some(leadership)) => {
                 leadership.add_batch(from, id, request);
             }
+            (Body::Batch { id, request }, None) => self.relay_batch(from, id, request),
             (Body::SnapshotAck { transfer, chunk_index }, Some(leadership)) => {
                 if let Some(snapshot) = leadership.followers.get_snapshot(from) {
                     snapshot.handle_ack(now, transfer, chunk_index);
@@ -79,8 +80,7 @@ impl Member {
             }
             (Body::Presence | Body::Removal, _)
             | (Body::Resignation { .. }, Some(_))
-            | (Body::HeartbeatAck { .. } | Body::Batch { .. } | Body::SnapshotAck { .. }, None) => {
-            }
+            | (Body::HeartbeatAck { .. } | Body::SnapshotAck { .. }, None) => {}
         }
     }
 

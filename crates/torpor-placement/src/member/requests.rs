@@ -3,7 +3,7 @@
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::{
-    ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
+    BatchId, ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
 use torpor_proto::request::Response;
@@ -145,6 +145,17 @@ impl Member {
                 self.add_request(Requester::Local(token), BatchRequest::Directory(request))
             }
             Err(error) => self.actions.push(Action::Reply { token, reply: Err(error) }),
+        }
+    }
+
+    /// Like a store's request, it joins a batch that is yet to be sent, whose message confirms the term.
+    pub(super) fn relay_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {
+        let requester = Requester::Member { member, id };
+        if request.can_be_relayed()
+            && self.is_leader_answering()
+            && !self.batcher.has_relayed_request(requester)
+        {
+            self.add_request(requester, request);
         }
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use torpor_proto::{NodeId, Timestamp};
-use torpor_sim::{Fault, NodeSet};
+use torpor_sim::{Fault, Links, NodeSet};
 
 use crate::fixture::*;
 
@@ -107,6 +107,26 @@ fn loss_of_a_zone_with_both_leaders_lags_under_3_s_when_one_survivor_gets_timest
             for region in script.get_regions() {
                 assert_eq!(script.find_leader(region.id), Some(with_timestamps));
             }
+        });
+    }
+}
+
+#[test]
+fn stores_that_reach_only_a_member_that_is_cut_from_its_leader_keep_working() {
+    let cuts: [fn(NodeId, NodeId) -> Links; 3] =
+        [Links::between, Links::one_way, |left, right| Links::one_way(right, left)];
+    for (create_links, member_index) in cuts.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        run_script(|script| {
+            let leader = script.get_placement_leader().unwrap();
+            let member = (NodeSet::MEMBERS - leader).to_vec()[member_index];
+            script.inject(Fault::CutLinks(create_links(leader, member)));
+            script.cut_links(script.get_stores(), NodeSet::MEMBERS - member);
+            let lag = script.measure_max_lag(MAX_LAG);
+            assert!(lag < 750 * MILLISECOND, "the lag is {lag:?}");
+
+            let commit = script.start_cross_region_commit();
+            script.wait_for_commit(commit);
+            assert_eq!(script.get_placement_leader(), Some(leader));
         });
     }
 }

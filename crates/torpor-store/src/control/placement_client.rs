@@ -16,7 +16,7 @@ use crate::internal::{Asker, DecisionAnswer, WorkerEvent};
 use crate::io::{ControlAction, Token};
 use crate::{Counter, StoreConfig};
 
-/// A batch without an answer for this long goes to the next member.
+/// A batch without an answer for this long goes to the next member, or to all if it asks for timestamps.
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(150);
 /// How often a batch also goes to the nearest member, while another one is in use, or to another one
 /// while the current member is slow.
@@ -108,16 +108,20 @@ impl MemberChoice {
         };
         batch.try_count += 1;
         batch.retry_at = now + MEMBER_TIMEOUT;
-        let (counter, probe_index) = match batch.message {
-            ToPlacement::Timestamps { .. } => {
-                self.current_index = batch.member_index;
-                (Counter::TimestampRequests, self.start_probe(now, batch.id))
-            }
-            _ => (Counter::DecisionRequests, None),
+        let is_timestamp_batch = matches!(batch.message, ToPlacement::Timestamps { .. });
+        let (counter, probe_index) = if is_timestamp_batch {
+            self.current_index = batch.member_index;
+            (Counter::TimestampRequests, self.start_probe(now, batch.id))
+        } else {
+            (Counter::DecisionRequests, None)
         };
-        for index in [batch.member_index].into_iter().chain(probe_index) {
-            output.counters.increment(counter);
-            output.send(self.members[index], NodeMessage::ToPlacement(batch.message.clone()));
+        // A whole cycle would take most of the time after which the store gives up its leaderships.
+        let is_broadcast = is_timestamp_batch && now - batch.created_at >= MEMBER_TIMEOUT;
+        for (index, &member) in self.members.iter().enumerate() {
+            if is_broadcast || index == batch.member_index || Some(index) == probe_index {
+                output.counters.increment(counter);
+                output.send(member, NodeMessage::ToPlacement(batch.message.clone()));
+            }
         }
     }
 
