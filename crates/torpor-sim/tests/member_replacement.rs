@@ -132,6 +132,22 @@ fn store_that_was_isolated_while_every_member_was_replaced_finds_the_new_ones() 
 }
 
 #[test]
+fn store_without_a_feed_finds_the_successors_of_all_members() {
+    let mut cluster = Cluster::new(ClusterConfig::default());
+    let store = cluster.get_leader(RegionId(1));
+    let isolation = cluster.inject(Fault::CutLinks(Links::around(store)));
+    for founder in NodeSet::MEMBERS.iter() {
+        replace_member(&mut cluster, founder);
+        cluster.advance(SECOND);
+    }
+    cluster.repair(isolation);
+    cluster.advance(8 * SECOND);
+
+    assert_eq!(cluster.get_leader(RegionId(1)), store, "leadership returns to a healthy store");
+    cluster.verify();
+}
+
+#[test]
 fn request_to_members_that_have_all_been_replaced_reaches_their_successors() {
     let mut cluster = create_cluster();
     for founder in NodeSet::MEMBERS.iter() {

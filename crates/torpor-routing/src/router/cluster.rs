@@ -82,8 +82,7 @@ impl<N: Network> Router<N> {
     }
 
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<Arc<Topology>, Error> {
-        let response = self.call_placement(PlacementRequest::GetTopology, timeout).await?;
-        self.merge_topology(&expect_response!(response, PlacementResponse::Topology)?);
+        self.merge_topology(&self.fetch_topology(timeout).await?);
         Ok(self.get_topology())
     }
 

@@ -9,13 +9,14 @@ use std::time::Duration;
 use futures::future::{Either, pending, select};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse};
+use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::nodes::Distance;
 use super::{Retry, Router};
 use crate::Network;
+use crate::network::expect_response;
 
 /// An unanswered read is sent to twice as many nodes in each such interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(150);
@@ -51,6 +52,17 @@ impl<N: Network> Router<N> {
             Either::Left((result, _)) => result,
             Either::Right((response, _)) => Ok(response),
         }
+    }
+
+    /// Returns a topology that may be stale. The hedges reach members that have replaced all known ones.
+    pub async fn fetch_topology(&self, timeout: Duration) -> Result<Topology, Error> {
+        let (request, deadline) = (PlacementRequest::GetTopology, self.compute_deadline(timeout));
+        let primary = pin!(self.call_placement(request.clone(), timeout));
+        let response = match select(primary, Box::pin(self.send_hedges(&request, deadline))).await {
+            Either::Left((result, _)) => result?,
+            Either::Right((response, _)) => response,
+        };
+        expect_response!(response, PlacementResponse::Topology)
     }
 
     /// Stays pending if no hedge succeeds, so that the primary request reports the error.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use torpor_proto::NodeId;
-use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::placement::{NodeRole, PlacementResponse, Topology};
 use torpor_routing::{Network, Router};
 use torpor_store::ControlInput;
 
@@ -46,10 +46,7 @@ impl Store {
                     result => is_registered = result.is_ok(),
                 }
             }
-            let request = PlacementRequest::GetTopology;
-            if let Ok(PlacementResponse::Topology(topology)) =
-                router.call_placement(request, PLACEMENT_TIMEOUT).await
-            {
+            if let Ok(topology) = router.fetch_topology(PLACEMENT_TIMEOUT).await {
                 // A topology without this store is stale, or the store has been removed.
                 is_registered &= topology.find_node(membership.node).is_some();
                 router.merge_topology(&topology);
