@@ -156,7 +156,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
             }
             retry.record_error(None, error);
             if let Err(error) = self.gateway.get_router().back_off(&mut retry).await {
-                break error;
+                // After `Unavailable`, the caller could not rule out a commit.
+                break self.contended_region.map_or(error, Error::Busy);
             }
         };
         self.publish_result(Err(error));
@@ -450,7 +451,11 @@ impl<'a, H: Host> Coordinator<'a, H> {
         let result = result.map_err(|error| match error {
             // These two promise nothing about the transaction's effect.
             Error::Unavailable(_) | Error::OutcomeUnknown(_) => error,
-            Error::Contended(_) | Error::Overloaded(_) if !self.may_have_committed => error,
+            Error::Busy(_) | Error::Contended(_) | Error::Overloaded(_)
+                if !self.may_have_committed =>
+            {
+                error
+            }
             error if error.is_retryable() => Error::Unavailable(error.to_string()),
             error if self.may_have_committed => Error::OutcomeUnknown(format!(
                 "transaction {} may or may not have committed: {error}",
