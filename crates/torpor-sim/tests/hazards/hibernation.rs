@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use torpor_proto::{RegionId, Term};
 use torpor_routing::Freshness;
-use torpor_sim::{Fault, NodeSet, filters, get_key};
+use torpor_sim::{Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
@@ -167,4 +167,59 @@ fn failed_store_causes_bounded_batches_of_elections_and_no_timestamp_requests() 
         assert_eq!(script.get_count("elections"), MANY_REGIONS / 3);
         assert!(count_extra_timestamps(script) <= extra_timestamp_count + 2);
     });
+}
+
+#[test]
+fn follower_that_was_current_at_the_last_hibernation_catches_up_unprompted() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        // The new session's verdict reaches a hibernated leader.
+        script.restart_node(follower);
+        script.advance(MAX_LAG);
+        script.hold_messages(leader, follower, filters::APPENDS);
+        // Unlike a cut, a pause ends no session, so no later verdict follows.
+        let pause = script.inject(Fault::PauseProcess(follower));
+        script.put_value("missed");
+        script.advance(MAX_LAG);
+        assert!(script.is_hibernated(REGION) && script.is_behind(follower));
+
+        script.repair(pause);
+        script.wait_until(2 * SECOND, |script| !script.get_status(REGION, leader).is_hibernated);
+    });
+}
+
+#[test]
+fn return_of_a_store_whose_replica_has_moved_wakes_no_leader() {
+    run_script_with_config(create_config(6, 12), |script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let cut = script.cut_links(follower, script.get_stores());
+        script.put_value("missed");
+        script.advance(MAX_LAG);
+        let to = script.start_move(REGION, follower);
+        script.wait_for_move(REGION, to);
+        script.advance(3 * MAX_LAG);
+
+        script.repair(cut);
+        for _ in 0..30 {
+            script.advance(100 * MILLISECOND);
+            assert!(script.get_status(REGION, leader).is_hibernated);
+        }
+    });
+}
+
+/// The other follower has no link to the leader, so one more suspicion would make a majority.
+#[test]
+fn isolated_store_suspects_both_neighbors_at_once() {
+    for offset_ms in (0..100).step_by(10) {
+        run_script(|script| {
+            let (leader, [isolated, other]) = script.get_roles();
+            script.inject(Fault::DelayLinks(Links::one_way(other, isolated), 50 * MILLISECOND));
+            script.cut_links(leader, other);
+            script.advance(SECOND + offset_ms * MILLISECOND);
+            script.inject(Fault::CutLinks(Links::around(isolated)));
+            while let Some(message) = script.wait_for_message(filters::CAMPAIGN_STARTS, SECOND) {
+                assert_ne!(message.from, isolated);
+            }
+        });
+    }
 }

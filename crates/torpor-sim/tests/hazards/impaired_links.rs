@@ -177,3 +177,103 @@ fn extra_rounds_keep_the_reports_of_a_merge_within_one_exchange_per_round() {
         );
     });
 }
+
+#[test]
+fn delayed_append_of_a_former_leader_gets_no_answer() {
+    run_script(|script| {
+        let (leader, [successor, follower]) = script.get_roles();
+        let messages = script.hold_messages(leader, follower, filters::APPENDS);
+        script.send_action(REGION, RegionAction::PreferLeader(successor));
+        script.wait_for_new_leader(MAX_LAG);
+        script.advance(2 * MAX_LAG);
+
+        let start_time = script.get_time();
+        script.repair(messages);
+        script.advance(SECOND);
+        assert_eq!(script.count_raft_messages(REGION, start_time), 0);
+    });
+}
+
+#[test]
+fn removed_candidate_forces_no_campaign_on_a_voter_that_is_cut_from_its_leader() {
+    run_script_with_config(create_config(6, 12), |script| {
+        let (leader, [removed, voter]) = script.get_roles();
+        let crash = script.cut_power(removed);
+        let to = script.start_move(REGION, removed);
+        script.wait_for_move(REGION, to);
+        script.cut_links(voter, leader);
+        script.advance(2 * MAX_LAG);
+
+        script.repair(crash);
+        for _ in 0..50 {
+            script.advance(100 * MILLISECOND);
+            assert!(script.get_status(REGION, voter).is_hibernated);
+        }
+    });
+}
+
+#[test]
+fn successor_that_catches_up_late_still_has_time_to_win() {
+    run_script(|script| {
+        let (leader, [successor, other]) = script.get_roles();
+        // The restart delays the transfer by a probation of 5 s.
+        script.restart_node(successor);
+        script.advance(SECOND);
+        script.send_action(REGION, RegionAction::PreferLeader(successor));
+        script.advance(3 * SECOND);
+        let links = Links::one_way([successor, other], leader);
+        script.inject(Fault::DelayLinks(links, 150 * MILLISECOND));
+        script.hold_all_messages(filters::TRANSFERS);
+        let get_index = |script: &Script| script.get_status(REGION, leader).applied_index;
+        while script
+            .wait_for_message(filters::TRANSFERS, 10 * MILLISECOND)
+            .is_none_or(|it| it.region != Some(REGION))
+        {
+            script.start_put("new");
+        }
+        let index = get_index(script);
+
+        script.advance(440 * MILLISECOND);
+        assert_eq!(get_index(script), index, "the leader appended within 300 ms of its request");
+    });
+}
+
+#[test]
+fn crossing_pre_votes_split_no_vote() {
+    for is_awake in [false, true] {
+        run_script_with_config(create_config(3, 1), |script| {
+            let (leader, [first, second]) = script.get_roles();
+            if is_awake {
+                script.put_value("awake");
+            }
+            let term = script.get_status(REGION, leader).term;
+            let pre_votes = script.hold_all_messages(filters::CAMPAIGN_STARTS);
+            script.inject(Fault::Crash { node: leader, is_power_loss: false });
+            let mut silent_stores = NodeSet::from([first, second]);
+            while !silent_stores.is_empty() {
+                silent_stores =
+                    silent_stores - script.expect_message(filters::CAMPAIGN_STARTS).from;
+            }
+
+            script.repair(pre_votes);
+            let successor = script.wait_for_new_leader(50 * MILLISECOND);
+            assert_eq!(script.get_status(REGION, successor).term.0, term.0 + 1);
+        });
+    }
+}
+
+#[test]
+fn voter_does_not_campaign_before_its_own_vote_has_left() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, followers) = script.get_roles();
+        script.put_value("awake");
+        script.inject(Fault::Crash { node: leader, is_power_loss: false });
+        let candidate = script.expect_message(filters::VOTE_REQUESTS).from;
+        let voter = (NodeSet::from(followers) - candidate).to_vec()[0];
+        let term = script.get_status(REGION, candidate).term;
+        script.hold_messages(candidate, voter, filters::PRE_VOTE_REQUESTS);
+        script.inject(Fault::HangDisk(voter));
+        script.advance(SECOND);
+        assert_eq!(script.get_status(REGION, voter).term, term);
+    });
+}

@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_routing::Freshness;
-use torpor_sim::{Fault, FaultId, filters};
+use torpor_sim::{Fault, FaultId, Links, NodeSet, filters};
 
 use crate::fixture::*;
 
@@ -102,5 +102,49 @@ fn returning_replica_skips_no_write_before_an_empty_entry() {
 
         script.advance(MAX_LAG);
         assert_eq!(script.read_value(absent, Freshness::Fresh).unwrap(), "new");
+    });
+}
+
+#[test]
+fn leader_without_timestamps_votes_instead_of_a_slow_follower() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [successor, slow]) = script.get_roles();
+        let wakeup_count = script.get_count("wakeups");
+        script.hold_messages(slow, [leader, successor], filters::REGION_MESSAGES);
+        script.cut_links(leader, NodeSet::MEMBERS);
+        assert_eq!(script.wait_for_new_leader(FAILOVER_TIMEOUT), successor);
+        assert_eq!(script.get_count("wakeups"), wakeup_count);
+    });
+}
+
+#[test]
+fn leader_without_timestamps_votes_instead_of_a_follower_with_a_slow_disk() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, followers) = script.get_roles();
+        script.inject(Fault::DelayLinks(Links::one_way(leader, followers), 10 * MILLISECOND));
+        script.cut_links(leader, NodeSet::MEMBERS);
+        let successor = script.expect_message(filters::CAMPAIGN_STARTS).from;
+        script.inject(Fault::HangDisk((NodeSet::from(followers) - successor).to_vec()[0]));
+        assert_eq!(script.wait_for_new_leader(100 * MILLISECOND), successor);
+    });
+}
+
+#[test]
+fn hand_over_from_before_a_pause_deposes_no_leader() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let preferred = script.leader;
+        let crash = script.cut_power(preferred);
+        let successor = script.wait_for_new_leader(FAILOVER_TIMEOUT);
+        script.repair(crash);
+        script.wait_for_message(filters::TRANSFERS, 3 * MAX_LAG).unwrap();
+        let pause = script.inject(Fault::PauseProcess(preferred));
+        script.advance(SECOND);
+        script.put_value("missed");
+        script.advance(MAX_LAG);
+        let term = script.get_status(REGION, successor).term;
+
+        script.repair(pause);
+        script.advance(2 * SECOND);
+        assert_eq!(script.get_status(REGION, successor).term, term);
     });
 }

@@ -1,6 +1,8 @@
 //! Writes that wait for the lock of a cross-region transaction.
 
+use torpor_proto::RegionId;
 use torpor_proto::message::NodeMessage;
+use torpor_proto::region::RegionAction;
 use torpor_proto::request::{RegionOperation, Request};
 use torpor_sim::{FaultId, MessageFilter, Pending, filters, get_key};
 
@@ -145,5 +147,27 @@ fn old_locks_cost_their_region_at_most_one_entry_per_round() {
 
         script.repair(decisions);
         commits.into_iter().for_each(|commit| _ = script.wait_for_commit(commit));
+    });
+}
+
+#[test]
+fn leadership_returns_only_after_a_long_queue_at_a_key_has_drained() {
+    run_script(|script| {
+        let (leader, [preferred, _]) = script.get_roles();
+        // The restart starts a probation of 5 s.
+        script.restart_node(preferred);
+        script.advance(SECOND);
+        script.send_action(REGION, RegionAction::PreferLeader(preferred));
+        script.advance(3700 * MILLISECOND);
+        let decisions = hold_locks(script);
+        let writes = Vec::from_iter((1..=64).map(|index| {
+            script.start_commit(&[get_key(REGION, 5), get_key(RegionId(3), index)], "queued")
+        }));
+        script.advance(700 * MILLISECOND);
+        assert_eq!(script.find_leader(REGION), Some(leader));
+
+        script.repair(decisions);
+        writes.into_iter().for_each(|write| _ = script.wait_for_commit(write));
+        assert_eq!(script.wait_for_new_leader(SECOND), preferred);
     });
 }

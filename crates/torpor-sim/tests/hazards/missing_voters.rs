@@ -1,6 +1,7 @@
 //! Regions whose only connected majority includes a voter that has no replica.
 
 use torpor_proto::NodeId;
+use torpor_proto::region::RegionAction;
 use torpor_sim::{filters, get_key};
 
 use crate::fixture::*;
@@ -102,5 +103,23 @@ fn voter_that_is_cut_from_its_leader_and_misses_a_move_becomes_silent() {
         let destination = script.start_move(REGION, replaced);
         script.wait_for_move(REGION, destination);
         script.advance(10 * SECOND);
+    });
+}
+
+#[test]
+fn parent_that_is_cut_from_its_leader_vacates_the_range_of_a_child_with_another_leader() {
+    run_script_with_config(create_config(6, 3), |script| {
+        let (leader, [missing, other]) = script.get_roles();
+        script.cut_links(leader, missing);
+        let cut = script.cut_links(other, missing);
+        script.start_split();
+        script.advance(SECOND);
+        script.send_action(CHILD, RegionAction::PreferLeader(other));
+        script.advance(SECOND);
+        let to = script.start_move(CHILD, leader);
+        script.wait_for_move(CHILD, to);
+
+        script.repair(cut);
+        script.wait_until(4 * SECOND, |script| script.inspect_replica(CHILD, missing).is_some());
     });
 }

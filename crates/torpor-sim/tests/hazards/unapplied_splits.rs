@@ -130,3 +130,19 @@ fn former_leader_does_not_apply_its_uncommitted_split() {
         assert_eq!(script.get_count("splits"), 2);
     });
 }
+
+#[test]
+fn parent_without_a_majority_applies_a_confirmed_split_for_a_child_that_needs_the_voter() {
+    run_script(|script| {
+        let (leader, [follower, other]) = script.get_roles();
+        script.hold_messages(leader, follower, filters::CHECKS);
+        script.hold_messages(leader, follower, filters::COMMIT_NOTICES);
+        script.start_split();
+        script.wait_until(SECOND, |script| script.inspect_replica(CHILD, other).is_some());
+        script.cut_power(leader);
+        script.hold_all_messages(MESSAGES_OF_REGION);
+        assert!(script.inspect_replica(CHILD, follower).is_none());
+
+        script.wait_until(MAX_LAG, |script| script.find_leader(CHILD).is_some());
+    });
+}

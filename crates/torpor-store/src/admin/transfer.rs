@@ -1,7 +1,5 @@
 //! Handing leadership to another voter, and back to the preferred one after a failure.
 
-use std::mem;
-
 use torpor_proto::MonotonicTime;
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{RaftBody, RaftMessage};
@@ -11,7 +9,10 @@ use crate::Counter;
 use crate::replica::Replica;
 use crate::worker::Context;
 
-/// The leader appends again if its successor has not won after this many rounds.
+/// A transfer refuses every request that waits for a key, and all return at once. So leadership stays
+/// where it is while more than this many wait.
+const MAX_QUEUED_REQUESTS: usize = 32;
+/// The leader appends again if its successor has not caught up, or then won, after this many rounds.
 const TRANSFER_TIMEOUT_ROUNDS: u32 = 3;
 
 pub(super) struct Transfer {
@@ -62,7 +63,9 @@ impl Replica {
             return;
         }
         let transfer = self.get_administration().and_then(|it| it.transfer.as_mut());
-        if transfer.is_some_and(|transfer| !mem::replace(&mut transfer.is_requested, true)) {
+        if let Some(transfer) = transfer.filter(|transfer| !transfer.is_requested) {
+            transfer.is_requested = true;
+            transfer.deadline = context.env.now + context.env.get_rounds(TRANSFER_TIMEOUT_ROUNDS);
             let message = RaftMessage { term: applied.term, body: RaftBody::TimeoutNow };
             self.send_message(successor, RegionBody::Raft(message), &mut context.output);
         }
@@ -87,6 +90,9 @@ impl Replica {
             && context.sessions.is_trusted(preferred.store)
             && self.can_succeed(preferred, context)
             && self.can_begin_change(context)
+            && self
+                .get_pipeline()
+                .is_some_and(|it| it.count_queued_requests() <= MAX_QUEUED_REQUESTS)
         {
             context.leader_return_budget -= 1.0;
             self.start_transfer(preferred, context);

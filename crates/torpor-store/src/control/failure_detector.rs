@@ -58,6 +58,8 @@ pub(super) struct FailureDetector {
     running_time: Duration,
     now: MonotonicTime,
     neighbors: BTreeMap<NodeId, Neighbor>,
+    /// When this store counts as isolated, unless a check or a timestamp arrives first.
+    isolation_deadline: Option<Duration>,
     last_timestamp_at: Duration,
     /// `None` between rounds.
     round_started_at: Option<Duration>,
@@ -81,6 +83,7 @@ impl FailureDetector {
             running_time: Duration::ZERO,
             now,
             neighbors: BTreeMap::new(),
+            isolation_deadline: None,
             last_timestamp_at: Duration::ZERO,
             round_started_at: None,
             decision_wait: Duration::ZERO,
@@ -102,6 +105,17 @@ impl FailureDetector {
             self.stable_since = self.running_time;
             self.start_probation(Probation::AfterAbsence);
         }
+        if self.isolation_deadline.take_if(|deadline| *deadline <= self.running_time).is_some() {
+            let heard_neighbors =
+                self.neighbors.values_mut().filter(|it| it.liveness.status.is_some());
+            heard_neighbors.for_each(|neighbor| neighbor.heard_at = None);
+        }
+    }
+
+    /// An isolated store suspects all neighbors at once, before the first of their own deadlines.
+    /// Between two of those it would find one of them down, and campaign.
+    fn record_contact(&mut self) {
+        self.isolation_deadline = Some(self.running_time + self.tuning.leader_timeout * 2 / 3);
     }
 
     /// A new neighbor counts as having answered `grace` from now.
@@ -134,6 +148,7 @@ impl FailureDetector {
 
     /// Returns whether the neighbor's status changed, or it answers again.
     pub fn handle_message(&mut self, from: NodeId, message: CheckMessage) -> bool {
+        self.record_contact();
         let (now, tuning) = (self.running_time, &self.tuning);
         let Some(neighbor) = self.neighbors.get_mut(&from) else { return false };
         let was_answering = now < neighbor.get_deadline(tuning);
@@ -181,6 +196,7 @@ impl FailureDetector {
 
     /// A timestamp is only as fresh as its request, which took `latency`.
     pub fn handle_timestamp(&mut self, latency: Duration) {
+        self.record_contact();
         let requested_at = self.running_time.saturating_sub(latency);
         // After an outage of its own, this store has no evidence that a neighbor is worse off.
         if requested_at >= self.last_timestamp_at + self.tuning.get_response_timeout() {
@@ -214,7 +230,7 @@ impl FailureDetector {
         self.probation_end = self.running_time + self.tuning.leader_return_delay;
     }
 
-    fn find_probation(&self) -> Option<Probation> {
+    pub fn find_probation(&self) -> Option<Probation> {
         self.probation.filter(|_| self.running_time < self.probation_end)
     }
 
@@ -234,7 +250,8 @@ impl FailureDetector {
     /// Returns the time until the next heartbeat, or until a neighbor would be suspected.
     pub fn get_heartbeat_delay(&self) -> Duration {
         let neighbors = self.neighbors.values().filter(|neighbor| self.is_answering(neighbor));
-        let delays = neighbors.map(|it| it.get_deadline(&self.tuning) - self.running_time);
+        let deadlines = neighbors.map(|it| it.get_deadline(&self.tuning));
+        let delays = deadlines.chain(self.isolation_deadline).map(|it| it - self.running_time);
         delays.fold(self.tuning.get_heartbeat_interval(), Duration::min)
     }
 

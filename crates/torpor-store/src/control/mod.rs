@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNonce};
-use torpor_proto::election::ElectionList;
+use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport};
@@ -201,6 +201,10 @@ impl Control {
             ControlInput::FromPlacement { from, message } => {
                 self.handle_placement_message(now, from, message);
             }
+            // It was sent before the probation began, and this store may have missed writes since.
+            ControlInput::Elections { list, .. }
+                if list.step == ElectionStep::HandOver
+                    && self.detector.find_probation().is_some() => {}
             ControlInput::Elections { from, list } => self.split_election_list(from, list),
             ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
             ControlInput::GetTimestamp { token } => {

@@ -20,6 +20,10 @@ impl Replica {
         context.elections.voter_sets.get_view(&self.state.descriptor, &context.env.liveness)
     }
 
+    pub(super) fn choose_voter(&self, context: &Context) -> Option<NodeId> {
+        self.get_view(context).choose_voter(self.get_claimant())
+    }
+
     pub(super) fn may_campaign(&self) -> bool {
         !self.is_leader() && self.state.descriptor.can_lead(self.id) && !self.is_log_only()
     }
@@ -116,9 +120,9 @@ impl Replica {
         }
         if trigger == Trigger::Timeout
             && self.can_campaign_in_list(context)
-            && let Some(voter) = self.get_view(context).choose_voter(self.get_claimant())
+            && self.choose_voter(context).is_some()
         {
-            return self.take_turn_in_list(voter, context);
+            return self.take_turn_in_list(context);
         }
         let (region, duration) = (self.get_region_id(), self.get_turn_duration(context));
         let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
@@ -127,14 +131,18 @@ impl Replica {
             && self
                 .get_claimant()
                 .is_some_and(|leader| context.env.liveness.can_replicate_to(leader));
-        let kind = if is_catching_up { TimerKind::Waiting } else { TimerKind::Campaigning };
+        // Its vote has not left yet, so the election that it would end has had no chance.
+        let is_voting =
+            self.get_awake().is_some_and(|it| !context.output.log.is_synced(it.log_sequence));
+        let must_wait = is_catching_up || is_voting;
+        let kind = if must_wait { TimerKind::Waiting } else { TimerKind::Campaigning };
         context.elections.timers.schedule(
             region,
             context.env.now + retry_delay,
             kind,
             Trigger::Timeout,
         );
-        if !is_catching_up {
+        if !must_wait {
             context.output.counters.increment(Counter::Campaigns);
             self.wake(context).objecting_voters.clear();
             self.adopt_joint_exit(context);
@@ -155,6 +163,25 @@ impl Replica {
         });
         if !others.any(|peer| context.env.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
+        }
+    }
+
+    /// Two pre-candidates that grant each other would split the vote, so one abandons its pre-vote.
+    pub(super) fn yield_to_candidate(&mut self, candidate: Peer, context: &mut Context) {
+        let region = self.get_region_id();
+        let is_pre_candidate = match self.get_awake() {
+            Some(awake) => awake.group.is_pre_candidate(),
+            None => context.elections.timers.is_required(region),
+        };
+        let get_order = |store| (self.get_view(context).get_fitness(store), store);
+        if !is_pre_candidate || get_order(context.env.config.store) < get_order(candidate.store) {
+            return;
+        }
+        if self.get_awake().is_some() {
+            self.update_group(context, |group| group.step_down());
+        } else {
+            context.elections.timers.cancel(region);
+            self.postpone_campaign(self.get_turn_duration(context), context);
         }
     }
 
@@ -186,20 +213,23 @@ impl Replica {
         last: LogPosition,
         context: &mut Context,
     ) -> bool {
+        let is_outdated = last.index < self.get_applied().index;
+        // A replica that was added beyond the applied index has a longer log.
+        let is_removed =
+            is_outdated && self.state.descriptor.find_store(candidate.replica).is_none();
         // The vote itself needs a sync, so a stalled store's pre-vote would only start a hopeless term.
-        if self.has_trusted_leader(last, context)
-            || !context.env.liveness.status.health.can_follow()
-        {
+        let can_vote = context.env.liveness.status.health.can_follow();
+        if is_removed || !can_vote || self.has_trusted_leader(last, context) {
             context.output.counters.increment(Counter::PreVotesIgnored);
-            if last.index < self.get_applied().index
-                && context.env.liveness.status.health.can_follow()
-            {
+            if is_outdated && can_vote {
                 self.send_message(candidate, RegionBody::CandidateOutdated, &mut context.output);
             }
             return false;
         }
         let group = &self.wake(context).group;
-        if !group.is_log_up_to_date(last) && !group.is_candidate() && self.may_campaign() {
+        if group.is_log_up_to_date(last) {
+            self.yield_to_candidate(candidate, context);
+        } else if !group.is_candidate() && self.may_campaign() {
             // The candidate cannot win this vote, and this may be the only replica that can win.
             context.output.counters.increment(Counter::ForcedCampaigns);
             // A fitter candidate keeps its turn, since it may still get the third vote.

@@ -137,12 +137,11 @@ impl Replica {
             && self.get_claim().and_then(|claim| claim.get_last_index()) <= Some(applied.index)
     }
 
-    pub(super) fn take_turn_in_list(&mut self, voter: NodeId, context: &mut Context) {
-        let voter =
-            self.state.descriptor.find_peer(voter).expect("the view has the region's voters");
+    /// Asks both voters, since the checks may not show yet that one is slow.
+    pub(super) fn take_turn_in_list(&mut self, context: &mut Context) {
         self.start_list_timer(context);
         context.output.counters.increment(Counter::Campaigns);
-        self.send_election_item(voter, ElectionStep::RequestPreVote, context);
+        self.broadcast_election_item(ElectionStep::RequestPreVote, context);
     }
 
     /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
@@ -175,6 +174,14 @@ impl Replica {
         true
     }
 
+    fn broadcast_election_item(&self, step: ElectionStep, context: &mut Context) {
+        for &voter in self.state.descriptor.voters.iter() {
+            if context.env.liveness.can_replicate_to(voter.store) {
+                self.send_election_item(voter, step, context);
+            }
+        }
+    }
+
     fn send_election_item(&self, to: Peer, step: ElectionStep, context: &mut Context) {
         let (region, term, last) = (self.get_region_id(), self.get_term(), self.get_applied());
         context.add_election_item(
@@ -201,7 +208,7 @@ impl Replica {
             return None;
         }
         let phase = (term == self.get_term()).then_some(self.get_list_phase());
-        let is_campaigning = phase.is_some() && context.elections.timers.contains(item.region);
+        let is_campaigning = phase.is_some() && context.elections.timers.is_required(item.region);
         let vote = HardState { term, vote: Some(from.replica) };
         let timeout = context.env.config.tuning.get_response_timeout();
         match step {
@@ -211,7 +218,16 @@ impl Replica {
             ElectionStep::RequestPreVote
                 if term >= self.get_newest_term() && !self.has_trusted_leader(last, context) =>
             {
+                self.yield_to_candidate(from, context);
                 return Some(ElectionStep::GrantPreVote);
+            }
+            // The first voter may have a slow disk, which a pre-vote does not show.
+            ElectionStep::GrantPreVote if self.get_list_phase() == ListPhase::Candidate => {
+                self.send_election_item(
+                    from,
+                    ElectionStep::RequestVote { is_transfer: false },
+                    context,
+                );
             }
             ElectionStep::GrantPreVote
                 if is_campaigning
@@ -228,16 +244,16 @@ impl Replica {
                 self.postpone_campaign(timeout, context);
                 return Some(ElectionStep::GrantVote);
             }
-            ElectionStep::RefuseVote if is_campaigning => {
+            ElectionStep::RefuseVote
+                if is_campaigning
+                    && (phase == Some(ListPhase::Candidate)
+                        || self.choose_voter(context) == Some(from.store)) =>
+            {
                 context.elections.timers.require_campaign(self.get_region_id(), context.env.now);
             }
             ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
                 self.enter_list_phase(ListPhase::Elected, self.get_hard_state(), context);
-                for &voter in self.state.descriptor.voters.iter() {
-                    if context.env.liveness.can_replicate_to(voter.store) {
-                        self.send_election_item(voter, ElectionStep::Append, context);
-                    }
-                }
+                self.broadcast_election_item(ElectionStep::Append, context);
             }
             ElectionStep::Append if term >= self.get_newest_term() => {
                 // A vote for the winner changes no outcome, and names the leader until its claim arrives.

@@ -34,6 +34,10 @@ impl Timers {
         self.timers.contains_key(&region)
     }
 
+    pub(super) fn is_required(&self, region: RegionId) -> bool {
+        self.timers.get(&region).is_some_and(|timer| timer.2 == Trigger::Required)
+    }
+
     pub fn cancel(&mut self, region: RegionId) -> Option<Trigger> {
         let (deadline, kind, trigger) = self.timers.remove(&region)?;
         self.deadlines[kind as usize].remove(&(deadline, region));

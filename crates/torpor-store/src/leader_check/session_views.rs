@@ -189,10 +189,12 @@ impl SessionViews {
     }
 
     /// Returns up to `limit` regions whose lagging follower can be reached again.
-    pub fn take_lagging_regions(&mut self, limit: usize) -> Vec<RegionId> {
+    pub fn take_lagging_regions(&mut self, limit: usize) -> Vec<(NodeId, RegionId)> {
         let reachable = self.0.iter_mut().filter(|(_, view)| view.catch_up_delay.is_zero());
         reachable
-            .flat_map(|(_, view)| std::iter::from_fn(|| view.lagging_regions.pop_first()))
+            .flat_map(|(&neighbor, view)| {
+                std::iter::from_fn(move || Some((neighbor, view.lagging_regions.pop_first()?)))
+            })
             .take(limit)
             .collect()
     }

@@ -16,7 +16,7 @@ const MAX_URGENT_RANGES: usize = 16;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct VacancyRequest {
     pub is_needed: bool,
-    /// The blocked regions that have no majority without this store.
+    /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
 }
 
@@ -68,7 +68,14 @@ impl Worker {
         self.context.abandon_silent_pulls(Duration::ZERO);
         for (region, epoch, range) in &request.urgent_regions {
             for holder in self.list_outdated_holders(*region, *epoch, range) {
-                let replica = &self.replicas[&holder];
+                let replica = self.replicas.get_mut(&holder).expect("the holder was just listed");
+                if replica.find_unapplied_change().is_some() {
+                    replica.commit_confirmed_splits(
+                        Epoch(replica.state.descriptor.epoch.0 + 1),
+                        &mut self.context,
+                    );
+                    continue;
+                }
                 let (hard_state, epoch) =
                     (replica.get_hard_state(), replica.state.descriptor.epoch);
                 let tombstone = Tombstone::Outdated { replica: replica.id, hard_state, epoch };
@@ -84,7 +91,8 @@ impl Worker {
     ///
     /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
     /// its log lacks that entry, the two other voters committed it, and both have everything before
-    /// it. So dropping the holder leaves every acknowledged write on a majority.
+    /// it. So dropping the holder leaves every acknowledged write on a majority. A holder with an unapplied
+    /// change is never dropped. It applies that change, if it is a confirmed split.
     fn list_outdated_holders(
         &self,
         region: RegionId,
@@ -100,7 +108,6 @@ impl Worker {
                     && replica.state.merge.is_none()
                     && replica.is_in_doubt(&self.context)
                     && !replica.may_catch_up(&self.context)
-                    && replica.find_unapplied_change().is_none()
             })
         };
         self.context.doubts.list_regions_from(RegionId::default()).filter(is_outdated).collect()

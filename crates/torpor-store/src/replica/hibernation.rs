@@ -2,7 +2,7 @@
 
 use thin_vec::ThinVec;
 use torpor_proto::raft::Entry;
-use torpor_proto::{LogIndex, Timestamp};
+use torpor_proto::{LogIndex, NodeId, Timestamp};
 use torpor_raft::{DurableState, RaftGroup};
 
 use super::{Activity, Awake, FollowerLink, Hibernated, Replica, Role, get_configuration};
@@ -90,9 +90,10 @@ impl Replica {
             group.restore_leadership(
                 links.iter().map(|link| (link.peer.replica, link.matched_index)),
             );
-            for link in links.iter_mut().filter(|link| link.matched_index < applied_index) {
-                link.retransmit_at =
-                    (!std::mem::take(&mut link.is_current)).then_some(context.env.now);
+            for link in links {
+                let is_current =
+                    std::mem::take(&mut link.is_current) || link.matched_index >= applied_index;
+                link.retransmit_at = (!is_current).then_some(context.env.now);
             }
             barriers = Barriers::for_woken_leader(context.env.round_ts, applied_index);
             pipeline = Some(Box::new(Pipeline::new(&self.state, applied_index, context.env.now)));
@@ -101,6 +102,7 @@ impl Replica {
             group,
             is_touched: false,
             last_active_at: context.env.now,
+            log_sequence: 0,
             previous_round_applied_index: applied_index,
             commit_progress: (applied_index, context.env.running_time),
             deferred_transfer: None,
@@ -159,14 +161,17 @@ impl Replica {
             && self.get_links().iter().all(is_follower_settled)
     }
 
+    /// Lists the stores whose follower needs an awake leader, for entries or for a claim that it has ignored.
+    pub fn list_lagging_stores(&self) -> impl Iterator<Item = NodeId> {
+        let links = self.get_links().iter();
+        links.filter(|link| self.is_behind(link) || !link.is_accepting).map(|link| link.peer.store)
+    }
+
     /// Lists a hibernated leader under the neighbors that may give it work.
     pub fn index_followers(&self, context: &mut Context) {
         let region = self.get_region_id();
-        // Only an awake leader repeats a claim that the follower has ignored.
-        for link in
-            self.get_links().iter().filter(|link| self.is_behind(link) || !link.is_accepting)
-        {
-            context.sessions.add_lagging_region(link.peer.store, region);
+        for store in self.list_lagging_stores() {
+            context.sessions.add_lagging_region(store, region);
         }
         if let Some(link) = self.find_preferred_link() {
             context.sessions.add_displaced_region(link.peer.store, region);

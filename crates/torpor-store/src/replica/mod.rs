@@ -146,6 +146,8 @@ pub(crate) struct Awake {
     pub is_touched: bool,
     /// When the replica last woke or wrote to its log.
     pub last_active_at: MonotonicTime,
+    /// The log record with the group's latest vote or entry.
+    pub log_sequence: u64,
     pub previous_round_applied_index: LogIndex,
     /// A leader's commit index, and the running time since which it has waited for the next.
     pub commit_progress: (LogIndex, Duration),

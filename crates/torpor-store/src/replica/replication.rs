@@ -43,6 +43,9 @@ impl Replica {
                 let notice = RegionBody::CommitNotice(self.get_applied());
                 self.send_message(from, notice, &mut context.output);
             }
+        } else if message.term < self.get_applied().term {
+            // A delayed message. Its sender learns of the later term from a verdict, or has been removed.
+            return;
         }
         if self.find_replica(from.replica).is_none() {
             self.wake(context).unknown_peer = Some(from);
@@ -176,6 +179,7 @@ impl Replica {
         let region = self.state.descriptor.id;
         awake.is_touched = false;
         if let Some(append) = awake.group.take_log_append() {
+            awake.log_sequence = context.output.log.get_next_sequence();
             awake.last_active_at = context.env.now;
             context
                 .output
@@ -228,8 +232,10 @@ impl Replica {
 
     /// Counts a request of `follower` for a chunk as progress.
     pub fn record_pull(&mut self, follower: Peer, running_time: Duration) {
-        // The next commit may wait for this transfer, and another leader would only repeat it.
-        if let Activity::Awake(awake) = &mut self.activity {
+        // The next commit may wait for a voter's transfer, and another leader would only repeat it.
+        if let Activity::Awake(awake) = &mut self.activity
+            && self.state.descriptor.can_lead(follower.replica)
+        {
             awake.commit_progress.1 = running_time;
         }
         if let Role::Leader { links } = &mut self.role {

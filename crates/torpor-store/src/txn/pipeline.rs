@@ -149,6 +149,10 @@ impl Pipeline {
         !self.locks.is_empty()
     }
 
+    pub fn count_queued_requests(&self) -> usize {
+        self.table.count_queued_requests()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
             && self.table.is_empty()

@@ -72,6 +72,10 @@ impl LogWriter {
         self.last_sequence + 1
     }
 
+    pub fn is_synced(&self, sequence: u64) -> bool {
+        sequence < self.unsynced.front().map_or(self.get_next_sequence(), |oldest| oldest.sequence)
+    }
+
     pub fn take_synced(&mut self, sequence: u64) -> Option<AfterSync> {
         Some(self.unsynced.pop_front_if(|record| record.sequence <= sequence)?.after_sync)
     }

@@ -94,8 +94,10 @@ impl Worker {
         context.leader_return_budget =
             context.leader_return_budget.min(new_budget.max(1.0)) + new_budget;
         let mut unused_budget = new_budget;
-        for region in lagging_regions {
-            if let Some(replica) = self.replicas.get_mut(&region).filter(|it| it.is_leader()) {
+        for (neighbor, region) in lagging_regions {
+            if let Some(replica) = self.replicas.get_mut(&region)
+                && replica.list_lagging_stores().any(|store| store == neighbor)
+            {
                 replica.wake(context);
             }
         }

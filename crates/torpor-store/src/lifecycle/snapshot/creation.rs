@@ -13,6 +13,8 @@ use crate::worker::Worker;
 const MAX_BLOCKED_OFFERS: usize = 256;
 /// After this many rounds, an offer that a majority needs displaces an outdated holder of its range.
 const URGENT_VACANCY_ROUNDS: u32 = 3;
+/// The same for any other offer to a voter, whose leader repeats it meanwhile.
+const VACANCY_ROUNDS: u32 = 20;
 
 struct BlockedOffer {
     offer: Offer,
@@ -67,8 +69,9 @@ impl Worker {
         context.output.counters.increment(Counter::SnapshotsBlocked);
         self.vacancy_request.is_needed = true;
         // The holder's own leader gets some time to update it, which keeps its data.
-        if is_urgent
-            && context.env.now - blocked_at >= context.env.get_rounds(URGENT_VACANCY_ROUNDS)
+        let round_count = if is_urgent { URGENT_VACANCY_ROUNDS } else { VACANCY_ROUNDS };
+        if offer.is_for_voter()
+            && context.env.now - blocked_at >= context.env.get_rounds(round_count)
         {
             let (epoch, range) = (descriptor.epoch, descriptor.range.clone());
             self.vacancy_request.add_urgent_region(descriptor.id, epoch, range);

@@ -102,6 +102,10 @@ impl<T> LockTable<T> {
         self.entries.is_empty()
     }
 
+    pub fn count_queued_requests(&self) -> usize {
+        self.queues.values().map(KeyQueue::count_requests).sum()
+    }
+
     /// Returns the next answer. Every submitted request gets one, in the order of the grants.
     pub fn poll_answer(&mut self) -> Option<(T, Result<(), Refusal>)> {
         self.answers.pop_front()
