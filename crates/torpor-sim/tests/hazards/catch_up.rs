@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::RegionId;
-use torpor_sim::{ClusterConfig, Fault, Links, get_key};
+use torpor_sim::{ClusterConfig, Fault, Links, filters, get_key};
 
 use crate::fixture::*;
 
@@ -95,5 +95,35 @@ fn pull_continues_from_the_next_leader() {
         assert_eq!(script.get(&get_key(REGION, 7), follower).unwrap().unwrap(), "new");
         // Eight versions and eight retry records.
         assert_eq!(script.get_count("snapshot_chunks"), 16);
+    });
+}
+
+/// A pull has one chunk in flight, and waits for a sync before each request.
+#[test]
+fn replica_that_pulls_chunks_of_300_bytes_serves_within_the_time_for_a_move() {
+    let mut config = create_config(3, 1);
+    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
+    run_script_with_config(config, |script| {
+        script.cut_links(script.followers[0], script.get_stores());
+        let value: &str = "v".repeat(300).leak();
+        for _ in 0..400 {
+            script.put(&get_key(REGION, 1), value).unwrap();
+        }
+        script.advance(MAX_LAG);
+    });
+}
+
+#[test]
+fn pull_of_a_learner_keeps_no_leader_that_cannot_commit() {
+    let mut config = create_config(6, 3);
+    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (1, 15 * MILLISECOND);
+    run_script_with_config(config, |script| {
+        let (leader, followers) = script.get_roles();
+        (0..100).for_each(|_| _ = script.put_value("history"));
+        script.start_move(REGION, followers[0]);
+        script.expect_message(SNAPSHOT_PULLS);
+        script.hold_messages(followers, leader, filters::APPEND_ACCEPTANCES);
+        script.start_put("new");
+        script.wait_for_new_leader(2 * SECOND);
     });
 }
