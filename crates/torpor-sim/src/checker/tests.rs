@@ -356,6 +356,24 @@ fn isolated_store_may_send_only_what_was_due_and_only_for_300_ms() {
 }
 
 #[test]
+fn isolated_store_has_only_300_ms_after_another_fault_among_the_voters() {
+    for (time_ms, is_allowed) in [(11_290, true), (11_310, false)] {
+        let violated = find_violated_properties(|history, _| {
+            let (region, time) = (RegionId(2), get_time(time_ms));
+            let voters = history.regions.get_newest(region).voters.clone();
+            let (store, kind) = (voters[2].store, TrafficKind::ElectionRequest);
+            let index = history.traffic.partition_point(|record| record.time <= time);
+            history.traffic.insert(index, TrafficRecord { time, region, store, kind });
+            let cut = Fault::CutLinks(Links::between(voters[0].store, voters[1].store));
+            record_faults(history, 9000, NodeSet::EMPTY, std::slice::from_ref(&cut));
+            let isolation = Fault::CutLinks(Links::around(store));
+            record_faults(history, 11_000, NodeSet::EMPTY, &[cut, isolation]);
+        });
+        assert_eq!(violated.is_empty(), is_allowed, "time_ms {time_ms} gave {violated:?}");
+    }
+}
+
+#[test]
 fn leadership_may_return_only_after_a_second_without_a_noticeable_absence() {
     // The preferred leader restarts, and is then paused. The leader hands over at 11 s.
     for (restart_ms, pause_ms, resume_ms, is_allowed) in [

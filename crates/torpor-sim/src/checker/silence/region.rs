@@ -187,12 +187,9 @@ impl<'a> RegionActivity<'a> {
                 .timeline
                 .get_throughout(now - LEADER_TIMEOUT, now - Duration::from_micros(1));
             let has_message_due = now - self.last_message_time <= DETECTION_DURATION
-                || (store == self.leader && self.may_return_leadership(now));
-            let delay = match before.is_clique(get_voter_stores(self.descriptor)) {
-                true => DETECTION_DURATION * has_message_due.into(),
-                false => LEADER_TIMEOUT,
-            };
-            self.silent_stores.push((store, now + delay));
+                || (store == self.leader && self.may_return_leadership(now))
+                || !before.is_clique(get_voter_stores(self.descriptor));
+            self.silent_stores.push((store, now + DETECTION_DURATION * has_message_due.into()));
         }
         self.absent_stores = absent_stores;
     }
