@@ -218,6 +218,7 @@ fn classify_message(body: &RegionBody) -> TrafficKind {
         | RegionBody::ReadIndexReply { .. }
         | RegionBody::TermRequest { .. }
         | RegionBody::TermReply { .. } => TrafficKind::ReadMessage,
+        RegionBody::SnapshotOffer { .. } => TrafficKind::SnapshotOffer,
         RegionBody::SnapshotPull(_) | RegionBody::SnapshotChunk { .. } => {
             TrafficKind::SnapshotMessage
         }

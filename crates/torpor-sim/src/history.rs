@@ -223,6 +223,7 @@ pub(crate) enum TrafficKind {
     ElectionRequest,
     /// A pull or a chunk.
     SnapshotMessage,
+    SnapshotOffer,
     OtherMessage,
 }
 

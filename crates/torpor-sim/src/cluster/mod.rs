@@ -211,6 +211,7 @@ impl Cluster {
                 TrafficKind::LeaderMessage(_)
                     | TrafficKind::ElectionRequest
                     | TrafficKind::SnapshotMessage
+                    | TrafficKind::SnapshotOffer
                     | TrafficKind::OtherMessage
             )
         };

@@ -20,7 +20,7 @@ pub(super) struct Obstacles {
     /// A replica can answer a message long after it was sent.
     has_late_replica: bool,
     /// A store cannot create a replica.
-    has_full_disk: bool,
+    pub has_full_disk: bool,
     is_moving: bool,
     lacks_timestamps: bool,
     /// A removed replica cannot ask the directory.

@@ -61,6 +61,8 @@ pub(super) struct RegionActivity<'a> {
     /// The pulls and chunks since the last grant, and their limit once one has needed it.
     snapshot_message_count: usize,
     max_snapshot_message_count: usize,
+    /// A snapshot has been offered for the current work. Otherwise a full disk refuses nothing.
+    has_snapshot_offer: bool,
     last_message_time: VirtualTime,
     first_probe_time: VirtualTime,
     /// Each return of leadership to the preferred leader, with the voters at that time.
@@ -91,6 +93,7 @@ impl<'a> RegionActivity<'a> {
             silent_stores: Vec::new(),
             snapshot_message_count: 0,
             max_snapshot_message_count: 0,
+            has_snapshot_offer: false,
             last_message_time: VirtualTime(0),
             first_probe_time: VirtualTime(0),
             returns: Vec::new(),
@@ -101,8 +104,11 @@ impl<'a> RegionActivity<'a> {
         if self.budgets.has_work() {
             self.lagging_stores = self.lagging_stores | self.disconnected_stores;
         }
-        self.budgets.advance_time(now, self.obstacles);
+        let mut obstacles = self.obstacles;
+        obstacles.has_full_disk &= self.has_snapshot_offer;
+        self.budgets.advance_time(now, obstacles);
         if !self.budgets.has_work() {
+            self.has_snapshot_offer = false;
             self.lagging_stores = self.lagging_stores & self.disconnected_stores;
             self.stores = self.lagging_stores | self.get_peer_stores();
             self.disconnected_stores = self.disconnected_stores & self.stores;
@@ -253,6 +259,7 @@ impl<'a> RegionActivity<'a> {
         if kind == TrafficKind::ElectionRequest {
             self.start_permitted_transfer(now);
         }
+        self.has_snapshot_offer |= kind == TrafficKind::SnapshotOffer;
         let is_paid = (kind == TrafficKind::SnapshotMessage && self.charge_snapshot(now))
             || self.budgets.charge_work();
         // A fault that a message has triggered has the same time, but does not stop that message.
