@@ -421,7 +421,10 @@ impl RaftGroup {
                 .extend(tail.entries.range(tail.get_offset(position.index.next())..).cloned());
             state.commit = state.commit.max(self.get_commit().index);
         }
+        let mut votes = std::mem::take(&mut self.raft.msgs);
+        votes.retain(|message| message.msg_type == MessageType::MsgRequestVoteResponse);
         *self = Self::new(ReplicaId(self.raft.id as u32), configuration, state);
+        self.raft.msgs = votes;
     }
 
     /// Returns one append's worth of the entries after `previous`, if the log holds that entry.

@@ -20,6 +20,8 @@ use crate::network::expect_response;
 
 /// An unanswered read is sent to twice as many nodes in each such interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(150);
+/// No feed waits for a store's topology, so a member that is only slow causes no hedge.
+const TOPOLOGY_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_HEDGE_STORES: usize = 12;
 
 /// Whether a slow request is also sent on other paths.
@@ -58,7 +60,11 @@ impl<N: Network> Router<N> {
     pub async fn fetch_topology(&self, timeout: Duration) -> Result<Topology, Error> {
         let (request, deadline) = (PlacementRequest::GetTopology, self.compute_deadline(timeout));
         let primary = pin!(self.call_placement(request.clone(), timeout));
-        let response = match select(primary, Box::pin(self.send_hedges(&request, deadline))).await {
+        let hedges = Box::pin(async {
+            self.get_network().sleep_until(self.compute_deadline(TOPOLOGY_HEDGE_DELAY)).await;
+            self.send_hedges(&request, deadline).await
+        });
+        let response = match select(primary, hedges).await {
             Either::Left((result, _)) => result?,
             Either::Right((response, _)) => response,
         };

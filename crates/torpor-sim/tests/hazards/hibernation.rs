@@ -223,3 +223,14 @@ fn isolated_store_suspects_both_neighbors_at_once() {
         });
     }
 }
+
+#[test]
+fn region_that_measures_its_size_still_hibernates_within_2_s() {
+    let mut config = create_config(3, 1);
+    config.store_tuning.split_bytes = 64_000;
+    run_script_with_config(config, |script| {
+        script.put_value("v".repeat(2000).leak());
+        script.wait_until(2 * SECOND, |script| script.is_hibernated(REGION));
+        assert_eq!(script.get_count("measurements"), 1);
+    });
+}

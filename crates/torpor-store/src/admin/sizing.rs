@@ -125,6 +125,12 @@ impl Replica {
         Some(&mut self.get_administration()?.sizing)
     }
 
+    /// A measurement's entry restarts the hibernation delay, so it does not wait for that delay too.
+    fn is_going_idle(&self, context: &Context) -> bool {
+        let delay = context.env.config.tuning.hibernation_delay / 4;
+        self.get_awake().is_some_and(|awake| context.env.now - awake.last_active_at >= delay)
+    }
+
     fn needs_measurement(&self, context: &Context) -> bool {
         let (summary, tuning) = (&self.state.summary, &context.env.config.tuning);
         let estimated_bytes = self.state.get_estimated_bytes();
@@ -132,7 +138,7 @@ impl Replica {
         let may_be_too_large =
             estimated_bytes > tuning.split_bytes && summary.written_bytes > tuning.split_bytes / 8;
         // A region that goes idle may have become small enough to merge.
-        let is_going_idle = self.is_past_hibernation_delay(context);
+        let is_going_idle = self.is_going_idle(context);
         let is_estimate_poor =
             estimated_bytes > tuning.split_bytes / 64 && 4 * changed_bytes > summary.measured_bytes;
         may_be_too_large || (is_going_idle && is_estimate_poor)
@@ -193,7 +199,7 @@ impl Replica {
         let MeasureResult { epoch, measurement, split_key, .. } = result;
         let is_current =
             self.state.has_range_of(epoch) && !self.state.is_frozen() && self.can_append();
-        let is_going_idle = self.is_past_hibernation_delay(context);
+        let is_going_idle = self.is_going_idle(context);
         let Some(sizing) = self.get_sizing() else { return };
         sizing.is_measuring = false;
         if !is_current {

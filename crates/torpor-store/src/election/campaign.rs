@@ -151,7 +151,7 @@ impl Replica {
     }
 
     /// Ends the campaign once no reachable voter could grant it. This replica has missed a move, and cannot
-    /// see the leader. If that one fails, a current voter campaigns.
+    /// see the leader. If that one fails, a current voter campaigns. The directory knows whether it was removed.
     pub(crate) fn handle_outdated_candidacy(&mut self, from: Peer, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
         if !awake.group.is_pre_candidate() {
@@ -163,6 +163,7 @@ impl Replica {
         });
         if !others.any(|peer| context.env.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
+            context.doubts.expedite(context.env.now);
         }
     }
 
