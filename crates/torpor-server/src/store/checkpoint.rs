@@ -11,7 +11,9 @@ use crate::fatal;
 use crate::log_writer::AppendPosition;
 
 /// A log of this age is truncated below `checkpoint_bytes` too, so that a restart replays little.
-const MAX_LOG_AGE: Duration = Duration::from_secs(60);
+const MAX_LOG_AGE: Duration = Duration::from_secs(20);
+/// The log that a store has replayed is already old. Its truncation waits only for the elections.
+const FIRST_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// A smaller log replays in milliseconds, so an idle store does not flush its engine for it.
 const MIN_OLD_LOG_BYTES: u64 = 1 << 20;
 
@@ -25,7 +27,8 @@ struct CheckpointState {
     is_requested: bool,
     is_running: bool,
     started_count: u64,
-    last_start_time: Instant,
+    /// When the log counts as old.
+    due_time: Instant,
     /// When the log last changed by `MAX_IDLE_GROWTH_BYTES`, and its size then.
     last_growth: (Instant, u64),
     ready_worker_count: usize,
@@ -47,7 +50,7 @@ impl Checkpointer {
             is_requested: false,
             is_running: false,
             started_count: 0,
-            last_start_time: Instant::now(),
+            due_time: Instant::now() + FIRST_CHECKPOINT_DELAY,
             last_growth: (Instant::now(), 0),
             ready_worker_count: 0,
             are_segments_deleted: false,
@@ -98,7 +101,7 @@ impl Checkpointer {
             state.last_growth = (now, segment_bytes);
         }
         let is_old = segment_bytes >= MIN_OLD_LOG_BYTES
-            && (now - state.last_start_time >= MAX_LOG_AGE
+            && (now >= state.due_time
                 || now - state.last_growth.0 >= IDLE_PERIOD);
         if !state.is_running && (is_old || segment_bytes >= self.checkpoint_bytes) {
             state.is_requested = true;
@@ -133,7 +136,7 @@ impl Store {
             (guard.is_requested, guard.is_running) = (false, true);
             (guard.ready_worker_count, guard.are_segments_deleted) = (0, false);
             guard.started_count += 1;
-            guard.last_start_time = Instant::now();
+            guard.due_time = Instant::now() + MAX_LOG_AGE;
             drop(guard);
 
             self.node.start_log_segment();
