@@ -84,3 +84,23 @@ We expected more workers to divide that time. They did not: a quiet machine of 3
 A profile under load showed a quarter of the workers' time in the requests that wait for a leader, which were all checked
 every 4 ms. The interval now grows with their number. One run on twelve busy cores then took 6.8 s against 8.2 s, but at half
 the load, so the gain is not established. Each store won a steady 65,000 elections a second, and the store's return cost 2.3 s.
+
+**The other limit was the consumer.** The scenario freezes the store in the consumer's zone, so all 2,000,000 spans move, and
+not only the 667,000 that are elected. With another store frozen, the same binary took 3.4 s. The consumer waited 1.85 s
+before it hedged, took 2 s to hedge one interleaved group after another, and then added every span at both other stores.
+
+| Step | Worst lag on a quiet machine, s |
+| --- | --- |
+| Before | 9.8, 7.3, 8.3 |
+| Bitmaps for the consumer's sets, one sequential pass, a wait of 0.7 s, hedges from opposite ends, larger polls, prefetches, campaigns in batches of 512, regions with requests first | 2.9, 3.8, 4.6 |
+
+The changes of one step were not measured apart, since the shared machine was three times slower than a quiet one.
+
+**Rejected: no pre-vote if the voter's status says that it has lost the leader.** It would save two of six messages. But a
+delayed vote request then deposes a leader that answers again, and six scripts failed.
+
+## Power loss of six stores
+
+Six two-core stores at 11,000 operations/s lost power five times, 13 s apart. From the restart, the feed took 1.2, 2.1, 2.7, 3.2
+and 3.3 s. The replay grew from 0.4 to 2.0 s, because each restart began a new minute without a checkpoint. The log is now
+truncated every 20 s, and 5 s after a start.

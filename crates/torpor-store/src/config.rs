@@ -92,7 +92,7 @@ impl Default for Tuning {
             leader_timeout: Duration::from_millis(400),
             election_duration: Duration::from_millis(250),
             hibernation_delay: Duration::from_secs(1),
-            max_campaigns: 4096,
+            max_campaigns: 8192,
             max_claims_per_round: 16_384,
             admission_window: Cost::of_gets(1024),
             max_queued_cost: Cost::of_gets(16_384),

@@ -101,8 +101,7 @@ impl Checkpointer {
             state.last_growth = (now, segment_bytes);
         }
         let is_old = segment_bytes >= MIN_OLD_LOG_BYTES
-            && (now >= state.due_time
-                || now - state.last_growth.0 >= IDLE_PERIOD);
+            && (now >= state.due_time || now - state.last_growth.0 >= IDLE_PERIOD);
         if !state.is_running && (is_old || segment_bytes >= self.checkpoint_bytes) {
             state.is_requested = true;
             self.changed.notify_one();

@@ -8,6 +8,7 @@ use super::view::Trigger;
 
 /// Campaigns start in several small batches, so that both stores and their disks work at once.
 const MAX_BATCH_LENGTH: usize = 512;
+const MIN_LARGE_BACKLOG_LENGTH: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum TimerKind {
@@ -38,6 +39,10 @@ impl Timers {
         self.timers.get(&region).is_some_and(|timer| timer.2 == Trigger::Required)
     }
 
+    pub fn has_large_backlog(&self) -> bool {
+        self.timers.len() >= MIN_LARGE_BACKLOG_LENGTH
+    }
+
     pub fn cancel(&mut self, region: RegionId) -> Option<Trigger> {
         let (deadline, kind, trigger) = self.timers.remove(&region)?;
         self.deadlines[kind as usize].remove(&(deadline, region));
@@ -52,8 +57,11 @@ impl Timers {
         kind: TimerKind,
         trigger: Trigger,
     ) {
-        let trigger = self.cancel(region).unwrap_or(trigger).max(trigger);
-        self.timers.insert(region, (deadline, kind, trigger));
+        let move_timer = |timer: &mut (MonotonicTime, TimerKind, Trigger)| {
+            self.deadlines[timer.1 as usize].remove(&(timer.0, region));
+            *timer = (deadline, kind, trigger.max(timer.2));
+        };
+        self.timers.entry(region).and_modify(move_timer).or_insert((deadline, kind, trigger));
         self.deadlines[kind as usize].insert((deadline, region));
     }
 

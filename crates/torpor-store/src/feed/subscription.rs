@@ -39,8 +39,8 @@ struct Cursor {
     epoch: Epoch,
     /// Every change at or below this timestamp has been sent.
     sent_ts: Timestamp,
-    /// The consumer still believes that the region follows a group.
-    has_left_group: bool,
+    /// The group that the consumer still believes the region follows.
+    former_group: Option<Attachment>,
 }
 
 struct Group {
@@ -201,7 +201,7 @@ impl Subscription {
                 match replicas.get(&region).map_or(Ok(()), |replica| check_history(replica)) {
                     Ok(()) => drop(
                         self.cursors
-                            .insert(region, Cursor { epoch, sent_ts: from, has_left_group: false }),
+                            .insert(region, Cursor { epoch, sent_ts: from, former_group: None }),
                     ),
                     Err(error) => self.frame.dropped.push((region, error)),
                 }
@@ -225,7 +225,7 @@ impl Subscription {
         let Some((epoch, joined_ts)) = self.members.remove(&region) else { return };
         let group = self.groups.get_mut(&attachment).expect("a member's attachment has a group");
         let sent_ts = joined_ts.max(group.sent_ts);
-        self.cursors.insert(region, Cursor { epoch, sent_ts, has_left_group: true });
+        self.cursors.insert(region, Cursor { epoch, sent_ts, former_group: Some(attachment) });
         // A session reset lowers the watermark and detaches every member, so no group's value falls.
         group.member_count -= 1;
         if group.member_count == 0 {
@@ -235,7 +235,7 @@ impl Subscription {
 
     pub fn advance_cursor(&mut self, batch: FeedBatch) {
         if let Some(cursor) = self.cursors.get_mut(&batch.region) {
-            (cursor.sent_ts, cursor.has_left_group) = (batch.to, false);
+            (cursor.sent_ts, cursor.former_group) = (batch.to, None);
         }
         self.frame.batches.push(batch);
     }
@@ -327,14 +327,18 @@ impl Subscription {
             }
             // The consumer must learn of a departure before it sees the group's next timestamp.
             let empty_to = if is_unchanged { to } else { from };
-            if cursor.has_left_group || empty_to > from {
+            // A failed leader's group has none, so its regions move to their next group in one step.
+            let is_departure_due = cursor
+                .former_group
+                .is_some_and(|it| !is_unchanged || it.get_watermark(source.sessions) > from);
+            if is_departure_due || empty_to > from {
                 self.frame.batches.push(FeedBatch {
                     region,
                     from,
                     to: empty_to,
                     writes: Vec::new(),
                 });
-                (cursor.sent_ts, cursor.has_left_group) = (empty_to, false);
+                (cursor.sent_ts, cursor.former_group) = (empty_to, None);
             }
             true
         });

@@ -2,13 +2,18 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
-use torpor_proto::{KeyRange, RegionId, codec};
+use torpor_proto::{KeyRange, MonotonicTime, RegionId, codec};
 
 use crate::io::WorkerAction;
 use crate::region::StoredRegion;
 use crate::task::Job;
 use crate::worker::Worker;
+
+/// How long a checkpoint waits for a large failover, which would otherwise wait for a record of every
+/// elected region.
+const MAX_FAILOVER_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Default, PartialEq, Eq)]
 enum Phase {
@@ -24,6 +29,7 @@ enum Phase {
 #[derive(Default)]
 pub(crate) struct Checkpoints {
     phase: Phase,
+    started_at: MonotonicTime,
     /// The guard of the tasks that began before the current checkpoint.
     previous_task_guard: Arc<()>,
     /// The ranges that the current checkpoint makes safe to delete.
@@ -34,7 +40,8 @@ impl Worker {
     pub(crate) fn start_checkpoint(&mut self, truncated_sequence: u64) {
         let checkpoints = &mut self.checkpoints;
         assert!(checkpoints.phase == Phase::Idle, "a checkpoint is already running");
-        checkpoints.phase = Phase::AwaitingHandoffs;
+        (checkpoints.phase, checkpoints.started_at) =
+            (Phase::AwaitingHandoffs, self.context.env.now);
         checkpoints.previous_task_guard = mem::take(&mut self.context.output.task_guard);
         checkpoints.deletable =
             self.context.ranges.take_released(truncated_sequence, self.context.env.now);
@@ -48,6 +55,9 @@ impl Worker {
             Phase::Idle => {
                 context.ranges.request_due_checkpoint(context.env.now, &mut context.output)
             }
+            Phase::AwaitingHandoffs
+                if context.elections.timers.has_large_backlog()
+                    && context.env.now < checkpoints.started_at + MAX_FAILOVER_WAIT => {}
             Phase::AwaitingHandoffs if context.regions.handoff_count == 0 => {
                 checkpoints.phase = Phase::AwaitingSync;
                 self.context.output.log.after_sync.checkpoint = Some(self.collect_dirty_records());

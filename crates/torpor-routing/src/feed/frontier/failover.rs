@@ -21,9 +21,9 @@ const ELECTION_TICKS: u32 = 23;
 const MIN_ELECTED_REGIONS: usize = 1024;
 /// A store that has sent no frame for 300 ms does not count as answering.
 const SILENCE_TICKS: u32 = 12;
-/// A needless hedge costs the consumer about 0.2 µs for each region. So the groups of a large
+/// A needless hedge costs the consumer about 0.1 µs for each region. So the groups of a large
 /// subscription wait about as long as that would take.
-const SLOTS_PER_STALL_TICK: usize = 131_072;
+const SLOTS_PER_STALL_TICK: usize = 262_144;
 /// While its store's frames are full, a span waits up to 5 s for its turn.
 const BACKLOG_STALL_TICKS: u32 = 200;
 /// Full frames can also mean a slow disk. So a span that is less than `MAX_LIVE_LAG` behind, and

@@ -153,15 +153,19 @@ impl Frontier {
             self.holders.insert(new_ts);
             self.publish_group_ts(number, new_ts);
         }
-        for id in watched {
-            let slot_index = self.spans[id].find_slot(store).expect("the span is a member");
-            let is_follower = self.spans[id].followed_slot == Some(slot_index as u8);
-            let resolved_ts = if is_follower { old_ts } else { self.get_resolved_ts(id) };
-            let advance = Advance { slot_ts: new_ts, resolved_ts };
-            if !self.examine_member(id, slot_index, group_id, advance, is_progress) {
-                self.get_group_mut(store, group_id).watched.remove(id);
-            }
-        }
+        self.visit_prefetched(
+            &watched,
+            |id| *id,
+            |frontier, id| {
+                let slot_index = frontier.spans[id].find_slot(store).expect("the span is a member");
+                let is_follower = frontier.spans[id].followed_slot == Some(slot_index as u8);
+                let resolved_ts = if is_follower { old_ts } else { frontier.get_resolved_ts(id) };
+                let advance = Advance { slot_ts: new_ts, resolved_ts };
+                if !frontier.examine_member(id, slot_index, group_id, advance, is_progress) {
+                    frontier.get_group_mut(store, group_id).watched.remove(id);
+                }
+            },
+        );
     }
 
     /// Handles a group whose timestamp has decreased, as when a store reuses the ID of an empty one.
