@@ -128,7 +128,7 @@ members must see the origin and answer through the relay, which is a new path in
 
 ## A slow pull
 
-Seed 305 fails the recovery check's fixed 5 s while a replica pulls chunks of 300 bytes. Its script misses 1,600 writes of 300 bytes,
+Seed 305 failed the recovery check, whose limit was a fixed 5 s, while a replica pulled chunks of 300 bytes. Its script misses 1,600 writes of 300 bytes,
 and a task or a sync takes up to 15 ms.
 
 | Chunk size | Chunks | Simulated time |

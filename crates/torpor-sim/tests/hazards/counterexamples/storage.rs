@@ -93,7 +93,7 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
         let cut = script.make_snapshot_necessary(follower);
         let pulls = script.hold_all_messages(SNAPSHOT_PULLS);
         script.repair(cut);
-        script.expect_message(SNAPSHOT_PULLS);
+        let (_, pull) = script.capture_message(SNAPSHOT_PULLS, MAX_LAG).unwrap();
         // The commit index of the last entry is not in the log.
         script.hold_messages(NodeSet::ALL, NodeSet::ALL, filters::CAMPAIGN_STARTS);
         script.restart_node(leader);
@@ -101,6 +101,11 @@ fn sender_that_restarts_behind_its_offer_gives_no_incomplete_snapshot() {
         assert!(get_index(leader) < get_index(other));
 
         script.repair(pulls);
+        // The restart may have lost the held request, or ended the follower's pull.
+        script.deliver_message(follower, leader, pull);
+        let (_, reply) = script.capture_message(filters::SNAPSHOT_CHUNKS, SECOND).unwrap();
+        let NodeMessage::Region(RegionMessage { body, .. }) = reply else { unreachable!() };
+        assert!(matches!(body, RegionBody::SnapshotChunk { chunk: None, .. }), "{body:?}");
         script.advance(200 * MILLISECOND);
         assert_eq!(script.get_count("snapshot_chunks"), 0);
     });
