@@ -1,5 +1,7 @@
 //! A voter that its majority needs takes the log before the data of its snapshot.
 
+use std::time::Duration;
+
 use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::raft::{RaftBody, RaftMessage};
@@ -228,19 +230,21 @@ fn returning_voter_leads_with_the_entries_of_the_log_only_replica() {
 
 #[test]
 fn log_only_replica_leads_only_after_a_pull_from_a_follower() {
-    run_script(|script| {
-        let (follower, faults) = (script.followers[0], make_follower_log_only(script));
-        script.hold_all_messages(LOG_SUFFIXES);
-        script.advance(SECOND);
-        script.cut_power(script.leader);
-        script.repair(faults.absence);
-        script.advance(MAX_LAG);
-        assert_eq!(script.find_leader(REGION), None);
+    for delay in [Duration::ZERO, SECOND] {
+        run_script(|script| {
+            let (follower, faults) = (script.followers[0], make_follower_log_only(script));
+            script.hold_all_messages(LOG_SUFFIXES);
+            script.advance(delay);
+            script.cut_power(script.leader);
+            script.repair(faults.absence);
+            script.advance(MAX_LAG);
+            assert_eq!(script.find_leader(REGION), None);
 
-        script.repair(faults.chunks);
-        assert_eq!(script.wait_for_new_leader(MAX_LAG), follower);
-        assert_has_all_writes(script, follower);
-    });
+            script.repair(faults.chunks);
+            assert_eq!(script.wait_for_new_leader(MAX_LAG), follower);
+            assert_has_all_writes(script, follower);
+        });
+    }
 }
 
 #[test]
@@ -518,7 +522,7 @@ fn operator_commands_do_not_count_a_log_only_replica() {
 
 /// Loses the leader and the second follower, and recovers their regions. The callers omit the final
 /// checks, which do not model a recovery.
-fn recover_from_first_follower(script: &mut Script) -> RecoveryReport {
+pub fn recover_from_first_follower(script: &mut Script) -> RecoveryReport {
     let (lost, client) = ([script.leader, script.followers[1]], script.get_clients()[0]);
     for store in lost {
         script.cut_power(store);
