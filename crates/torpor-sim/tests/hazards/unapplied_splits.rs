@@ -19,6 +19,7 @@ const CHUNKS_OF_CHILD: MessageFilter = MessageFilter {
 /// The last entry that the first follower acknowledges.
 #[derive(Clone, Copy, PartialEq)]
 enum LastEntry {
+    /// For an inherited split, the first entry of the new term.
     Split,
     Confirmation,
 }
@@ -26,11 +27,24 @@ enum LastEntry {
 /// The first follower acknowledges a write and a split, and misses the split's commit. The second misses
 /// both, and pulls only the parent, which continues in a new term. Returns the first one's absence.
 fn miss_commit_of_split(script: &mut Script, last_entry: LastEntry) -> FaultId {
-    let (leader, [follower, lagging]) = script.get_roles();
-    let cut = script.cut_links(lagging, script.get_stores());
+    let cut = start_split_without_second_follower(script);
+    cut_follower_after_acceptance(script, cut, last_entry)
+}
+
+fn start_split_without_second_follower(script: &mut Script) -> FaultId {
+    let cut = script.cut_links(script.followers[1], script.get_stores());
     script.put(&get_key(REGION, SPLIT_KEY_INDEX), "new").unwrap();
     script.advance(SECOND);
     script.start_split();
+    cut
+}
+
+fn cut_follower_after_acceptance(
+    script: &mut Script,
+    cut: FaultId,
+    last_entry: LastEntry,
+) -> FaultId {
+    let (leader, [follower, _]) = script.get_roles();
     script.expect_message(filters::APPEND_ACCEPTANCES);
     if last_entry == LastEntry::Confirmation {
         script.expect_message(filters::APPEND_ACCEPTANCES);
@@ -105,6 +119,34 @@ fn follower_applies_its_committed_split_before_its_removal_from_the_parent() {
             script.repair(absence);
             script.advance(2 * MAX_LAG);
             assert!(script.inspect_replica(REGION, follower).is_none());
+            assert_child_outlasts_leader(script);
+        });
+    }
+}
+
+/// The split's leader restarts before it has appended a confirmation.
+#[test]
+fn follower_applies_a_split_that_a_later_leader_has_committed() {
+    for last_entry in [LastEntry::Split, LastEntry::Confirmation] {
+        run_script_with_config(create_config(3, 1), |script| {
+            let (leader, [follower, _]) = script.get_roles();
+            let cut = start_split_without_second_follower(script);
+            let hold = script.hold_messages(follower, leader, filters::APPEND_ACCEPTANCES);
+            script.expect_message(filters::APPEND_ACCEPTANCES);
+            script.advance(50 * MILLISECOND);
+            let crash = script.cut_power(leader);
+            script.repair(hold);
+            script.advance(50 * MILLISECOND);
+            script.repair(crash);
+            script.wait_until(MAX_LAG, |script| script.find_leader(REGION).is_some());
+            assert_eq!(script.get_count("splits"), 0);
+            if script.find_leader(REGION) == Some(follower) {
+                (script.leader, script.followers[0]) = (follower, leader);
+            }
+
+            let absence = cut_follower_after_acceptance(script, cut, last_entry);
+            restore_follower(script, absence);
+            assert!(script.inspect_replica(CHILD, script.leader).is_some());
             assert_child_outlasts_leader(script);
         });
     }
