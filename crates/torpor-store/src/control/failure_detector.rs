@@ -314,3 +314,50 @@ impl FailureDetector {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEIGHBOR: NodeId = NodeId(5);
+
+    fn run_rounds(detector: &mut FailureDetector, round_count: u32, has_timestamps: bool) {
+        for _ in 0..round_count {
+            detector.running_time += detector.tuning.round_interval;
+            if has_timestamps {
+                detector.handle_timestamp(Duration::ZERO);
+            }
+            detector.start_round(has_timestamps, Duration::ZERO);
+            detector.finish_round(Duration::ZERO);
+        }
+    }
+
+    fn is_neighbor_starved(detector: &FailureDetector) -> bool {
+        detector.get_liveness(|_| true).neighbors[&NEIGHBOR].as_ref().unwrap().is_starved
+    }
+
+    #[test]
+    fn shared_timestamp_outage_does_not_make_a_neighbor_starved() {
+        let config = StoreConfig {
+            store: NodeId(4),
+            incarnation: 1,
+            placement_members: vec![NodeId(1)],
+            worker_count: 1,
+            seed: 0,
+            tuning: Tuning::default(),
+        };
+        let detector = &mut FailureDetector::new(&config, MonotonicTime(0));
+        detector.add_neighbor(NEIGHBOR, Duration::from_secs(3600));
+        detector.neighbors.get_mut(&NEIGHBOR).unwrap().liveness.status =
+            Some(StoreStatus { health: Health::NoTimestamps, ..StoreStatus::default() });
+
+        // This store receives the last timestamp before the outage, and the first one after it.
+        run_rounds(detector, 1, true);
+        run_rounds(detector, 20, false);
+        run_rounds(detector, 1, true);
+        assert!(!is_neighbor_starved(detector));
+
+        run_rounds(detector, 20, true);
+        assert!(is_neighbor_starved(detector));
+    }
+}
