@@ -84,7 +84,11 @@ state, so a pull now continues from the next source.
 | `ok-to-stop` | It refused through W's lag, once that exceeded 2 s. It now uses the report too |
 | Drain, `verify` | Right already: W commits no move, and is reported as unchecked |
 
-`node remove` still counts a running store whose voter is merely behind.
+`node remove` and `--replaces` also counted a running store whose voter was merely behind, as a script confirmed. They now
+wait until no leader reports that store as lagging. Its own lag counts only if it comes from applying, because a refused
+region lags for ever. The wait was first an `unavailable` error, but a store that relays the request retries it, so the
+operator saw only "the node did not answer". It is now a blocker in the progress. The automatic retirement of a store that
+is down, with an empty or old disk, still counts every live store.
 
 ### The stalls that were left
 

@@ -8,7 +8,7 @@ use torpor_proto::operator::{
     NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
 };
 use torpor_proto::placement::{NodeInfo, NodeRole};
-use torpor_proto::region::{MovePhase, RegionAction};
+use torpor_proto::region::{MovePhase, RegionAction, ResolvedBlocker};
 use torpor_proto::{Error, NodeId};
 
 use super::operations::{Operation, apply_action};
@@ -17,13 +17,15 @@ use super::{Context, Scheduler, make_response};
 use crate::directory::{Copyset, DirectoryCommand, NodeRecord, Step, StoreState};
 use crate::status::Liveness;
 
-/// A store that has returned counts toward a majority for `CheckStop` after this long, by when its
-/// leaders have found the replicas that are behind.
+/// A store that has returned counts toward a majority for a stop or a removal after this long, by when
+/// its leaders have found the replicas that are behind.
 const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
 /// It does not count while the resolved timestamp of one of its replicas is older than this.
 const MAX_CAUGHT_UP_LAG_MS: u64 = 2000;
 const UNAVAILABLE_DEFECT: &str = "not available";
 const LOG_ONLY_DEFECT: &str = "one of its replicas waits for its snapshot";
+const LAGGING_DEFECT: &str = "its replicas are catching up";
+const RETURNED_DEFECT: &str = "it has just returned";
 const MIN_SETTING_DURATION: Duration = Duration::from_secs(1);
 const MAX_SETTING_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -115,10 +117,10 @@ fn describe_store_defect(store: NodeId, liveness: Liveness) -> Option<&'static s
     match liveness.get_healthy_duration(store) {
         None => Some(UNAVAILABLE_DEFECT),
         _ if liveness.has_lagging_voters(store) || lag_ms > MAX_CAUGHT_UP_LAG_MS => {
-            Some("its replicas are catching up")
+            Some(LAGGING_DEFECT)
         }
         _ if has_log_only_replica(store, liveness) => Some(LOG_ONLY_DEFECT),
-        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some("it has just returned"),
+        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some(RETURNED_DEFECT),
     }
 }
 
@@ -133,6 +135,26 @@ pub(super) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<Str
             return Some(UNAVAILABLE_DEFECT);
         }
         has_log_only_replica(other, context.liveness).then_some(LOG_ONLY_DEFECT)
+    };
+    describe_loss_by_defects(&[id].into(), get_defect, context)
+}
+
+/// Says why the removal of `id` must wait. A write that a remaining voter still lacks would be left on
+/// one disk.
+pub(super) fn describe_removal_delay(id: NodeId, context: &Context) -> Option<String> {
+    let liveness = context.liveness;
+    // Other lag can be permanent, like that of a region that a recovery has refused.
+    let has_apply_lag = |store| {
+        liveness.get_latest_report(store).is_some_and(|report| {
+            let blocker = report.slowest_replica.and_then(|replica| replica.blocker);
+            report.resolved_lag_ms > MAX_CAUGHT_UP_LAG_MS
+                && blocker == Some(ResolvedBlocker::ApplyLag)
+        })
+    };
+    let get_defect = |other| match liveness.get_healthy_duration(other) {
+        None => Some(UNAVAILABLE_DEFECT),
+        _ if liveness.has_lagging_voters(other) || has_apply_lag(other) => Some(LAGGING_DEFECT),
+        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some(RETURNED_DEFECT),
     };
     describe_loss_by_defects(&[id].into(), get_defect, context)
 }
@@ -216,6 +238,13 @@ impl Scheduler {
         }
         if let Some(reason) = describe_removal_loss(id, context).or(progress.blocker) {
             return Err(Error::InvalidArgument(format!("cannot remove store {id}: {reason}")));
+        }
+        if let Some(reason) = describe_removal_delay(id, context) {
+            return Ok(make_response(OperatorResponse::Progress(Progress {
+                remaining_count: progress.remaining_count.max(1),
+                blocker: Some(format!("the removal has not begun: {reason}")),
+                ..progress
+            })));
         }
         // A drained store keeps its condition, so no other event would complete its removal.
         self.is_retry_needed = true;

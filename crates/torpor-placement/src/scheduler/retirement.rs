@@ -5,7 +5,9 @@ use std::time::Duration;
 use torpor_proto::NodeId;
 use torpor_proto::operator::OperatorResponse;
 
-use super::node_requests::{describe_majority_loss, describe_removal_loss, find_present_store};
+use super::node_requests::{
+    describe_majority_loss, describe_removal_delay, describe_removal_loss, find_present_store,
+};
 use super::{Context, Scheduler, make_response};
 use crate::directory::Step;
 use crate::status::NODE_TIMEOUT;
@@ -49,7 +51,8 @@ impl Scheduler {
         self.replacement_requests.insert(store, context.now);
         match has_same_address {
             true => describe_retirement_blocker(store, context),
-            false => describe_removal_loss(store, context),
+            false => describe_removal_loss(store, context)
+                .or_else(|| describe_removal_delay(store, context)),
         }
     }
 

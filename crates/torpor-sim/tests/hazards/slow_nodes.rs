@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use torpor_proto::NodeId;
 use torpor_proto::message::NodeMessage;
+use torpor_proto::operator::OperatorRequest;
 use torpor_routing::ReadOptions;
 use torpor_sim::{Fault, FaultId, Links, MessageFilter, NodeSet, filters, get_key};
 
@@ -205,4 +206,26 @@ fn stop_is_refused_until_a_restarted_store_has_its_snapshots() {
             assert_eq!(check_stop(script, other), [""; 0]);
         });
     }
+}
+
+/// Only the leader and the store to be removed hold "new".
+#[test]
+fn store_is_not_removed_while_another_voter_is_behind() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let [lagging, removed] = script.followers;
+        let cut = script.make_snapshot_necessary(lagging);
+        let hold = script.hold_messages(NodeSet::ALL, lagging, filters::SNAPSHOT_CHUNKS);
+        script.repair(cut);
+        script.advance(MAX_LAG);
+        assert!(script.is_behind(lagging) && script.get_count("log_only_starts") == 0);
+
+        let error = script.operate(OperatorRequest::Remove(removed)).unwrap_err();
+        assert!(error.to_string().contains("its replicas are catching up"), "{error}");
+        let successor = script.start_join(removed, true);
+        script.advance(SECOND);
+        assert!(!successor.has_answer());
+
+        script.repair(hold);
+        script.operate(OperatorRequest::Remove(removed)).unwrap();
+    });
 }
