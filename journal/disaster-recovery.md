@@ -37,6 +37,23 @@ older checkpoint stops at the gap again.
 - A removed store learns of its removal only after it has started. Two of them could be a majority meanwhile, so
   after a recovery the placement service ignores removed stores.
 
+## A pull that outlasts the retention
+
+The gap starts at the survivor's complete timestamp, which a snapshot takes from its offer. Meanwhile the source can collect a
+version that the offer covers, because a later one replaced it. The log normally brings the later one. After a recovery it never
+comes, and three scripts read a value that had been overwritten before the gap.
+
+| The later version | Change |
+| --- | --- |
+| A put below a span point | The export reaches up to the span points, as it did to the collection point |
+| A deletion after the offer | The source refuses an incremental pull. The next offer shows the deletion, and the replica is rebuilt |
+| The deletion of one of the offer's locks | The receiver counts it as a missed deletion. This script passed at first, since the decision's record stays until its page is full |
+
+A creation needs neither of the last two: it has no older version, so it shows the deletion, which is within the gap.
+
+Rejected: starting the gap at zero whenever the survivor is below the collection point. That holds for every idle region of a
+restarted store. The cost of the chosen rule is a full pull in place of an incremental one, during which a recovery refuses the region.
+
 ## The placement service
 
 Two lost placement disks meant restoring the whole cluster, although the stores held all the data. Again the options

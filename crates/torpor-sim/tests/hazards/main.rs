@@ -12,6 +12,7 @@ mod known_gaps;
 mod listed_elections;
 mod lock_waits;
 mod log_only;
+mod long_pulls;
 mod malformed_snapshots;
 mod missing_voters;
 mod overload;

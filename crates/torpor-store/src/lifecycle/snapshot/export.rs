@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use torpor_proto::message::{QueryId, RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::region::Peer;
-use torpor_proto::{NodeId, RegionId, ReplicaId};
+use torpor_proto::{NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES};
 use crate::Counter;
@@ -34,6 +34,14 @@ pub(crate) fn build_refusal(pull: &SnapshotPull) -> RegionBody {
     RegionBody::SnapshotChunk { id, chunk: None, collection_point, span_points: None }
 }
 
+/// A collected deletion takes the key's earlier versions with it. If it follows the offer, the receiver
+/// cannot detect it, and would install the offer's state over a stale version.
+fn may_hide_later_deletion(source: &Replica, pull: &SnapshotPull, env: &Environment) -> bool {
+    let history_ts = env.engine.get_collection_point().merge(pull.collection_point).history_ts;
+    pull.since > Timestamp::ZERO
+        && pull.until < history_ts.min(source.state.summary.newest_delete_ts)
+}
+
 impl Exports {
     pub fn serve_pull(
         &mut self,
@@ -48,6 +56,7 @@ impl Exports {
         if source.get_applied().index < pull.applied_index
             || !descriptor.range.contains_range(&pull.range)
             || source.is_log_only()
+            || may_hide_later_deletion(source, &pull, env)
         {
             return output.send(to.store, source.address_message(to, build_refusal(&pull)));
         }
@@ -79,16 +88,21 @@ impl Export {
     pub fn run(self, engine: &dyn Engine) -> TaskOutput {
         let SnapshotPull { id, range, since, until, cursor, collection_point, .. } = self.pull;
         engine.raise_collection_point(collection_point);
-        // The receiver takes on the returned point, so the chunk must have been filtered by it.
-        let body = loop {
+        let get_points = || {
             let collection_point = engine.get_collection_point();
-            // A version at or below the point stands for the older ones, which may be collected.
-            let until = until.max(collection_point.history_ts);
+            let span_points = engine.get_span_points_above(collection_point.history_ts);
+            (collection_point, span_points.map(|points| points.restrict_to(&range)))
+        };
+        // The receiver takes on the returned points, so the chunk must have been filtered by them.
+        let body = loop {
+            let points = get_points();
+            // A version at or below a point stands for the older ones, which may be collected.
+            let span_ts = points.1.as_ref().map_or(Timestamp::ZERO, |it| it.get_max_ts());
+            let until = until.max(span_ts).max(points.0.history_ts);
             let chunk =
                 engine.export_chunk(&range, since, until, &cursor, self.byte_limit).map(Box::new);
-            if engine.get_collection_point() == collection_point {
-                let span_points = engine.get_span_points_above(collection_point.history_ts);
-                let span_points = span_points.map(|points| points.restrict_to(&range));
+            if get_points() == points {
+                let (collection_point, span_points) = points;
                 break RegionBody::SnapshotChunk { id, chunk, collection_point, span_points };
             }
         };

@@ -31,8 +31,7 @@ impl Worker {
         let chunk = chunk.filter(|chunk| chunk.is_valid_for(offer.get_range()));
         let Some(chunk) = chunk else { return self.context.abandon_pull(region) };
         // The sender may have collected a deletion, and this replica may hold the deleted version.
-        let newest_delete_ts = offer.state.summary.newest_delete_ts;
-        if since.is_some_and(|since| since < collection_point.history_ts.min(newest_delete_ts)) {
+        if since.is_some_and(|since| offer.may_lack_deletion(since, collection_point.history_ts)) {
             let pull = pulls.remove_pull(region).expect("the pull was just found");
             return self.discard_outdated_replica(&pull.offer);
         }

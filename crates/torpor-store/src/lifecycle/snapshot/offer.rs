@@ -3,13 +3,13 @@
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
-use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, codec};
+use torpor_proto::{Epoch, KeyRange, RegionId, ReplicaId, Term, Timestamp, codec};
 use torpor_raft::HardState;
 
 use super::rate_limit::Urgency;
 use crate::leader_check::SessionViews;
 use crate::liveness::Liveness;
-use crate::region::{RegionRecord, RegionState, Tombstone};
+use crate::region::{Lock, RegionRecord, RegionState, Tombstone};
 use crate::replica::Replica;
 use crate::worker::Environment;
 
@@ -127,6 +127,18 @@ impl Offer {
             && self.is_for_voter()
             && !self.is_data_needed
             && !self.state.descriptor.is_joint()
+    }
+
+    /// Returns whether a deletion after `since` may have been collected at `history_ts`. That of a lock
+    /// can have committed after this offer.
+    pub(super) fn may_lack_deletion(&self, since: Timestamp, history_ts: Timestamp) -> bool {
+        let is_collectable_deletion = |lock: &Lock| {
+            since < history_ts
+                && lock.min_commit_ts <= history_ts
+                && lock.content.mutations.iter().any(|mutation| mutation.value().is_none())
+        };
+        since < history_ts.min(self.state.summary.newest_delete_ts)
+            || self.state.locks.iter().any(is_collectable_deletion)
     }
 
     /// The source may hold what `tombstone` requires, and not know that it is committed. It cannot find

@@ -134,7 +134,8 @@ impl Pulls {
                 id,
                 applied_index: offer.applied.index,
                 range: offer.get_range().clone(),
-                since: pull.since.unwrap_or_default(),
+                // The source takes zero for a creation, which holds no stale version.
+                since: pull.since.map_or(Timestamp::ZERO, |since| since.max(Timestamp(1))),
                 until: offer.state.summary.newest_commit_ts,
                 cursor: pull.cursor.clone(),
                 collection_point: env.engine.get_collection_point(),
