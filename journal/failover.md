@@ -67,3 +67,12 @@ operations were served, and 735,728 failed on conflicts. The servers and the gen
 The run counted 63,623 elections, and no violation. The lag reached 2,523 ms between 330 and 360 s, and at most 422 ms
 elsewhere. The elections were not recorded over time, so it is only a guess that they belong to that interval. The cores
 waited 222 s in total for their host, against at most 7 s in each shorter run, so a stall of the machine is not excluded.
+
+## Proving that an isolation took effect
+
+The scenario's test required a lag above 500 ms, and failed on a quiet machine once `leader_timeout` was 400 ms. In 20 runs, four
+at a time on four cores, the lag was 449 to 672 ms, and 4 runs were below 500. Each elected 33 leaders, so the isolation always
+worked. Four runs without a fault lagged up to 326 ms, which leaves no safe threshold.
+
+The count of elections depends on who led before the fault. The test instead requires that the two other stores lead all 100
+regions. Without the fault they lead 67.
