@@ -106,13 +106,58 @@ old values had 5.4 and 6.9 s before those two, and 5.0 s after.
 By the code, a replaying consumer could cause throttling in its last 3 s, and a slow ordered one between its pauses. Both
 rules were changed, but `late-feeds` had no congested round with either version. `slow-feeds` had none with the new rules.
 
+## A signal of the store's own delay
+
+The rule above compared the store's time with the consumer's, so a slow consumer could throttle writers. And `many-feeds` still
+had 5.5 and 6.2 s. Counters every 0.35 s, and a trace of each frame, showed three causes:
+
+- The throttle alternated between an eighth of its rate and half a second at full speed.
+- Throttled regions hibernated, which dropped their recent writes. Each consumer then read the engine, and shared nothing.
+- A consumer that is 1 s behind asks the other replicas too, so all three stores did that.
+
+Two designs without a write limit were rejected unbuilt. A lower priority for workers would also delay rounds, and let replaying
+consumers starve writers. Encoding on the worker slows one replica, which the windows do not follow.
+
+A live feed's task now reads the whole frame instead of 512 KiB, so one poll's wait shows whether the engine keeps up. Worst
+lag in seconds, one run for each figure, at load averages of 22 to 55:
+
+| Step | `many-feeds` | `many-old-values` |
+| --- | --- | --- |
+| The new signal, 32 MiB of frames for all busy feeds, and a limit that halves and then grows by 20% a round | 2.2 | 2.5 |
+| Growth of 5% near the previous congestion | 12.9, 2.8 | 6.1, 12.8 |
+| No hibernation under a backlog, 60% of a thread instead of all, pauses of 1 s instead of 0.5 s, and a corrected count of busy feeds (not measured apart) | 2.7, 2.0, 6.5, 2.5, 2.1 | 2.6, 1.2, 2.0, 1.7, 2.5 |
+
+The first row was luck: the second has the same defects. Its 12.8 s were engine reads, and its 12.9 s had only six congested rounds and
+were not traced. Slow growth removed the later peaks, which stayed at 0.4 s in the trace. It costs throughput: `many-feeds` serves 2,000
+to 2,900 a second, against 1,800 and 3,600 before. The run with 6.5 s shared its cores with a compiler.
+
+## A whole machine at twice its capacity
+
+A copy on seven cores reproduced the read p99, but not the lag. So the cause of the lag is inferred, not shown.
+
+| Finding | Change |
+| --- | --- |
+| The benchmark's consumer took about 8 µs for a transaction, and decoded, ordered and checked on one thread | Three threads, and prefetching |
+| A saturated load thread held 65,536 operations, which is seconds of its work | The excess counts as `not_sent` |
+| By the code, a queue at twice the capacity holds 500 ms before its first waiter is 250 ms old. The inbox was full too | Refuse by the expected wait, and take 2,048 requests in a batch instead of 512 |
+| A twentieth of the reads are scans of ten rows, which could wait 1.5 s as bulk work | They wait 500 ms |
+
+With separate cores for the load, read p99 was 1.75 s. The larger batch, with a first rule for the expected wait that never took effect, gave
+1.94 s. The limit for short scans gave 0.68 s, with three cores for the stores instead of two.
+
+On 32 cores, all changes together gave a worst lag of 1.4, 1.4 and 1.3 s, and a read p99 of 0.61 to 0.68 s. The earlier runs had 28.8, 1.4
+and 14.0 s, a p99 of 2.6 to 3.5 s, and served 303,000 to 371,000 a second instead of 318,000 to 331,000. They did not alternate with these.
+The feed's store counted 57 to 118 congested rounds over its workers, so the write limit may account for some of the gain.
+
 ## Open
 
+- These changes may have cost something. Alternating single runs, before and after: `large-txns` lagged by 0.96 and 1.81 s, then by
+  0.75 and 0.94 s. `greedy-client` served 65,900 and 52,600 a second, and `batch` 30,200 and 26,300. The suspects are
+  frames of 16 MiB from the start, and the batch of 2,048 requests.
 - Writes run at full speed for about half a second before a feed's congestion reaches the leaders. The lag peaks at that time
   multiplied by the ratio of the write rate to the feed's. A bound for every ratio needs a slow start, or a write's cost
-  must include its feeds. Sixteen consumers of old values lag by 5.0 s.
-- `many-feeds` had 2.2, 5.3 and 6.1 s at load averages of 32 to 49, with peaks 6 to 9 s into the load. Those runs were not profiled.
-- By the code, a slow consumer can still cause throttling until it is 6 s behind: if engine reads take a third of its time,
-  or while other consumers saturate the feed thread.
+  must include its feeds.
+- A feed that passes 3 s is no longer live, and may not recover until the overload ends.
+- Each consumer's frame is encoded separately.
 - The simulator has no feed threads, so it does not run the rule for their saturation.
-- The throttling has not run on a large cluster.
+- The write limit has not run on a large cluster.

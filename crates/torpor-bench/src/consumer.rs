@@ -19,7 +19,7 @@ pub const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// How long `wait_for_resolved` tolerates a resolved timestamp that does not advance.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The client decodes frames in one task, and orders their changes in another. Together with the
-/// checks that takes about 8 µs for a transaction, which one thread cannot sustain.
+/// checks that takes about 8 µs for a transaction, which would limit one thread to 125,000 a second.
 const CLIENT_THREAD_COUNT: usize = 2;
 
 pub struct Consumer<S> {
