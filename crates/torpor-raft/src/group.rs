@@ -573,3 +573,26 @@ impl RaftGroup {
         self.withhold_unconfirmed_commit();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unsent_vote_outlasts_a_rebase_of_the_log() {
+        let configuration = Configuration::from_voters([1, 2, 3].map(ReplicaId));
+        let get_position = |index| LogPosition { index: LogIndex(index), term: Term(1) };
+        let state = DurableState::new(HardState { term: Term(1), vote: None }, get_position(1));
+        let mut group = RaftGroup::new(ReplicaId(1), configuration.clone(), state);
+        let body = RaftBody::VoteRequest { last: get_position(5) };
+        group.handle_message(ReplicaId(2), RaftMessage { term: Term(2), body });
+        group.rebase_log(get_position(5), configuration);
+
+        let Some(Outgoing::Message { message, needs_sync: true, .. }) =
+            group.drain_outgoing().next()
+        else {
+            panic!("the group has no message that waits for the sync")
+        };
+        assert_eq!(message.body, RaftBody::VoteResponse { is_granted: true });
+    }
+}

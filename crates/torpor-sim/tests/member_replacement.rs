@@ -133,18 +133,22 @@ fn store_that_was_isolated_while_every_member_was_replaced_finds_the_new_ones() 
 
 #[test]
 fn store_without_a_feed_finds_the_successors_of_all_members() {
-    let mut cluster = Cluster::new(ClusterConfig::default());
-    let store = cluster.get_leader(RegionId(1));
-    let isolation = cluster.inject(Fault::CutLinks(Links::around(store)));
-    for founder in NodeSet::MEMBERS.iter() {
-        replace_member(&mut cluster, founder);
-        cluster.advance(SECOND);
-    }
-    cluster.repair(isolation);
-    cluster.advance(8 * SECOND);
+    for extra_seconds in 0..5 {
+        let mut cluster = Cluster::new(ClusterConfig::default());
+        let store = cluster.get_leader(RegionId(1));
+        let isolation = cluster.inject(Fault::CutLinks(Links::around(store)));
+        for founder in NodeSet::MEMBERS.iter() {
+            replace_member(&mut cluster, founder);
+            cluster.advance(SECOND);
+        }
+        cluster.advance(extra_seconds * SECOND);
+        cluster.repair(isolation);
+        // Its probation takes 5 s of these.
+        cluster.advance(7 * SECOND);
 
-    assert_eq!(cluster.get_leader(RegionId(1)), store, "leadership returns to a healthy store");
-    cluster.verify();
+        assert_eq!(cluster.get_leader(RegionId(1)), store, "leadership returns to a healthy store");
+        cluster.verify();
+    }
 }
 
 #[test]

@@ -139,8 +139,10 @@ fn hand_over_from_before_a_pause_deposes_no_leader() {
         script.wait_for_message(filters::TRANSFERS, 3 * MAX_LAG).unwrap();
         let pause = script.inject(Fault::PauseProcess(preferred));
         script.advance(SECOND);
+        let cut = script.cut_links(preferred, successor);
         script.put_value("missed");
         script.advance(MAX_LAG);
+        script.repair(cut);
         let term = script.get_status(REGION, successor).term;
 
         script.repair(pause);
