@@ -14,11 +14,12 @@ use crate::directory::Membership;
 const RESIGNATION_DELAY: Duration = Duration::from_millis(10);
 const RESIGNATION_REPEAT_INTERVAL: Duration = Duration::from_millis(25);
 
-/// How long log syncs currently take.
+/// How long the steps of an election currently take.
 #[derive(Clone, Copy)]
-pub(crate) struct SyncLatencies {
-    pub own: Duration,
-    pub fastest_peer: Duration,
+pub(crate) struct ElectionLatencies {
+    pub own_sync: Duration,
+    pub fastest_peer_sync: Duration,
+    pub fastest_round_trip: Duration,
 }
 
 pub(crate) struct ElectionTimer {
@@ -78,12 +79,14 @@ impl ElectionTimer {
     }
 
     /// A member with a slow disk waits longer, and one whose disk hangs never campaigns. A running
-    /// election is allowed the two syncs that it needs, however slow they are.
-    pub fn get_deadline(&self, latencies: SyncLatencies) -> RunningTime {
+    /// election is allowed the two syncs and the round trip that it needs, however slow they are.
+    pub fn get_deadline(&self, latencies: ElectionLatencies) -> RunningTime {
         if self.is_election_running {
-            self.deadline + 2 * (latencies.own + latencies.fastest_peer)
-        } else if latencies.own > self.tuning.slow_sync_latency {
-            self.deadline + 2 * latencies.own
+            self.deadline
+                + 2 * (latencies.own_sync + latencies.fastest_peer_sync)
+                + latencies.fastest_round_trip
+        } else if latencies.own_sync > self.tuning.slow_sync_latency {
+            self.deadline + 2 * latencies.own_sync
         } else {
             self.deadline
         }

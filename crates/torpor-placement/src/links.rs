@@ -61,6 +61,13 @@ impl Links {
         round_trip.is_some_and(|(latency, sent_at)| now < sent_at + latency + MAX_ECHO_INTERVAL)
     }
 
+    /// Returns zero without a recent sample. The limit is for a sample that has measured an outage.
+    pub fn get_fastest_round_trip(&self, now: RunningTime) -> Duration {
+        let links = self.0.keys().filter_map(|peer| self.find_live_link(now, *peer));
+        let latencies = links.filter_map(|link| Some(link.round_trip?.0));
+        latencies.min().unwrap_or_default().min(MAX_SAMPLE_AGE)
+    }
+
     pub fn are_all_slow(&self, now: RunningTime, voters: [NodeId; 2]) -> bool {
         voters.iter().all(|voter| self.0.get(voter).is_none_or(|link| link.slowness.is_slow(now)))
     }

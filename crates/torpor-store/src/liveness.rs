@@ -14,7 +14,7 @@ pub(crate) struct NeighborLiveness {
     pub congestion: Congestion,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
-    /// The neighbor has had no timestamp during a response timeout in which this store had several.
+    /// The neighbor has had no timestamp during a response timeout in which this store had several, as it still has.
     pub is_starved: bool,
     /// A recent long round trip, in whole round intervals.
     pub round_trip_rounds: u32,

@@ -169,7 +169,7 @@ impl Member {
             _ if self.has_unfinished_work => RunningTime::ZERO,
             Some(leadership) => leadership.get_deadline(self.raft.get_applied().index),
             None if self.hand_over_at.is_some() => RunningTime::MAX,
-            None => self.election.get_deadline(self.get_sync_latencies()),
+            None => self.election.get_deadline(self.get_election_latencies()),
         };
         Some(self.clock.get_poll_time(deadline))
     }

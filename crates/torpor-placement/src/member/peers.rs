@@ -11,7 +11,7 @@ use super::Member;
 use crate::clock::PeerSample;
 use crate::config::to_replica_id;
 use crate::counters::Counter;
-use crate::election::SyncLatencies;
+use crate::election::ElectionLatencies;
 use crate::io::Action;
 use crate::leader::{Leadership, MAX_PROMPT_ROUND_TRIP};
 use crate::message::{Body, Envelope};
@@ -139,7 +139,7 @@ impl Member {
                 self.resign_leadership();
             }
         } else if self.hand_over_at.is_none()
-            && now >= self.election.get_deadline(self.get_sync_latencies())
+            && now >= self.election.get_deadline(self.get_election_latencies())
         {
             self.election.restart_election(now);
             self.raft.campaign();
@@ -216,11 +216,12 @@ impl Member {
             && latencies.all(|latency| latency < own_latency / 4)
     }
 
-    pub(super) fn get_sync_latencies(&self) -> SyncLatencies {
+    pub(super) fn get_election_latencies(&self) -> ElectionLatencies {
         let latencies = self.peer_samples.get_sync_latencies(self.clock.monotonic, MAX_SAMPLE_AGE);
-        SyncLatencies {
-            own: self.log.get_sync_latency(self.clock.running),
-            fastest_peer: latencies.min().unwrap_or_default(),
+        ElectionLatencies {
+            own_sync: self.log.get_sync_latency(self.clock.running),
+            fastest_peer_sync: latencies.min().unwrap_or_default(),
+            fastest_round_trip: self.links.get_fastest_round_trip(self.clock.running),
         }
     }
 

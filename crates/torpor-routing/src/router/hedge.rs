@@ -60,9 +60,17 @@ impl<N: Network> Router<N> {
     pub async fn fetch_topology(&self, timeout: Duration) -> Result<Topology, Error> {
         let (request, deadline) = (PlacementRequest::GetTopology, self.compute_deadline(timeout));
         let primary = pin!(self.call_placement(request.clone(), timeout));
+        let sleep = |delay| self.get_network().sleep_until(self.compute_deadline(delay));
         let hedges = Box::pin(async {
-            self.get_network().sleep_until(self.compute_deadline(TOPOLOGY_HEDGE_DELAY)).await;
-            self.send_hedges(&request, deadline).await
+            loop {
+                sleep(TOPOLOGY_HEDGE_DELAY).await;
+                let hedges = pin!(self.send_hedges(&request, deadline));
+                if let Either::Left((response, _)) =
+                    select(hedges, pin!(sleep(5 * HEDGE_INTERVAL))).await
+                {
+                    return response;
+                }
+            }
         });
         let response = match select(primary, hedges).await {
             Either::Left((result, _)) => result?,

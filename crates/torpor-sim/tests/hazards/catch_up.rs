@@ -127,3 +127,20 @@ fn pull_of_a_learner_keeps_no_leader_that_cannot_commit() {
         script.wait_for_new_leader(2 * SECOND);
     });
 }
+
+#[test]
+fn pull_of_one_voter_keeps_no_leader_that_cannot_commit_with_the_other() {
+    let mut config = create_snapshot_config();
+    config.latencies.disk = 15 * MILLISECOND;
+    run_script_with_config(config, |script| {
+        let (leader, followers) = script.get_roles();
+        let cut = script.cut_links(followers[0], script.get_stores());
+        (0..50).for_each(|_| _ = script.put_value("missed"));
+        script.advance(MAX_LAG);
+        script.repair(cut);
+        script.expect_message(SNAPSHOT_PULLS);
+        script.hold_messages(leader, followers, filters::APPENDS);
+        script.start_put("new");
+        script.wait_for_count("stalled_leaders", FAILOVER_TIMEOUT);
+    });
+}

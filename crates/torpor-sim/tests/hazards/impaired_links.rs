@@ -278,3 +278,19 @@ fn voter_does_not_campaign_before_its_own_vote_has_left() {
         assert_eq!(script.get_status(REGION, voter).term, term);
     });
 }
+
+#[test]
+fn resumed_follower_answers_its_queued_appends_once() {
+    run_script(|script| {
+        let follower = script.followers[0];
+        let pause = script.inject(Fault::PauseProcess(follower));
+        (0..60).for_each(|_| _ = script.put_value("queued"));
+        script.advance(2 * MAX_LAG);
+
+        let start_time = script.get_time();
+        script.repair(pause);
+        script.advance(MAX_LAG);
+        assert!(!script.is_behind(follower));
+        assert!(script.count_raft_messages(REGION, start_time) <= 12);
+    });
+}

@@ -130,3 +130,30 @@ fn stores_that_reach_only_a_member_that_is_cut_from_its_leader_keep_working() {
         });
     }
 }
+
+#[test]
+fn placement_election_over_a_slow_link_waits_for_its_votes() {
+    run_script(|script| {
+        let leader = script.get_placement_leader().unwrap();
+        let followers = NodeSet::MEMBERS - leader;
+        script.inject(Fault::DelayLinks(Links::between(followers, followers), 180 * MILLISECOND));
+        script.cut_links(leader, followers.to_vec()[0]);
+        script.advance(MAX_LAG);
+        script.cut_power(leader);
+        script.wait_until(FAILOVER_TIMEOUT, |script| script.get_placement_leader().is_some());
+    });
+}
+
+#[test]
+fn store_that_has_lost_its_timestamps_too_deposes_no_leader_without_them() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [starved, healthy]) = script.get_roles();
+        script.cut_links(starved, NodeSet::MEMBERS);
+        script.advance(MAX_LAG);
+        // Only `starved` can then pass the longer log to `healthy`, by leading for a moment.
+        script.cut_links(leader, healthy);
+        script.put_value("new");
+        script.cut_links(leader, NodeSet::MEMBERS);
+        script.wait_until(2 * SECOND, |script| script.find_leader(REGION) == Some(healthy));
+    });
+}

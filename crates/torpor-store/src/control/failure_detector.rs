@@ -60,7 +60,9 @@ pub(super) struct FailureDetector {
     neighbors: BTreeMap<NodeId, Neighbor>,
     /// When this store counts as isolated, unless a check or a timestamp arrives first.
     isolation_deadline: Option<Duration>,
+    /// When the latest timestamp was requested, and when it arrived.
     last_timestamp_at: Duration,
+    timestamp_received_at: Duration,
     /// `None` between rounds.
     round_started_at: Option<Duration>,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
@@ -85,6 +87,7 @@ impl FailureDetector {
             neighbors: BTreeMap::new(),
             isolation_deadline: None,
             last_timestamp_at: Duration::ZERO,
+            timestamp_received_at: Duration::ZERO,
             round_started_at: None,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
@@ -197,6 +200,7 @@ impl FailureDetector {
     /// A timestamp is only as fresh as its request, which took `latency`.
     pub fn handle_timestamp(&mut self, latency: Duration) {
         self.record_contact();
+        self.timestamp_received_at = self.running_time;
         let requested_at = self.running_time.saturating_sub(latency);
         // After an outage of its own, this store has no evidence that a neighbor is worse off.
         if requested_at >= self.last_timestamp_at + self.tuning.get_response_timeout() {
@@ -296,8 +300,9 @@ impl FailureDetector {
         let neighbors = self.neighbors.iter().map(|(&id, neighbor)| {
             let liveness = self.is_answering(neighbor).then(|| NeighborLiveness {
                 is_synchronized: is_synchronized(id),
-                is_starved: (neighbor.starved_since)
-                    .is_some_and(|time| self.last_timestamp_at >= time + timeout),
+                is_starved: self.running_time < self.timestamp_received_at + timeout
+                    && (neighbor.starved_since)
+                        .is_some_and(|time| self.last_timestamp_at >= time + timeout),
                 round_trip_rounds: neighbor.round_trip.div_duration_f32(self.tuning.round_interval)
                     as u32,
                 ..neighbor.liveness.clone()

@@ -14,7 +14,7 @@ use super::{Activity, Awake, Replica, Role};
 use crate::Counter;
 use crate::lifecycle::{build_offer, is_offer_urgent};
 use crate::region::LogItem;
-use crate::worker::Context;
+use crate::worker::{Context, Environment};
 
 /// A leader sends again to a follower that has acknowledged nothing new for this many rounds.
 const RETRANSMIT_ROUNDS: u32 = 3;
@@ -231,12 +231,21 @@ impl Replica {
     }
 
     /// Counts a request of `follower` for a chunk as progress.
-    pub fn record_pull(&mut self, follower: Peer, running_time: Duration) {
-        // The next commit may wait for a voter's transfer, and another leader would only repeat it.
+    pub fn record_pull(&mut self, follower: Peer, env: &Environment) {
+        let (descriptor, applied_index) = (&self.state.descriptor, self.get_applied().index);
+        let has_other_majority = !descriptor.is_joint()
+            && self.get_links().iter().any(|link| {
+                link.peer != follower
+                    && descriptor.has_voter(link.peer.replica)
+                    && link.matched_index >= applied_index
+                    && env.liveness.can_replicate_to(link.peer.store)
+            });
+        // The next commit waits for this transfer, and another leader would only repeat it.
         if let Activity::Awake(awake) = &mut self.activity
-            && self.state.descriptor.can_lead(follower.replica)
+            && descriptor.can_lead(follower.replica)
+            && !has_other_majority
         {
-            awake.commit_progress.1 = running_time;
+            awake.commit_progress.1 = env.running_time;
         }
         if let Role::Leader { links } = &mut self.role {
             links.iter_mut().for_each(|link| link.has_pulled |= link.peer == follower);

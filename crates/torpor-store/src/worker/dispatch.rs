@@ -88,7 +88,7 @@ impl Worker {
             Some(replica) if !message.body.is_snapshot_data() => {
                 return match message.body {
                     RegionBody::SnapshotPull(pull) => {
-                        replica.record_pull(from, context.env.running_time);
+                        replica.record_pull(from, &context.env);
                         let Context { env, output, .. } = context;
                         self.exports.serve_pull(replica, from, *pull, env, output)
                     }
