@@ -493,10 +493,25 @@ impl RaftGroup {
         self.report_applied();
     }
 
+    /// An acceptance implies those of lower indexes, so a batch of appends needs one answer.
+    pub fn merge_acceptances(&mut self) {
+        let is_acceptance =
+            |it: &Message| it.msg_type == MessageType::MsgAppendResponse && !it.reject;
+        self.raft.msgs.dedup_by(|later, earlier| {
+            let is_implied = is_acceptance(later)
+                && is_acceptance(earlier)
+                && (later.to, later.term) == (earlier.to, earlier.term)
+                && later.index >= earlier.index;
+            if is_implied {
+                std::mem::swap(later, earlier);
+            }
+            is_implied
+        });
+    }
+
     /// Drains the messages. A leader's appends need no sync: it counts its own entries only once
     /// they are durable (Raft thesis, section 10.2.1). A pre-vote changes no durable state.
     pub fn drain_outgoing(&mut self) -> impl Iterator<Item = Outgoing> {
-        self.raft.msgs.dedup_by(merge_acceptances);
         self.raft.msgs.drain(..).map(|library_message| {
             let to = ReplicaId(library_message.to as u32);
             if library_message.msg_type == MessageType::MsgSnapshot {
@@ -573,19 +588,6 @@ impl RaftGroup {
         self.raft.step(message).expect("raft-rs refuses only proposals, which are never stepped");
         self.withhold_unconfirmed_commit();
     }
-}
-
-/// An acceptance implies those of lower indexes, so a batch of appends needs one answer.
-fn merge_acceptances(later: &mut Message, earlier: &mut Message) -> bool {
-    let is_acceptance = |it: &Message| it.msg_type == MessageType::MsgAppendResponse && !it.reject;
-    let is_implied = is_acceptance(later)
-        && is_acceptance(earlier)
-        && (later.to, later.term) == (earlier.to, earlier.term)
-        && later.index >= earlier.index;
-    if is_implied {
-        std::mem::swap(later, earlier);
-    }
-    is_implied
 }
 
 #[cfg(test)]

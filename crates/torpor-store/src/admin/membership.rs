@@ -7,6 +7,8 @@
 //! majority of the old voters then knows that it is joint, so every later quorum includes a majority of
 //! the new ones. A replica that holds the exit therefore needs only those, whether that entry commits or not.
 
+use torpor_proto::message::RegionBody;
+use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
 use torpor_proto::{LogIndex, NodeId, ReplicaId};
 
@@ -137,10 +139,17 @@ impl Replica {
     pub(super) fn apply_membership(&mut self, context: &mut Context) {
         let configuration = get_configuration(&self.state.descriptor);
         let is_demoted = self.is_leader() && !self.state.descriptor.can_lead(self.id);
-        let group = &mut self.wake(context).group;
-        group.set_configuration(configuration);
+        self.wake(context).group.set_configuration(configuration);
         if is_demoted {
+            // A new leader may not have sent a claim yet, whose withdrawal would start an election.
+            let voters = self.state.descriptor.voters.clone();
+            let group = &mut self.wake(context).group;
+            let successor =
+                voters.iter().rev().max_by_key(|it| group.get_matched_index(it.replica));
+            let message = RaftMessage { term: group.get_term(), body: RaftBody::TimeoutNow };
             group.step_down();
+            let successor = *successor.expect("a region has voters");
+            self.send_message(successor, RegionBody::Raft(message), &mut context.output);
             return self.leave_leader_role(context);
         }
         let descriptor = &self.state.descriptor;

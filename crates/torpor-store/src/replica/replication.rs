@@ -207,6 +207,7 @@ impl Replica {
 
     fn send_outgoing(&mut self, context: &mut Context) {
         let Activity::Awake(awake) = &mut self.activity else { return };
+        awake.group.merge_acceptances();
         for outgoing in SmallVec::<[_; 4]>::from_iter(awake.group.drain_outgoing()) {
             let (Outgoing::Message { to, .. } | Outgoing::Snapshot { to }) = outgoing;
             let Some(peer) = self.find_replica(to) else { continue };
