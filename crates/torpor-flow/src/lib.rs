@@ -9,7 +9,7 @@ mod response_cost;
 mod shedding;
 mod window;
 
-pub use batching::BatchingRule;
+pub use batching::{BatchingLimits, BatchingRule};
 pub use cost::{Cost, WorkClass, classify_operation, estimate_coordination_cost};
 pub use latency::{FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY, SlownessDetector};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryCharge, measure_response};

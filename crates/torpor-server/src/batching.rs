@@ -1,4 +1,4 @@
-//! Applies the [`BatchingRule`] to a node's peer links, and to its clients' streams.
+//! Applies the [`BatchingRule`] to a node's workers, its log, its peer links and its clients' streams.
 
 use std::cell::LazyCell;
 use std::sync::Arc;
@@ -7,62 +7,92 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use procfs::{CurrentSI, KernelStats};
-use torpor_flow::BatchingRule;
+use strum::{EnumCount, EnumIter, IntoEnumIterator};
+use torpor_flow::{BatchingLimits, BatchingRule};
 
 use crate::metrics::{Metric, Metrics};
 
 const UPDATE_PERIOD: Duration = Duration::from_millis(100);
-/// A transaction crosses about ten peer links in a row, and its client's stream two to four times.
-const MAX_PEER_INTERVAL: Duration = Duration::from_millis(8);
-const MAX_CLIENT_INTERVAL: Duration = Duration::from_millis(100);
+/// With fewer, each request waits for the previous one, so a delay would merge nothing.
+const MIN_INPUTS_PER_BATCH: u64 = 2;
 
-/// The least time between two packets of one connection, in microseconds.
-#[derive(Default)]
-pub struct SendIntervals {
-    peer_us: AtomicU32,
-    client_us: AtomicU32,
+#[derive(Clone, Copy, PartialEq, Eq, EnumCount, EnumIter)]
+pub enum BatchKind {
+    Worker,
+    LogSync,
+    PeerPacket,
+    ClientPacket,
 }
 
-impl SendIntervals {
-    pub fn get_peer_interval(&self) -> Duration {
-        Duration::from_micros(self.peer_us.load(Relaxed).into())
+impl BatchKind {
+    fn get_metric(self) -> Metric {
+        match self {
+            Self::Worker => Metric::WorkerBatches,
+            Self::LogSync => Metric::LogSyncs,
+            Self::PeerPacket => Metric::PeerSocketWrites,
+            Self::ClientPacket => Metric::DirectBatches,
+        }
     }
 
-    pub fn get_client_interval(&self) -> Duration {
-        Duration::from_micros(self.client_us.load(Relaxed).into())
+    /// A transaction crosses about ten peer links in a row, and its client's stream two to four times.
+    fn get_limits(self) -> BatchingLimits {
+        let (max_interval_ms, min_batches_per_core_second, target_utilization) = match self {
+            Self::Worker => (2, 250.0, 0.4),
+            Self::LogSync => (6, 60.0, 0.4),
+            Self::PeerPacket => (8, 450.0, 0.4),
+            Self::ClientPacket => (100, 900.0, 0.65),
+        };
+        BatchingLimits {
+            max_interval: Duration::from_millis(max_interval_ms),
+            min_batches_per_core_second,
+            target_utilization,
+        }
+    }
+}
+
+/// For each kind, the least time between two batches of one thread or connection, in microseconds.
+#[derive(Default)]
+pub struct BatchIntervals([AtomicU32; BatchKind::COUNT]);
+
+impl BatchIntervals {
+    pub fn get_interval(&self, kind: BatchKind) -> Duration {
+        Duration::from_micros(self.0[kind as usize].load(Relaxed).into())
+    }
+
+    /// Sleeps until the batch after the one that began at `start_time` is due.
+    pub fn wait_for_next_batch(&self, kind: BatchKind, start_time: Instant) {
+        if let Some(remaining) = self.get_interval(kind).checked_sub(start_time.elapsed()) {
+            std::thread::sleep(remaining);
+        }
     }
 
     pub async fn follow_load(self: Arc<Self>, metrics: Arc<Metrics>, min_peer_interval: Duration) {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let create_rule = |max_interval| BatchingRule::new(max_interval, core_count);
-        let mut connection_kinds = [
-            (
-                &self.peer_us,
-                min_peer_interval,
-                create_rule(MAX_PEER_INTERVAL),
-                Metric::PeerSocketWrites,
-                0,
-            ),
-            (
-                &self.client_us,
-                Duration::ZERO,
-                create_rule(MAX_CLIENT_INTERVAL),
-                Metric::DirectBatches,
-                0,
-            ),
-        ];
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from) as f64;
+        let mut rules = Vec::from_iter(
+            BatchKind::iter().map(|kind| (kind, BatchingRule::new(kind.get_limits()))),
+        );
+        let read_counts =
+            || Vec::from_iter(BatchKind::iter().map(|kind| metrics.get_value(kind.get_metric())));
         let mut cpu_ticks = CpuTicks::default();
         loop {
-            let start = Instant::now();
+            let (start, start_counts) = (Instant::now(), read_counts());
+            let start_input_count = metrics.get_value(Metric::WorkerInputs);
             tokio::time::sleep(UPDATE_PERIOD).await;
+            let core_seconds = start.elapsed().as_secs_f64() * core_count;
             let utilization = LazyCell::new(|| cpu_ticks.measure_utilization());
-            for (interval_us, min_interval, rule, metric, packet_count) in &mut connection_kinds {
-                let previous_count = std::mem::replace(packet_count, metrics.get_value(*metric));
-                let packet_rate =
-                    (*packet_count - previous_count) as f64 / start.elapsed().as_secs_f64();
-                let interval =
-                    rule.update_interval(packet_rate, || *utilization).max(*min_interval);
-                interval_us.store(interval.as_micros() as u32, Relaxed);
+            let counts = Vec::from_iter(
+                read_counts().iter().zip(start_counts).map(|(end, start)| end - start),
+            );
+            let input_count = metrics.get_value(Metric::WorkerInputs) - start_input_count;
+            let is_sequential =
+                input_count < MIN_INPUTS_PER_BATCH * counts[BatchKind::Worker as usize];
+            for ((kind, rule), count) in rules.iter_mut().zip(counts) {
+                let batch_rate = if is_sequential { 0.0 } else { count as f64 / core_seconds };
+                let mut interval = rule.update_interval(batch_rate, || *utilization);
+                if *kind == BatchKind::PeerPacket {
+                    interval = interval.max(min_peer_interval);
+                }
+                self.0[*kind as usize].store(interval.as_micros() as u32, Relaxed);
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use torpor_log::{FileDisk, Log, LogError, SegmentId, Stream};
 
+use crate::batching::BatchKind;
 use crate::fatal;
 use crate::inbox::{Backlog, InboxItem};
 use crate::metrics::Metric;
@@ -58,10 +59,12 @@ impl LogWriter {
         loop {
             self.node.log_commands.wait_for_item(None);
             self.node.log_commands.take_items(&mut commands, [Backlog::MAX]);
+            let start_time = Instant::now();
             let result = commands.drain(..).try_for_each(|command| self.run_command(command));
             if let Err(error) = result.and_then(|()| self.sync_log()) {
                 fatal::stop_with_error(error);
             }
+            self.node.transport.batch_intervals.wait_for_next_batch(BatchKind::LogSync, start_time);
         }
     }
 

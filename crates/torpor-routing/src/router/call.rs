@@ -18,6 +18,9 @@ use crate::{CallError, Network};
 /// A store answers a region's request sooner than this, also after a wait for a key. So a request is
 /// sent again to a store that is not silent only if it or its reply was lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
+/// An operation that overloaded stores have held for this long fails, or the backlog of an overload
+/// would return until its deadline.
+const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(900);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(75);
 
 /// Which replica of a region should get a request.
@@ -124,7 +127,8 @@ impl<N: Network> Router<N> {
                     return Err(error);
                 }
                 TryResult::Refused(error @ Error::Overloaded(_)) => {
-                    let now = self.get_network().now();
+                    let (send_time, now) = (now, self.get_network().now());
+                    retry.overload_wait += now - send_time;
                     shedder.record_refusal(cost, now);
                     if waits_for_capacity {
                         retry.deadline = self.extend_deadline(retry.deadline);
@@ -133,7 +137,8 @@ impl<N: Network> Router<N> {
                     // After a try with an unknown outcome, only another try can tell the caller what happened.
                     if retry.is_refusable
                         && !retry.may_have_effect
-                        && !self.shared.retry_budget.try_spend(cost, now)
+                        && (retry.overload_wait >= MAX_OVERLOAD_WAIT
+                            || !self.shared.retry_budget.try_spend(cost, now))
                     {
                         return Err(error);
                     }

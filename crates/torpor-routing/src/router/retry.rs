@@ -39,6 +39,8 @@ pub(crate) struct Retry {
     pub(super) is_write: bool,
     /// A try has ended because a follower named another leader.
     pub(super) has_abandoned_try: bool,
+    /// The total duration of the tries that ended in `Overloaded`.
+    pub(super) overload_wait: Duration,
     /// The nodes that have refused the request in this pass.
     refusing_nodes: SmallVec<[NodeId; 4]>,
     backoff_count: u32,
@@ -62,6 +64,7 @@ impl Retry {
             has_reply: false,
             is_write: false,
             has_abandoned_try: false,
+            overload_wait: Duration::ZERO,
             refusing_nodes: SmallVec::new(),
             backoff_count: 0,
             over_budget_count: 0,

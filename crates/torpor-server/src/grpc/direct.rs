@@ -12,7 +12,7 @@ use torpor_proto::codec::{self, DecodeError};
 
 use super::{ClientConnection, ReplyQueue};
 use crate::access::Caller;
-use crate::batching::SendIntervals;
+use crate::batching::{BatchIntervals, BatchKind};
 use crate::metrics::Metric;
 use crate::node::ReceivedRequest;
 use crate::outbox::ReplyTarget;
@@ -53,7 +53,7 @@ impl Direct for DirectService {
             process: self.process.clone(),
             replies: Arc::new(ReplyQueue::new(caller, client.id, client.memory.clone())),
             requests: request.into_inner(),
-            send_intervals: self.process.get_node()?.transport.send_intervals.clone(),
+            batch_intervals: self.process.get_node()?.transport.batch_intervals.clone(),
         };
         Ok(Response::from_parts(headers, stream, Extensions::default()))
     }
@@ -78,7 +78,7 @@ pub struct ExchangeStream {
     process: Arc<Process>,
     requests: Streaming<Envelope>,
     replies: Arc<ReplyQueue>,
-    send_intervals: Arc<SendIntervals>,
+    batch_intervals: Arc<BatchIntervals>,
 }
 
 impl ExchangeStream {
@@ -111,7 +111,7 @@ impl Stream for ExchangeStream {
     type Item = Result<Envelope, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let send_interval = self.send_intervals.get_client_interval();
+        let send_interval = self.batch_intervals.get_interval(BatchKind::ClientPacket);
         loop {
             if let Some(payload) = self.replies.pop_payload(context, send_interval) {
                 let cluster_time_ms = clock::find_confirmed_cluster_ms();

@@ -13,6 +13,7 @@ use torpor_store::{ControlInput, PrefetchDepth, Token, Worker, WorkerAction, Wor
 
 use super::saturation::SaturationMonitor;
 use super::{Store, list_samples};
+use crate::batching::BatchKind;
 use crate::clock;
 use crate::inbox::{Backlog, Inbox, InboxItem};
 use crate::latency::RequestKind;
@@ -242,8 +243,10 @@ impl WorkerDriver {
             driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
             let is_saturated = driver.feed_saturation.check_saturation(now);
             driver.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
+            let start_time = Instant::now();
             driver.run_batch(handle, &mut items);
             driver.pacer.finish_batch();
+            store.node.transport.batch_intervals.wait_for_next_batch(BatchKind::Worker, start_time);
             let deadline = driver.worker.poll_timeout().map(clock::convert_to_instant);
             MutexGuard::unlocked(&mut guard, || handle.inbox.wait_for_item(deadline));
         }

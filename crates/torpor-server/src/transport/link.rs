@@ -21,6 +21,7 @@ use super::send_interval::{SendDecision, SendInterval};
 use super::send_queue::SendQueue;
 use super::stream::{ByteStream, WriteHalf};
 use super::{Transport, dialer, reader};
+use crate::batching::BatchKind;
 use crate::metrics::Metric;
 
 /// A queue of this size takes no further frame.
@@ -141,7 +142,7 @@ impl Link {
 
     /// Starts to write the queued frames, now or at the end of the send interval. It never blocks.
     pub fn flush(self: &Arc<Self>) {
-        let interval = self.transport.send_intervals.get_peer_interval();
+        let interval = self.transport.batch_intervals.get_interval(BatchKind::PeerPacket);
         if interval.is_zero() {
             return self.write_queue();
         }

@@ -39,7 +39,7 @@ use self::link::ConnectionRank;
 pub use self::link::Link;
 pub use self::send_queue::SendQueue;
 use self::stream::ByteStream;
-use crate::batching::SendIntervals;
+use crate::batching::BatchIntervals;
 use crate::clock;
 use crate::data_directory::Membership;
 use crate::descriptors::DescriptorBudget;
@@ -74,7 +74,7 @@ pub struct Transport {
     node: NodeId,
     credentials: Option<Credentials>,
     runtime: Handle,
-    pub send_intervals: Arc<SendIntervals>,
+    pub batch_intervals: Arc<BatchIntervals>,
     metrics: Arc<Metrics>,
     topology: Arc<TopologyCache>,
     handler: OnceLock<Arc<dyn FrameHandler>>,
@@ -94,14 +94,14 @@ impl Transport {
         runtime: Handle,
         min_send_interval: Duration,
     ) -> Arc<Self> {
-        let send_intervals = Arc::<SendIntervals>::default();
-        runtime.spawn(send_intervals.clone().follow_load(metrics.clone(), min_send_interval));
+        let batch_intervals = Arc::<BatchIntervals>::default();
+        runtime.spawn(batch_intervals.clone().follow_load(metrics.clone(), min_send_interval));
         Arc::new(Self {
             cluster: membership.cluster,
             node: membership.node,
             credentials,
             runtime,
-            send_intervals,
+            batch_intervals,
             metrics,
             topology,
             handler: OnceLock::new(),
