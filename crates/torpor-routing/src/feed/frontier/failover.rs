@@ -93,6 +93,7 @@ impl Frontier {
             if self.spans.get(id).is_some() && (slot_index == PREFERRED_SLOT || self.is_stalled(id))
             {
                 self.queue_slot(id, slot_index);
+                self.watch_span(id);
             }
         }
     }
@@ -231,6 +232,7 @@ impl Frontier {
 
     pub(super) fn hedge_span(&mut self, id: SpanId) {
         (0..REPLICA_COUNT).for_each(|slot_index| self.queue_slot(id, slot_index));
+        self.watch_span(id);
         self.hedged_spans.ids.insert(id);
     }
 
@@ -258,6 +260,10 @@ impl Frontier {
             return;
         }
         self.set_slot(id, slot_index, Slot::Queued);
+    }
+
+    /// Has the group that the span follows cancel its hedges when it advances.
+    fn watch_span(&mut self, id: SpanId) {
         if let Some((store, group)) = self.spans[id].find_followed_group() {
             self.get_group_mut(store, group).watched.insert(id);
         }
@@ -294,6 +300,7 @@ impl Frontier {
                 }
                 if self.tick.count_since(group.election_progress.0) >= stall_ticks {
                     group.is_stalled = true;
+                    group.watched.insert_all(&group.members);
                     members.insert_all(&group.members);
                 }
             }
@@ -301,9 +308,10 @@ impl Frontier {
         // The groups interleave, so one pass over all of them reads the spans sequentially.
         for id in members.iter() {
             if self.find_followed_group(id).is_some_and(|group| group.is_stalled) {
-                self.hedge_span(id);
+                (0..REPLICA_COUNT).for_each(|slot_index| self.queue_slot(id, slot_index));
             }
         }
+        self.hedged_spans.ids.insert_all(&members);
     }
 
     /// Handles a span's timer. A hedged span needs none until it advances again.

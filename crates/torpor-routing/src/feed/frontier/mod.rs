@@ -35,8 +35,8 @@ use super::{Delivery, FeedEvent};
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// One poll adds or removes this share of a store's regions, within the bounds below. A store with
 /// many regions has several workers, which share a poll.
-const POLLS_PER_SUBSCRIPTION: usize = 32;
-const CHANGES_PER_POLL: (usize, usize) = (16_384, 65_536);
+const POLLS_PER_SUBSCRIPTION: usize = 16;
+const CHANGES_PER_POLL: (usize, usize) = (16_384, 131_072);
 /// The slot of the nearest replica. It stays subscribed, so that the span can return to it.
 const PREFERRED_SLOT: usize = 0;
 /// A replica that advances, but stays this far behind the newest timestamp, makes no progress.
