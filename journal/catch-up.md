@@ -92,7 +92,7 @@ is down, with an empty or old disk, still counts every live store.
 
 ### The stalls that were left
 
-The first version listed four, all from reading. Each now has a script. Two remain in part or in full.
+The first version listed four, all from reading. Each now has a script. Two remain in part.
 
 **Only W reaches the consumer.** This was wrong: the script passed without a change. W's gateway forwards the polls to L.
 
@@ -126,9 +126,10 @@ W now answers a blocked append every 300 ms, since L learns of the block from th
 An entry that may be committed cannot be dropped: an inherited change, a split with its confirmation, or a joint configuration.
 **Those still stall**, if X fails within these round trips. No argument shows that every protocol must.
 
-**Only W reaches the timestamp service. This still stalls.** W's store could relay L's timestamps and decisions. Under its own
+**Only W reaches the timestamp service.** W's store could relay L's timestamps and decisions. Under its own
 name that is unsafe: a store that was declared lost would get timestamps again, and with them commits and reads in all its regions. So the
-members must see the origin and answer through the relay, which is a new path in the wire protocol. It was not built.
+members must see the origin and answer through the relay, which is a new path in the wire protocol. L uses it only for a repeated
+batch, and only through the stores of its log-only followers. Relaying for every store would keep leaderships on one with a slow path.
 
 ## A slow pull
 

@@ -65,6 +65,25 @@ A later run at 64e019d had 2.4 s of lag without a fault. The hottest region's le
 1,560 writes a second on a machine that was 97% busy, and synced only 14 times a second. The balancer left it there. Whether
 the throttling for feeds, which is new in that build, contributed is unknown: no counter shows it.
 
+## Syncs and wake-ups
+
+A median store of the rehearsal exchanged 9,700 packets a second: 4,800 with clients, of which a third are bare
+acknowledgements, and 4,900 on its 14 busy links. It also synced 500 to 700 times a second, which took about a quarter of a core in
+the kernel. One run each, on the same machines, over 12 s without a fault:
+
+| Variant | Median machine's CPU | Packets sent | Read p99, ms |
+| --- | --- | --- | --- |
+| Only packets are spaced, above 65% | 67% | 5,050 | 213 to 283 |
+| Batches, syncs and peer packets are spaced, above 40% | 62% | 4,080 | 223 to 250 |
+| The same with 6 neighbors instead of 14 | 54% | 3,370 | 174 to 197 |
+
+The second was kept. In that run a thread waited only after a batch of several items, so the log still synced 310 times a second.
+The node now decides from its workers' mean batch size, which gave 62% too. Six neighbors were a change of one constant. Their effect
+on repairs and on the load after a store's failure was not measured, so they were not adopted.
+
+With the limit of 900 ms on refused tries, reads were normal 6 s after a burst of three times the rate, against 10 s on other machines before.
+Transactions took 12 s, since the benchmark repeats a conflict for 10 s. The hottest store's machine was 99% busy, and synced 19 times a second.
+
 ## One machine at twice its capacity
 
 Three stores with two million regions got 600,000 operations/s, in three alternating runs on a noisy host. 79211f5 had a

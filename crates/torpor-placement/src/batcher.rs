@@ -31,6 +31,8 @@ pub(crate) enum Requester {
     Store {
         store: NodeId,
         id: BatchId,
+        /// The neighbor that the answer passes through.
+        relay: Option<NodeId>,
     },
     /// A follower that is cut from the leader.
     Member {
@@ -241,7 +243,7 @@ impl Batcher {
     pub fn has_region_reports(&self, store: NodeId, id: BatchId) -> bool {
         let batches = REPORT_QUEUE_INDEXES.iter().flat_map(|index| &self.queues[*index].batches);
         let mut requesters = batches.flat_map(|batch| &batch.requesters);
-        requesters.any(|(requester, _)| *requester == Requester::Store { store, id })
+        requesters.any(|(requester, _)| *requester == Requester::Store { store, id, relay: None })
     }
 
     /// Returns whether a batch that can be relayed still waits for the answer to `requester`.
@@ -326,20 +328,24 @@ impl BatchResult {
 }
 
 fn make_answer(requester: Requester, result: BatchResult) -> Action {
-    let send = |to, message| Action::Send {
-        to,
-        lane: Lane::Interactive,
-        message: NodeMessage::FromPlacement(message),
+    let send = |origin, relay, message| {
+        let (to, message) = match relay {
+            Some(relay) => {
+                (relay, FromPlacement::Relayed { origin, payload: codec::encode(&message) })
+            }
+            None => (origin, message),
+        };
+        Action::Send { to, lane: Lane::Interactive, message: NodeMessage::FromPlacement(message) }
     };
     match (requester, result) {
-        (Requester::Store { store, id }, BatchResult::Timestamps { first }) => {
-            send(store, FromPlacement::Timestamps { id, first })
+        (Requester::Store { store, id, relay }, BatchResult::Timestamps { first }) => {
+            send(store, relay, FromPlacement::Timestamps { id, first })
         }
-        (Requester::Store { store, id }, BatchResult::Decisions(decisions)) => {
-            send(store, FromPlacement::Decisions { id, decisions })
+        (Requester::Store { store, id, relay }, BatchResult::Decisions(decisions)) => {
+            send(store, relay, FromPlacement::Decisions { id, decisions })
         }
-        (Requester::Store { store, id }, BatchResult::Regions { is_removed }) => {
-            send(store, FromPlacement::Regions { id, is_removed })
+        (Requester::Store { store, id, relay }, BatchResult::Regions { is_removed }) => {
+            send(store, relay, FromPlacement::Regions { id, is_removed })
         }
         (Requester::Local(token), BatchResult::Timestamps { first }) => {
             Action::Reply { token, reply: Ok(Response::Timestamp(first)) }

@@ -26,6 +26,8 @@ pub enum ToPlacement {
     /// Precedes a report if the sender's leaders have had lagging voters since the previous one.
     /// It holds each such voter's store.
     LaggingStores(Vec<NodeId>),
+    /// An encoded `Timestamps` or `Decisions` of the sender's neighbor `origin`, which reaches no member.
+    Relayed { origin: NodeId, payload: Vec<u8> },
 }
 
 /// Every replica reports each descriptor that it applies. A replica that has no leader reports to
@@ -118,6 +120,11 @@ pub enum FromPlacement {
     SpanPoints(SpanPoints),
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
+    /// The encoded answer to a [`ToPlacement::Relayed`].
+    Relayed {
+        origin: NodeId,
+        payload: Vec<u8>,
+    },
 }
 
 /// Returns the cause and the remedy of a full disk whose history the feed `name` holds.

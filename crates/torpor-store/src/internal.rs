@@ -168,6 +168,8 @@ pub(crate) struct RoundReport {
     /// The stores that the worker's regions name.
     pub neighbors: Vec<NodeId>,
     pub lagging_stores: Vec<NodeId>,
+    /// The stores of the leaders' log-only followers.
+    pub log_only_stores: Vec<NodeId>,
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
     pub congestion: Congestion,

@@ -7,7 +7,7 @@ use torpor_proto::check::CheckMessage;
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
-use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement};
+use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement, ToPlacement};
 use torpor_proto::request::{RegionRequest, Reply};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{NodeId, Timestamp};
@@ -95,6 +95,11 @@ pub enum ControlInput {
     FromPlacement {
         from: NodeId,
         message: FromPlacement,
+    },
+    /// From a neighbor that reaches no placement member.
+    RelayToPlacement {
+        from: NodeId,
+        message: ToPlacement,
     },
     Elections {
         from: NodeId,

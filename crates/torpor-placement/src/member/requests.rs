@@ -7,7 +7,7 @@ use torpor_proto::placement::{
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
 use torpor_proto::request::Response;
-use torpor_proto::{Error, NodeId, Timestamp};
+use torpor_proto::{Error, NodeId, Timestamp, codec};
 
 use super::Member;
 use crate::batcher::Requester;
@@ -23,7 +23,17 @@ impl Member {
         self.state.directory.get_topology(&self.config)
     }
 
-    pub(super) fn handle_store_message(&mut self, store: NodeId, message: ToPlacement) {
+    pub(super) fn handle_store_message(&mut self, from: NodeId, message: ToPlacement) {
+        // The request counts as its origin's, so a store that was declared lost gets nothing by a relay.
+        let (store, relay, message) = match message {
+            ToPlacement::Relayed { origin, payload } => match codec::decode(&payload) {
+                Ok(message @ (ToPlacement::Timestamps { .. } | ToPlacement::Decisions { .. })) => {
+                    (origin, Some(from), message)
+                }
+                _ => return self.counters.add(Counter::InvalidMessages, 1),
+            },
+            message => (from, None, message),
+        };
         let (id, request) = match message {
             _ if self.state.directory.is_store_fenced(store) || self.clock.is_resuming() => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, report),
@@ -47,7 +57,7 @@ impl Member {
             }
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        self.add_request(Requester::Store { store, id }, request);
+        self.add_request(Requester::Store { store, id, relay }, request);
     }
 
     /// A collection point that is lost is made up for by the next one.

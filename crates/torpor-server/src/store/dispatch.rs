@@ -179,6 +179,9 @@ impl Core for StoreCore {
                 NodeMessage::Elections(list) => {
                     control_inputs.push(ControlInput::Elections { from, list });
                 }
+                NodeMessage::ToPlacement(message) => {
+                    control_inputs.push(ControlInput::RelayToPlacement { from, message });
+                }
                 NodeMessage::Check(message) => {
                     control_inputs.push(ControlInput::Check { from, message });
                 }

@@ -169,6 +169,10 @@ impl StoreDriver {
             NodeMessage::Elections(list) => {
                 self.control_thread.push_input(context, ControlInput::Elections { from, list });
             }
+            NodeMessage::ToPlacement(message) => {
+                self.control_thread
+                    .push_input(context, ControlInput::RelayToPlacement { from, message });
+            }
             NodeMessage::Check(message) => {
                 self.control_thread.push_input(context, ControlInput::Check { from, message });
             }

@@ -4,7 +4,7 @@
 use torpor_sim::{filters, get_key};
 
 use crate::fixture::*;
-use crate::log_only::{make_follower_log_only, start_endless_pull};
+use crate::log_only::start_endless_pull;
 
 /// A pull has one chunk in flight, and waits for a sync before each request.
 #[test]
@@ -19,16 +19,6 @@ fn replica_that_pulls_chunks_of_300_bytes_serves_in_time_for_the_recovery_check(
             script.put(&get_key(REGION, 1), value).unwrap();
         }
         script.advance(MAX_LAG);
-    });
-}
-
-#[test]
-#[should_panic(expected = "the feed has stalled")]
-fn feed_stays_fresh_if_only_a_log_only_replica_reaches_the_timestamp_service() {
-    run_script_with_config(create_config(3, 1), |script| {
-        make_follower_log_only(script);
-        script.cut_links(script.leader, script.get_members());
-        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
     });
 }
 

@@ -45,7 +45,7 @@ fn start_log_only_after_cut(script: &mut Script, cut: FaultId) -> Faults {
 }
 
 /// Also commits "logged", which only the leader and the log-only replica hold.
-pub fn make_follower_log_only(script: &mut Script) -> Faults {
+fn make_follower_log_only(script: &mut Script) -> Faults {
     let faults = start_log_only(script);
     script.put(&get_key(REGION, 1), "logged").unwrap();
     faults
@@ -588,4 +588,14 @@ fn log_only_survivor_without_data_is_refused() {
     let report = recover_from_first_follower(script);
     assert_eq!((report.gaps.len(), report.refused_regions.len()), (0, 1), "{report:?}");
     assert_eq!(script.read_value(survivor, Freshness::Fresh), None);
+}
+
+#[test]
+fn feed_stays_fresh_if_only_a_log_only_replica_reaches_the_timestamp_service() {
+    run_script_with_config(create_config(3, 1), |script| {
+        make_follower_log_only(script);
+        script.cut_links(script.leader, script.get_members());
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+        script.put(&get_key(REGION, 1), "relayed").unwrap();
+    });
 }

@@ -21,10 +21,10 @@ use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNo
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport};
+use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport, ToPlacement};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{MonotonicTime, NodeId, Timestamp};
+use torpor_proto::{MonotonicTime, NodeId, Timestamp, codec};
 
 use self::failure_detector::FailureDetector;
 use self::latest_report::LatestReport;
@@ -72,6 +72,7 @@ struct RunningRound {
     counts: StoreReport,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
+    log_only_stores: BTreeSet<NodeId>,
 }
 
 pub struct Control {
@@ -206,6 +207,12 @@ impl Control {
                 if list.step == ElectionStep::HandOver
                     && self.detector.find_probation().is_some() => {}
             ControlInput::Elections { from, list } => self.split_election_list(from, list),
+            ControlInput::RelayToPlacement { from, message } => {
+                let message =
+                    ToPlacement::Relayed { origin: from, payload: codec::encode(&message) };
+                self.output
+                    .send(self.placement.get_current_member(), NodeMessage::ToPlacement(message));
+            }
             ControlInput::FromWorker(message) => self.handle_worker_message(now, message),
             ControlInput::GetTimestamp { token } => {
                 if self.liveness.status.health == Health::NoTimestamps {
@@ -353,6 +360,11 @@ impl Control {
                         .send_to_worker(worker_index, WorkerEvent::Command(Box::new(command)));
                 }
             }
+            FromPlacement::Relayed { origin, payload } => {
+                if let Ok(message) = codec::decode(&payload) {
+                    self.output.send(origin, NodeMessage::FromPlacement(message));
+                }
+            }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
@@ -467,6 +479,7 @@ impl Control {
             },
             slowest: None,
             neighbors: BTreeSet::new(),
+            log_only_stores: BTreeSet::new(),
         });
     }
 
@@ -509,6 +522,7 @@ impl Control {
         }
         running.congestion = running.congestion.max(report.congestion);
         running.neighbors.extend(report.neighbors);
+        running.log_only_stores.extend(report.log_only_stores);
         self.placement.lagging_stores.extend(report.lagging_stores);
         running.sync_wait = running.sync_wait.max(report.sync_wait);
         running.counts.replica_count += report.counts.replica_count;
@@ -551,6 +565,7 @@ impl Control {
     fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
         self.detector.finish_round(running.sync_wait);
         self.slowest = running.slowest;
+        self.placement.set_relays(running.log_only_stores);
         let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);
         let report = StoreReport { slowest_replica, ..running.counts };
         self.latest_report.record_round(running.started_at, running.round_ts, report);

@@ -89,6 +89,7 @@ struct MemberProbe {
 struct MemberChoice {
     members: Vec<NodeId>,
     current_index: usize,
+    relays: BTreeSet<NodeId>,
     probe: Option<MemberProbe>,
     probe_count: usize,
     /// Of the batches of timestamps, whichever member answered.
@@ -117,6 +118,9 @@ impl MemberChoice {
         };
         // A whole cycle would take most of the time after which the store gives up its leaderships.
         let is_broadcast = is_timestamp_batch && now - batch.created_at >= MEMBER_TIMEOUT;
+        for &relay in self.relays.iter().filter(|_| batch.try_count > 1) {
+            output.send(relay, NodeMessage::ToPlacement(batch.message.clone()));
+        }
         for (index, &member) in self.members.iter().enumerate() {
             if is_broadcast || index == batch.member_index || Some(index) == probe_index {
                 output.counters.increment(counter);
@@ -198,6 +202,12 @@ impl PlacementClient {
         if members != self.choice.members {
             (self.choice.members, self.choice.current_index) = (members, 0);
         }
+    }
+
+    /// Has unanswered batches also go through `stores`. They hold log-only followers, which cannot take
+    /// over from a leader without timestamps.
+    pub fn set_relays(&mut self, stores: BTreeSet<NodeId>) {
+        self.choice.relays = stores;
     }
 
     /// No process listens at the address of `peer`, which need not be a member.

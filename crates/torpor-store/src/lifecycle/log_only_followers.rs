@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_proto::{LogIndex, MonotonicTime, RegionId, ReplicaId, Term};
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term};
 
 use crate::region::{LogItem, LogOnlyFollower};
 use crate::replica::Replica;
@@ -36,6 +36,13 @@ impl LogOnlyFollowers {
             link.peer.replica != follower && replica.state.descriptor.has_voter(link.peer.replica)
         });
         Some(third_voter.map_or(LogIndex(0), |link| link.matched_index))
+    }
+
+    pub fn list_stores(&self, replicas: &Replicas) -> Vec<NodeId> {
+        let stores = self.by_region.iter().filter_map(|(region, follower)| {
+            replicas.get(region)?.state.descriptor.find_store(follower.replica)
+        });
+        stores.collect()
     }
 
     pub fn load_follower(&mut self, region: RegionId, follower: LogOnlyFollower) {

@@ -74,6 +74,7 @@ impl Worker {
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
             lagging_stores: self.context.sessions.take_lagging_stores(),
+            log_only_stores: self.context.log_only_followers.list_stores(&self.replicas),
             vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
         };
