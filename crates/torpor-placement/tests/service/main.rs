@@ -10,6 +10,7 @@ mod healing;
 mod mock_stores;
 mod operating;
 mod random_faults;
+mod relays;
 mod replacement;
 mod report_flood;
 mod reshaping;
