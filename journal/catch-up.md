@@ -88,7 +88,7 @@ state, so a pull now continues from the next source.
 wait until no leader reports that store as lagging. Its own lag counts only if it comes from applying, because a refused
 region lags for ever. The wait was first an `unavailable` error, but a store that relays the request retries it, so the
 operator saw only "the node did not answer". It is now a blocker in the progress. The automatic retirement of a store that
-is down, with an empty or old disk, still counts every live store.
+is down [waits too](retiring-old-disks.md#a-live-voter-can-be-behind).
 
 ### The stalls that were left
 

@@ -86,3 +86,16 @@ Two replaced zones stopped 0.1 s after they reached the surviving store. With on
 acknowledged writes after 14 s: it has a new ID, so it refused their handshakes without saying why. It now reports the
 removal there. Nodes also dial lost peers without traffic, and pass the removal on. That message carries only the
 generation, since a list of the kept nodes from every node to every other would be cubic.
+
+## A live voter can be behind
+
+A retirement counted a voter that was behind or log-only, as a script confirmed. A store with an unmounted volume could so
+give up one of two copies of an acknowledged write.
+
+| Rule | Result |
+| --- | --- |
+| That of `node remove`: a leader's report, or lag from applying | Failed when the leader was the failed store, and the other two were partitioned. Nothing reports the lagging voter, and the store could be retired after 2.7 s |
+| That of `node ok-to-stop`: also any lag above 2 s | Chosen. Both scripts pass |
+
+The cost: a region that `recover` has refused lags for ever, so its survivor's neighbors need an operator's order to be
+replaced. `node remove` and `--replaces` keep the first rule for that reason, and so still miss the partitioned voter.

@@ -106,12 +106,17 @@ pub(super) fn check_stop(nodes: &[NodeId], context: &Context) -> Result<Step, Er
     {
         reasons.push("fewer than 2 of the 3 placement members would be running".into());
     }
-    let get_defect = |store| describe_store_defect(store, liveness);
-    reasons.extend(describe_loss_by_defects(&stores, get_defect, context));
+    reasons.extend(describe_stop_loss(&stores, context));
     Ok(make_response(OperatorResponse::StopCheck(reasons)))
 }
 
-/// Says why `store` does not count toward a majority for `CheckStop`, if it does not.
+/// Says which regions on `stopped` would be left with fewer than two voters that have caught up, if any.
+pub(super) fn describe_stop_loss(stopped: &BTreeSet<NodeId>, context: &Context) -> Option<String> {
+    let get_defect = |store| describe_store_defect(store, context.liveness);
+    describe_loss_by_defects(stopped, get_defect, context)
+}
+
+/// Says why `store` does not count toward a majority for a stop or a retirement, if it does not.
 fn describe_store_defect(store: NodeId, liveness: Liveness) -> Option<&'static str> {
     let lag_ms = liveness.get_latest_report(store).map_or(0, |report| report.resolved_lag_ms);
     match liveness.get_healthy_duration(store) {

@@ -6,7 +6,8 @@ use torpor_proto::NodeId;
 use torpor_proto::operator::OperatorResponse;
 
 use super::node_requests::{
-    describe_majority_loss, describe_removal_delay, describe_removal_loss, find_present_store,
+    describe_majority_loss, describe_removal_delay, describe_removal_loss, describe_stop_loss,
+    find_present_store,
 };
 use super::{Context, Scheduler, make_response};
 use crate::directory::Step;
@@ -21,6 +22,7 @@ pub(super) fn check_retirement(node: NodeId, context: &Context) -> Step {
 }
 
 /// Returns `None` if `node` is down, and every Raft group that names it has a live majority without it.
+/// A region's majority must also have caught up.
 fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String> {
     let Context { now, directory, liveness, .. } = *context;
     let silence = liveness.get_service_silence(node).unwrap_or(now);
@@ -36,7 +38,9 @@ fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String
         return Some(format!("the placement service has no majority without node {node}"));
     }
     let is_usable = |other| is_live(other) && find_present_store(other, context).is_ok();
+    // Unlike in a removal, any lag counts: no store reports the lagging voter of a leaderless region.
     describe_majority_loss(&[node].into(), is_usable, context)
+        .or_else(|| describe_stop_loss(&[node].into(), context))
 }
 
 impl Scheduler {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use torpor_proto::NodeId;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::operator::OperatorRequest;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_routing::ReadOptions;
 use torpor_sim::{Fault, FaultId, Links, MessageFilter, NodeSet, filters, get_key};
 
@@ -227,5 +227,51 @@ fn store_is_not_removed_while_another_voter_is_behind() {
 
         script.repair(hold);
         script.operate(OperatorRequest::Remove(removed)).unwrap();
+    });
+}
+
+/// Asserts that `store` is retired only after the repair of `fault`, which keeps another voter behind.
+fn assert_retirement_waits(script: &mut Script, store: NodeId, fault: FaultId) {
+    let can_retire = |script: &mut Script| {
+        let response = script.operate(OperatorRequest::CheckRetirement(store));
+        response.unwrap() == OperatorResponse::StopCheck(Vec::new())
+    };
+    for step in 0..100 {
+        script.advance(100 * MILLISECOND);
+        assert_eq!(script.get_count("snapshots"), 0);
+        assert!(!can_retire(script), "store {store} can be retired at step {step}");
+    }
+    script.repair(fault);
+    script.advance(2 * MAX_LAG);
+    assert!(can_retire(script));
+}
+
+/// The failed store holds one of two copies of "new". The lagging voter becomes log-only if it gets an offer.
+#[test]
+fn failed_store_is_not_retired_while_another_voter_is_behind() {
+    for filter in [filters::SNAPSHOT_CHUNKS, filters::REGION_MESSAGES] {
+        for is_leader in [false, true] {
+            run_script_with_config(create_config(3, 1), |script| {
+                let [lagging, other] = script.followers;
+                let failed = if is_leader { script.leader } else { other };
+                let cut = script.make_snapshot_necessary(lagging);
+                let hold = script.hold_messages(NodeSet::ALL, lagging, filter);
+                script.repair(cut);
+                script.advance(MAX_LAG);
+                script.cut_power(failed);
+                assert_retirement_waits(script, failed, hold);
+            });
+        }
+    }
+}
+
+/// No leader reports the lagging voter, which does not know that it has missed "new".
+#[test]
+fn failed_store_is_not_retired_while_the_other_voters_are_partitioned() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (failed, [lagging, _]) = script.get_roles();
+        let cut = script.make_snapshot_necessary(lagging);
+        script.cut_power(failed);
+        assert_retirement_waits(script, failed, cut);
     });
 }
