@@ -191,8 +191,26 @@ fn store_is_neither_replaced_nor_retired_while_it_runs_or_is_needed() {
         }
     }
     mock.get_store(5).is_down = false;
-    mock.run_for_seconds(2);
+    // Its first report arrives within 1 s, and it counts 2 s later.
+    mock.run_for_ms(1900);
+    assert!(!can_retire(&mut mock, 4));
+    mock.run_for_ms(1100);
     assert!(can_retire(&mut mock, 4));
+    mock.join_store(7, 0, "store-4", None).unwrap();
+}
+
+#[test]
+fn store_with_an_empty_disk_waits_while_another_voter_is_behind() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    mock.get_store(4).is_down = true;
+    let leader = mock.cluster.get_roles()[0];
+    for _ in 0..10 {
+        let report = ToPlacement::LaggingStores(vec![NodeId(5)]);
+        mock.cluster.send_store_message(NodeId(6), leader, report);
+        mock.run_for_seconds(1);
+        assert!(matches!(mock.join_store(7, 0, "store-4", None), Err(Error::Unavailable(_))));
+    }
+    mock.run_for_seconds(1);
     mock.join_store(7, 0, "store-4", None).unwrap();
 }
 
