@@ -13,7 +13,9 @@ use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::process::Signal;
 use serde_json::Value;
-use torpor_client::{Client, ClusterChange, FeedEvent, FeedOptions, FeedStart};
+use torpor_client::{
+    Client, ClusterChange, FeedEvent, FeedOptions, FeedStart, KeyRange, ScanOptions,
+};
 use torpor_local::{ClusterOptions, LocalCluster, Node, Role};
 
 use super::command::{CommandLine, RunningCommand, parse_timestamp, send_signal};
@@ -33,8 +35,9 @@ const DELETED_PREFIX: &str = "rows/0";
 /// The CPU time after which a command is interrupted. A whole run takes several times as much.
 const MIN_PROGRESS: Duration = Duration::from_millis(10);
 const MAX_PROGRESS: Duration = Duration::from_millis(40);
-/// After the failover of the timestamp service, and before that of a store.
-const FAILOVER_KILL_DELAY: Duration = Duration::from_millis(600);
+/// A deletion is too short for that, so it alternates between running and being stopped.
+const DELETE_RUN_DURATION: Duration = Duration::from_micros(500);
+const DELETE_STOP_DURATION: Duration = Duration::from_millis(10);
 const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
 
 /// What happens to a store, to the placement leader and to the command, after it has been killed once.
@@ -170,8 +173,12 @@ impl BulkRun {
             vec![testbed.find_node(leader.await?.0)?, testbed.find_timestamp_leader().await?];
         // The signals precede the disruption, which needs longer than a command may have left.
         let command = if line.starts_with("delete") {
+            let command = self.spawn_partial_deletion(line).await?;
             signal_nodes(&victims, fault)?;
-            self.spawn_and_kill_in_failover(line).await?
+            command.kill().await?;
+            self.history.append(BulkEvent::Interruption { is_kill: true });
+            self.history.append(BulkEvent::Interruption { is_kill: false });
+            self.command_line.spawn(line)?
         } else {
             let command = self.spawn_and_kill(testbed, line).await?;
             signal_nodes(&victims, fault)?;
@@ -202,16 +209,28 @@ impl BulkRun {
         spawn_command(false).await
     }
 
-    /// For a command that would end before it can be interrupted, unless a region stalls it.
-    async fn spawn_and_kill_in_failover(&self, line: &str) -> Result<RunningCommand> {
+    /// Returns the stopped command, which has deleted some of its rows and not all.
+    async fn spawn_partial_deletion(&self, line: &str) -> Result<RunningCommand> {
+        let find_end_key = async |is_reverse| {
+            let range = KeyRange::from_prefix(DELETED_PREFIX.as_bytes());
+            let options = ScanOptions { limit: Some(1), is_reverse, ..ScanOptions::default() };
+            anyhow::Ok(self.client.scan(range, options).await?.pop().map(|row| row.key))
+        };
+        let (first_key, last_key) = (find_end_key(false).await?, find_end_key(true).await?);
         let command = self.command_line.spawn(line)?;
-        tokio::time::sleep(FAILOVER_KILL_DELAY).await;
-        if command.is_running()? {
-            self.history.append(BulkEvent::Interruption { is_kill: true });
+        loop {
+            command.resume_for(DELETE_RUN_DURATION)?;
+            tokio::time::sleep(DELETE_STOP_DURATION).await;
+            ensure!(command.is_running()?, "`torpor {line}` has exited before its interruption");
+            if find_end_key(false).await? != first_key {
+                break;
+            }
         }
-        command.kill().await?;
-        self.history.append(BulkEvent::Interruption { is_kill: false });
-        self.command_line.spawn(line)
+        ensure!(
+            find_end_key(true).await? == last_key,
+            "`torpor {line}` has deleted its last key {last_key:?} before its interruption"
+        );
+        Ok(command)
     }
 
     /// Restores into a new cluster of another size, and exports that to `export.jsonl`.

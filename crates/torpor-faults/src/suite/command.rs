@@ -93,6 +93,13 @@ impl RunningCommand {
         send_signal(self.pid, Signal::CONT)
     }
 
+    /// Lets the command run for `duration`, and stops it. It blocks, since Tokio's timer is too coarse.
+    pub fn resume_for(&self, duration: Duration) -> Result<()> {
+        send_signal(self.pid, Signal::CONT)?;
+        std::thread::sleep(duration);
+        send_signal(self.pid, Signal::STOP)
+    }
+
     /// Returns the complete lines that the command has printed.
     pub async fn kill(self) -> Result<Vec<Value>> {
         send_signal(self.pid, Signal::KILL)?;
