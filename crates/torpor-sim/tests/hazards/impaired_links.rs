@@ -205,11 +205,11 @@ fn removed_candidate_forces_no_campaign_on_a_voter_that_is_cut_from_its_leader()
         script.advance(2 * MAX_LAG);
 
         script.repair(crash);
-        for _ in 0..25 {
+        for step in 1..=50 {
             script.advance(100 * MILLISECOND);
-            assert!(script.get_status(REGION, voter).is_hibernated);
+            assert!(script.get_status(REGION, voter).is_hibernated, "step {step}");
+            assert!(step != 25 || script.inspect_replica(REGION, removed).is_none());
         }
-        assert!(script.inspect_replica(REGION, removed).is_none());
     });
 }
 

@@ -131,6 +131,16 @@ fn region_serves_while_its_majority_includes_a_slow_pull() {
 }
 
 #[test]
+fn region_serves_if_its_leader_fails_during_a_slow_pull() {
+    run_script_with_slow_pull(|script| {
+        script.cut_power(script.leader);
+
+        assert!(script.measure_max_lag(10 * SECOND) < MAX_LAG);
+        script.put_value("not blocked");
+    });
+}
+
+#[test]
 fn leader_repeats_no_offer_during_a_slow_pull_that_no_majority_needs() {
     run_script_with_slow_pull(|script| {
         script.advance(SECOND);
