@@ -99,9 +99,10 @@ async fn later_consumer_fences_the_previous_one() {
 async fn feed_holds_its_history_until_it_is_dropped_or_exceeds_max_hold() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
+    // It precedes `early_ts`, so it must have failed once that is collected.
+    cluster.run_json("feed create limited --max-hold 2s").await;
     let early_ts = cluster.put("a1", "0").await;
     cluster.run_json("feed create held").await;
-    cluster.run_json("feed create limited --max-hold 2s").await;
     let first_ts = cluster.put("a1", "1").await;
     let last_ts = cluster.put("a1", "2").await;
     client.update_settings(vec![Setting::HistoryRetention(Duration::from_secs(5))]).await.unwrap();
@@ -109,8 +110,7 @@ async fn feed_holds_its_history_until_it_is_dropped_or_exceeds_max_hold() {
     cluster.run(&format!("feed create late --from {early_ts}")).await.assert_error(&["[too_old]"]);
     cluster.run(&format!("feed seek held --to {early_ts}")).await.assert_error(&["[too_old]"]);
 
-    let has_failed = async || get_shard_status(&cluster, "limited").await["state"] == "failed";
-    wait_until("the feed has exceeded max_hold", has_failed).await;
+    assert_eq!(get_shard_status(&cluster, "limited").await["state"], "failed");
     cluster.run("feed --name limited").await.assert_error(&["[too_old]", "max-hold"]);
     // Without the feed, one more collection interval would take the point past its changes.
     tokio::time::sleep(Duration::from_secs(6)).await;
