@@ -57,7 +57,7 @@ struct ClientQueue<T> {
     queued_cost: u64,
     /// Each period lasts half of `max_wait`.
     period_end: MonotonicTime,
-    /// The waiters that have left in this period and the two before. `usize::MAX` means unknown.
+    /// The waiters that were admitted in this period and the two before. `usize::MAX` means unknown.
     departure_counts: [usize; 3],
 }
 
@@ -212,6 +212,7 @@ impl<T> Window<T> {
         self.schedule.remove(&(finish_time, client));
         let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
         let waiter = queue.waiters.pop_front().expect("a queue is not empty");
+        queue.departure_counts[0] += usize::from(waiter.expiry > now);
         queue.queued_cost -= waiter.request_cost.0;
         self.queued_cost -= waiter.request_cost.0;
         let start_time = finish_time - if waiter.expiry <= now { waiter.cost.0 } else { 0 };
@@ -277,8 +278,13 @@ mod tests {
             for _ in 0..2 {
                 _ = window.enqueue(now, ClientId(1), Cost(1), NO_DEADLINE, now);
             }
-            let is_prompt = matches!(window.poll_waiter(now), Some(Admission::Granted(time, _)) if now - time < MAX_WAIT * 6 / 10);
-            assert!(is_prompt || now.0 < 1_500_000, "{now:?}");
+            let wait = match window.poll_waiter(now) {
+                Some(Admission::Granted(arrival_time, _)) => now - arrival_time,
+                _ => Duration::MAX,
+            };
+            // The lower bound shows that the queue never drains, which would leave the store idle.
+            let expected = MAX_WAIT * 4 / 10..MAX_WAIT * 6 / 10;
+            assert!(expected.contains(&wait) || now.0 < 1_500_000, "{wait:?} at {now:?}");
         }
     }
 
