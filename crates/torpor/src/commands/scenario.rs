@@ -91,6 +91,9 @@ pub struct OverloadArgs {
     /// Multiplies each load; a small factor shows the capacity
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     scale: f64,
+    /// Add a consumer of old values that stops for this long after each resolved timestamp
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    consumer_pause: Option<Duration>,
     #[command(flatten)]
     shape: ShapeArgs,
 }
@@ -249,9 +252,11 @@ pub async fn run(scenario: Scenario) -> Result<()> {
                 async |on_progress| run_contention(&shape, duration, on_progress).await;
             run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
         }
-        Scenario::Overload(OverloadArgs { case, duration, scale, shape }) => {
-            let (shape, plan) =
-                (shape.build_shape()?, OverloadPlan { cases: case, duration, scale });
+        Scenario::Overload(OverloadArgs { case, duration, scale, consumer_pause, shape }) => {
+            let (shape, plan) = (
+                shape.build_shape()?,
+                OverloadPlan { cases: case, duration, scale, consumer_pause },
+            );
             let run_scenario = async |on_progress| run_overload(&shape, &plan, on_progress).await;
             run_with_progress(false, run_scenario).await?.iter().try_for_each(print_json)
         }

@@ -41,6 +41,8 @@ pub struct OverloadPlan {
     pub duration: Duration,
     /// Multiplies each load. The best rate at any scale is the capacity.
     pub scale: f64,
+    /// Adds a consumer of old values that stops for this long after each resolved timestamp.
+    pub consumer_pause: Option<Duration>,
 }
 
 #[derive(Debug, Serialize)]
@@ -56,6 +58,8 @@ pub struct OverloadResult {
     pub max_lag_ms: u64,
     /// From the first request.
     pub max_lag_at_ms: u128,
+    /// The highest lag of a consumer at the load's last answer.
+    pub final_lag_ms: u64,
     /// Includes one for each of `leader_transfers`.
     pub elections: u64,
     pub leader_transfers: u64,
@@ -77,10 +81,14 @@ struct Lag {
 }
 
 impl Lag {
+    fn get_current_ms(&self) -> u64 {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        self.resolved_ts.map_or(0, |ts| now_ms.saturating_sub(ts.physical_ms()))
+    }
+
     /// Includes the current age of the resolved timestamp, so that a stalled feed counts.
     fn update_max_ms(&mut self) -> u64 {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let age_ms = self.resolved_ts.map_or(0, |ts| now_ms.saturating_sub(ts.physical_ms()));
+        let age_ms = self.get_current_ms();
         if age_ms > self.max_ms {
             (self.max_ms, self.max_time) = (age_ms, Some(Instant::now()));
         }
@@ -103,6 +111,17 @@ async fn follow_feed(client: &Client, case: OverloadCase, lag: &Mutex<Lag>) -> R
     Ok(())
 }
 
+/// Blocks its thread during each `pause`, since the client would otherwise keep polling.
+async fn follow_feed_slowly(client: &Client, pause: Duration) -> Result<()> {
+    let options = FeedOptions { has_old_values: true, ..FeedOptions::default() };
+    let mut feed = client.subscribe(options).await?;
+    loop {
+        if feed.read_events().await?.iter().any(|event| matches!(event, FeedEvent::Resolved(_))) {
+            std::thread::sleep(pause);
+        }
+    }
+}
+
 struct Consumer {
     _thread: LocalThread<Client>,
     result: oneshot::Receiver<Result<()>>,
@@ -110,13 +129,20 @@ struct Consumer {
 }
 
 impl Consumer {
-    async fn start(config: ClientConfig, case: OverloadCase) -> Result<Self> {
+    async fn start(
+        config: ClientConfig,
+        case: OverloadCase,
+        pause: Option<Duration>,
+    ) -> Result<Self> {
         let connect = async move || Ok(Client::connect(config).await?);
         let thread = LocalThread::start("bench-feed".into(), connect).await?;
         let lag = Arc::<Mutex<Lag>>::default();
         let thread_lag = lag.clone();
-        let result =
-            thread.spawn(async move |client| follow_feed(&client, case, &thread_lag).await).await;
+        let result = thread.spawn(async move |client| match pause {
+            Some(pause) => follow_feed_slowly(&client, pause).await,
+            None => follow_feed(&client, case, &thread_lag).await,
+        });
+        let result = result.await;
         Ok(Self { _thread: thread, result, lag })
     }
 }
@@ -155,7 +181,10 @@ async fn run_case(
     let generator = LoadGenerator::prepare_case(&config, case, backup_directory).await?;
     let mut consumers = Vec::new();
     for _ in 0..case.get_consumer_count() {
-        consumers.push(Consumer::start(config.clone(), case).await?);
+        consumers.push(Consumer::start(config.clone(), case, None).await?);
+    }
+    if plan.consumer_pause.is_some() {
+        consumers.push(Consumer::start(config.clone(), case, plan.consumer_pause).await?);
     }
     let send_probe = async move |client: &Client, index: usize| {
         let key = format_key(index % REGION_COUNT, "probe");
@@ -179,6 +208,7 @@ async fn run_case(
     let (metrics_before, start_time) = (cluster.scrape_metrics().await, Instant::now());
     let outcomes = generator.run_load(plan.duration, plan.scale).await?;
     let end_time = Instant::now();
+    let final_lag_ms = consumers.iter().map(|it| it.lag.lock().get_current_ms()).max().unwrap_or(0);
     let recovery_time = end_time + RECOVERY_DURATION;
     // The last probes have half of their period to finish.
     tokio::time::sleep(RECOVERY_DURATION + PROBE_DURATION * 3 / 2).await;
@@ -208,6 +238,7 @@ async fn run_case(
         load_ms: (end_time - start_time).as_millis(),
         max_lag_ms,
         max_lag_at_ms,
+        final_lag_ms,
         elections: get_increase("torpor_elections_total"),
         leader_transfers: get_increase("torpor_transfers_total"),
         suspicions: get_increase("torpor_suspicions_total"),
