@@ -12,7 +12,7 @@ const MIN_LIMIT: f64 = 0.025;
 /// In windows for each round. No worker reaches it, so the limit ends here.
 const MAX_LIMIT: f64 = 16.0;
 
-/// Starts at half the admitted rate, halves in each further congested round, and otherwise grows.
+/// Starts at a quarter of the admitted rate, halves in each further congested round, and otherwise grows.
 pub struct AdaptiveRateLimit {
     window_size: Cost,
     limit: Option<f64>,
@@ -52,7 +52,9 @@ impl AdaptiveRateLimit {
         let was_congested = std::mem::replace(&mut self.was_congested, is_congested);
         if is_congested {
             let cost = self.limit.map_or(recent_cost, |limit| limit.min(recent_cost));
-            self.limit = Some((cost / 2.0).max(MIN_LIMIT * window_size));
+            // Without a limit, the rate can be many times the capacity.
+            let divisor = if self.is_active() { 2.0 } else { 4.0 };
+            self.limit = Some((cost / divisor).max(MIN_LIMIT * window_size));
             let threshold = self.slow_growth_threshold;
             self.slow_growth_threshold = match !was_congested && cost > threshold {
                 true => cost / 2.0,
@@ -78,7 +80,7 @@ mod tests {
     #[test]
     fn limit_halves_to_its_minimum_and_ends_after_the_congestion() {
         let mut rate_limit = AdaptiveRateLimit::new(Cost(1000));
-        assert_eq!(rate_limit.record_admission(Cost(200)), 0.0);
+        assert_eq!(rate_limit.record_admission(Cost(400)), 0.0);
         for expected in [100.0, 50.0, 25.0, 25.0] {
             rate_limit.finish_round(true);
             assert_eq!(rate_limit.limit, Some(expected));

@@ -23,6 +23,12 @@ use crate::read::{PlacementContact, ReadId};
 #[derive(Debug)]
 pub struct ToWorker(pub(crate) WorkerEvent);
 
+impl ToWorker {
+    pub fn is_round(&self) -> bool {
+        matches!(self.0, WorkerEvent::Round(..))
+    }
+}
+
 #[derive(Debug)]
 pub struct ToControl {
     pub(crate) worker_index: usize,

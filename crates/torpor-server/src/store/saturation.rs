@@ -5,8 +5,8 @@ use std::time::Duration;
 use tokio::runtime::{Handle, RuntimeMetrics};
 use torpor_proto::MonotonicTime;
 
-/// Frames are sent in bursts, once a round.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Frames are sent in bursts, once a round. This is a round, less its jitter.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(80);
 /// Includes the time in which the thread waits for a core. A thread that limits its feeds still idles
 /// while their polls are with the workers.
 const MIN_BUSY_SHARE: f32 = 0.6;
@@ -28,7 +28,7 @@ impl SaturationMonitor {
 
     pub fn check_saturation(&mut self, now: MonotonicTime) -> bool {
         let interval = now - self.sampled_at;
-        if interval < SAMPLE_INTERVAL {
+        if interval < MIN_SAMPLE_INTERVAL {
             return self.is_saturated;
         }
         (self.sampled_at, self.is_saturated) = (now, false);
@@ -64,6 +64,6 @@ mod tests {
         let (sender, receiver) = mpsc::sync_channel(0);
         runtime.spawn(async move { while sender.send(()).is_ok() {} });
         receiver.recv().unwrap();
-        assert_eq!([2000, 2099, 2100].map(check_at), [false, false, true]);
+        assert_eq!([2000, 2079, 2080].map(check_at), [false, false, true]);
     }
 }

@@ -42,8 +42,7 @@ const BATCH_LIMITS: [Backlog; QUEUE_COUNT] = [
     Backlog { item_count: 1536, bytes: 2 << 20 },
     Backlog::MAX,
     Backlog { item_count: 512, ..Backlog::MAX },
-    // The windows bound how many of these start. Time in this queue counts toward no wait limit.
-    Backlog { item_count: 2048, ..Backlog::MAX },
+    Backlog { item_count: 512, ..Backlog::MAX },
 ];
 /// With more bytes in the worker's and the log's queues, the store asks for fewer bulk writes.
 const CONGESTION_BYTES: usize = 12 << 20;
@@ -241,8 +240,6 @@ impl WorkerDriver {
                 || handle.inbox.get_queue_delay(MESSAGE_QUEUE) >= CONGESTION_DELAY;
             let now = clock::get_time();
             driver.worker.handle_input(now, WorkerInput::SetBacklog(has_backlog));
-            let is_saturated = driver.feed_saturation.check_saturation(now);
-            driver.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
             let start_time = Instant::now();
             driver.run_batch(handle, &mut items);
             driver.pacer.finish_batch();
@@ -288,6 +285,12 @@ impl WorkerDriver {
             }
             WorkerItem::PollFeed { target, poll } => {
                 WorkerInput::PollFeed { token: handle.create_token(target, None), poll }
+            }
+            // A sample that ends earlier would report a saturated thread up to a round late.
+            WorkerItem::Input(WorkerInput::FromControl(message)) if message.is_round() => {
+                let is_saturated = self.feed_saturation.check_saturation(now);
+                self.worker.handle_input(now, WorkerInput::SetFeedThreadSaturation(is_saturated));
+                WorkerInput::FromControl(message)
             }
             WorkerItem::Input(input) => input,
             WorkerItem::Query(query) => return query(&self.worker),

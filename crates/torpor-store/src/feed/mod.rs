@@ -33,8 +33,6 @@ use crate::{Counter, Tuning};
 const MAX_SUBSCRIPTIONS: usize = 1024;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// A feed is busy if its latest frame exceeds this part of `feed_frame_bytes`: by default 32 KiB.
-const BUSY_FRAME_DIVISOR: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Feeds {
@@ -45,6 +43,7 @@ pub(crate) struct Feeds {
     pub expired_writes: ExpiredWrites,
     /// The bytes of the live feeds' full frames minus those of all other frames, halved in each round.
     backlog_byte_balance: i64,
+    live_feed_count: usize,
     busy_feed_count: usize,
     /// Exists while several subscriptions have old values.
     old_value_cache: Option<Arc<OldValueCache>>,
@@ -67,16 +66,21 @@ impl Feeds {
     }
 
     fn update_congestion(&mut self, now: MonotonicTime, tuning: &Tuning) {
+        self.subscriptions.values_mut().for_each(|it| it.update_busy_flag(tuning));
         let live_feeds = self.subscriptions.values().filter(|it| it.is_live);
-        self.busy_feed_count = live_feeds
-            .clone()
-            .filter(|it| it.frame_bytes > tuning.feed_frame_bytes / BUSY_FRAME_DIVISOR)
-            .count();
+        self.live_feed_count = live_feeds.clone().count();
+        self.busy_feed_count = live_feeds.clone().filter(|it| it.is_busy).count();
         // A thread that is busy with anything else says nothing about the cause of a full frame.
         let is_thread_limiting = self.is_thread_saturated && self.backlog_byte_balance > 0;
         self.is_congested = is_thread_limiting
             || live_feeds.clone().any(|it| it.is_delayed_by_engine(tuning.round_interval, now));
         self.backlog_byte_balance /= 2;
+    }
+
+    fn record_round(&mut self, now: MonotonicTime) {
+        for subscription in self.subscriptions.values_mut() {
+            subscription.record_round(self.is_congested, self.is_thread_saturated, now);
+        }
     }
 
     fn admit_poll(
@@ -151,6 +155,9 @@ impl Worker {
         });
         let feeds = &mut self.context.feeds;
         feeds.update_congestion(now, &self.context.env.config.tuning);
+        if self.context.env.is_retry_round {
+            feeds.record_round(now);
+        }
         if feeds.is_congested {
             self.context.output.counters.increment(Counter::FeedCongestedRounds);
         }
@@ -174,7 +181,11 @@ impl Worker {
             sessions: &context.sessions,
             config: &context.env.config,
             worker_index: context.output.worker_index,
-            busy_feed_count: context.feeds.busy_feed_count,
+            // A burst of writes can make every live feed busy in one round.
+            sharing_feed_count: match subscription.is_live && !subscription.is_busy {
+                true => context.feeds.live_feed_count,
+                false => context.feeds.busy_feed_count,
+            },
         });
         if intervals.is_empty() {
             return context.send_frame(id, token);
@@ -232,6 +243,7 @@ mod tests {
             is_immediate: false,
         };
         feeds.admit_poll(&mut poll, MonotonicTime(create_time(0).0 - 1000 * pause_ms)).unwrap();
+        (0..pause_ms / 100).for_each(|_| feeds.record_round(create_time(0)));
         poll.sequence = 1;
         let subscription = feeds.admit_poll(&mut poll, create_time(0)).unwrap();
         subscription.update_liveness();
@@ -243,6 +255,7 @@ mod tests {
         for (pause_ms, read_ms, expected) in [
             (0, 50, false),
             (0, 150, true),
+            (300, 350, false),
             (400, 450, false),
             (1100, 2000, false),
             (0, 3000, false),
@@ -251,6 +264,24 @@ mod tests {
             add_feed(&mut feeds, pause_ms).poll_state = PollState::AwaitingCatchUp(create_time(0));
             feeds.update_congestion(create_time(read_ms), &Tuning::default());
             assert_eq!(feeds.is_congested, expected, "pause_ms {pause_ms}, read_ms {read_ms}");
+        }
+    }
+
+    #[test]
+    fn feed_stops_being_live_only_after_a_pause_that_the_store_cannot_have_caused() {
+        for (round_count, is_congested, is_thread_saturated, expected) in [
+            (3, false, false, true),
+            (4, false, false, false),
+            (12, false, true, true),
+            (13, false, true, false),
+            (80, true, false, true),
+        ] {
+            let mut feeds = Feeds { is_congested, is_thread_saturated, ..Feeds::default() };
+            add_feed(&mut feeds, 0);
+            (1..=round_count).for_each(|round| feeds.record_round(create_time(100 * round)));
+            let subscription = feeds.subscriptions.values_mut().next().unwrap();
+            subscription.update_liveness();
+            assert_eq!(subscription.is_live, expected, "round_count {round_count}");
         }
     }
 

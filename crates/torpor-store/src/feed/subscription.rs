@@ -15,24 +15,34 @@ use torpor_proto::{Epoch, Error, MonotonicTime, RegionId, Timestamp};
 
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
 use super::selection::Selection;
-use crate::StoreConfig;
 use crate::engine::Engine;
 use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
 use crate::replica::Replica;
 use crate::worker::Replicas;
+use crate::{StoreConfig, Tuning};
 
 /// A feed gets one frame for each batch of its worker, and a batch can apply several frames of writes.
 /// So the frames of a live feed are larger by this factor. Those of a feed that is less than
-/// `MAX_LIVE_LAG` behind grow up to it, while they are full and the next poll is prompt.
+/// `MAX_RECENT_LAG` behind grow up to it, while they are full and the next poll is prompt.
 const MAX_FRAME_FACTOR: usize = 8;
 const MAX_PROMPT_POLL_DELAY: Duration = Duration::from_millis(250);
 /// A large frame's transfer adds to that delay, at 16 MB/s.
 const TRANSFER_BYTES_PER_US: usize = 16;
-/// A feed that is further behind reads history, which yields to other work.
-const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
-/// A consumer that takes longer to poll again is slow, and its feed is not live.
-const MAX_LIVE_PAUSE: Duration = Duration::from_secs(1);
+/// A feed that is further behind and not live reads history, which yields to other work.
+const MAX_RECENT_LAG: Duration = Duration::from_secs(3);
+/// A worker keeps no older writes in memory, even for a live feed.
+const MAX_RETAINED_LAG: Duration = Duration::from_secs(10);
+/// A feed that is further behind does not become live.
+const MAX_CURRENT_LAG: Duration = Duration::from_secs(1);
+/// A consumer that pauses for more rounds is slow, and its feed is not live.
+const MAX_LIVE_PAUSE_ROUNDS: u32 = 3;
+/// A saturated feed thread explains this much of the time between a frame and the next poll.
+const MAX_THREAD_DELAY: Duration = Duration::from_secs(1);
+/// Fewer writes would not end a longer wait for one frame.
+const MAX_ENGINE_DELAY: Duration = Duration::from_secs(3);
+/// A feed is busy if its latest frame exceeds this part of `feed_frame_bytes`: by default 32 KiB.
+const BUSY_FRAME_DIVISOR: usize = 64;
 
 struct Cursor {
     /// The consumer expects the range of this epoch.
@@ -62,8 +72,8 @@ pub(super) struct Source<'a> {
     pub sessions: &'a SessionViews,
     pub config: &'a StoreConfig,
     pub worker_index: usize,
-    /// The live feeds with large frames, which share `MAX_FRAME_WRITE_BYTES`.
-    pub busy_feed_count: usize,
+    /// The number of feeds that share `MAX_FRAME_WRITE_BYTES`.
+    pub sharing_feed_count: usize,
 }
 
 pub(super) struct Subscription {
@@ -81,9 +91,13 @@ pub(super) struct Subscription {
     /// The oldest change of the latest frame follows this timestamp.
     frame_from_ts: Option<Timestamp>,
     frame_factor: usize,
-    /// The consumer has had every change and waited for a round. It has neither paused since, nor
-    /// fallen `MAX_LIVE_LAG` behind. So a large frame is due to this store, not to the consumer.
+    /// The consumer has had every change and waited for a round, and has not paused since. So any lag
+    /// is due to this store, not to the consumer.
     pub is_live: bool,
+    /// As of the latest round, the feed is live and has large frames.
+    pub is_busy: bool,
+    /// The consecutive rounds in which the consumer has asked for no change, although it could have.
+    paused_round_count: u32,
     /// From the previous frame to the current poll. It decays, since a pause enlarges several frames.
     pause: Duration,
     is_poll_immediate: bool,
@@ -113,6 +127,8 @@ impl Subscription {
             frame_from_ts: None,
             frame_factor: 1,
             is_live: false,
+            is_busy: false,
+            paused_round_count: 0,
             pause: Duration::ZERO,
             is_poll_immediate: true,
             ceiling: Timestamp::ZERO,
@@ -143,44 +159,65 @@ impl Subscription {
         self.last_poll_at = now;
     }
 
+    pub fn update_busy_flag(&mut self, tuning: &Tuning) {
+        self.is_busy =
+            self.is_live && self.frame_bytes > tuning.feed_frame_bytes / BUSY_FRAME_DIVISOR;
+    }
+
+    fn get_retention_start(&self, round_ts: Timestamp) -> Timestamp {
+        round_ts.saturating_sub(if self.is_live { MAX_RETAINED_LAG } else { MAX_RECENT_LAG })
+    }
+
     pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
-        let timestamps = self.cursors.values().map(|cursor| cursor.sent_ts);
-        timestamps.filter(|sent_ts| *sent_ts >= round_ts.saturating_sub(MAX_LIVE_LAG)).min()
+        let start_ts = self.get_retention_start(round_ts);
+        self.cursors.values().map(|cursor| cursor.sent_ts).filter(|ts| *ts >= start_ts).min()
     }
 
     pub fn find_backlog_start(&self, round_ts: Timestamp) -> Option<Timestamp> {
-        let live_ts = round_ts.saturating_sub(MAX_LIVE_LAG);
-        self.frame_from_ts.filter(|from| self.was_frame_full && *from >= live_ts)
+        let start_ts = self.get_retention_start(round_ts);
+        self.frame_from_ts.filter(|from| self.was_frame_full && *from >= start_ts)
     }
 
     /// Returns whether a live feed's poll has waited `min_delay` for the engine. The frame also holds
     /// the writes of the consumer's pause, so the engine has that much more time.
     pub fn is_delayed_by_engine(&self, min_delay: Duration, now: MonotonicTime) -> bool {
         let PollState::AwaitingCatchUp(start_time) = self.poll_state else { return false };
-        self.is_live && (min_delay + self.pause..MAX_LIVE_LAG).contains(&(now - start_time))
+        self.is_live && (min_delay + self.pause..MAX_ENGINE_DELAY).contains(&(now - start_time))
     }
 
     fn exceeds_lag(&self, lag: Duration) -> bool {
         self.frame_from_ts.is_some_and(|ts| ts < self.frame.newest_ts.saturating_sub(lag))
     }
 
+    /// Counts a round as part of the consumer's pause, unless the store can have delayed the poll.
+    pub fn record_round(&mut self, is_congested: bool, is_saturated: bool, now: MonotonicTime) {
+        let is_store_delay = is_congested
+            || is_saturated && now - self.last_poll_at < MAX_THREAD_DELAY
+            || matches!(self.poll_state, PollState::AwaitingCatchUp(_));
+        self.paused_round_count = match self.is_live && is_store_delay {
+            true => 0,
+            false => self.paused_round_count.saturating_add(1),
+        };
+        self.is_live &= self.paused_round_count <= MAX_LIVE_PAUSE_ROUNDS;
+    }
+
+    /// A poll that waits for a round below its own ceiling does not end a pause.
     pub fn update_liveness(&mut self) {
-        let is_current = !self.is_poll_immediate
-            && self.ceiling >= self.frame.newest_ts
-            && !self.exceeds_lag(MAX_LIVE_PAUSE);
-        self.is_live = (self.is_live || is_current)
-            && !self.exceeds_lag(MAX_LIVE_LAG)
-            && self.pause <= MAX_LIVE_PAUSE;
+        if self.is_poll_immediate || self.ceiling >= self.frame.newest_ts {
+            self.is_live |= std::mem::take(&mut self.paused_round_count) <= MAX_LIVE_PAUSE_ROUNDS
+                && !self.is_poll_immediate
+                && !self.exceeds_lag(MAX_CURRENT_LAG);
+        }
     }
 
     fn get_frame_limit(&self, source: &Source<'_>) -> usize {
         let base_bytes = source.config.tuning.feed_frame_bytes;
-        if self.exceeds_lag(MAX_LIVE_LAG) {
+        if !self.is_live && self.exceeds_lag(MAX_RECENT_LAG) {
             return base_bytes;
         }
         let factor = if self.is_live { MAX_FRAME_FACTOR } else { self.frame_factor };
         let total_bytes = (MAX_FRAME_WRITE_BYTES / source.config.worker_count).max(2 * base_bytes);
-        (total_bytes / source.busy_feed_count.max(2))
+        (total_bytes / source.sharing_feed_count.max(2))
             .clamp(base_bytes.div_ceil(4), factor * base_bytes)
     }
 

@@ -144,9 +144,10 @@ impl Worker {
         let log_use = previous_use.log_tail_bytes as f64 / tuning.max_log_tail_bytes.max(1) as f64;
         let recent_write_use =
             previous_use.recent_write_bytes as f64 / tuning.recent_write_bytes.max(1) as f64;
-        let excess_bytes = previous_use.recent_write_bytes.checked_sub(tuning.recent_write_bytes);
-        let unsent_floor_ts = (excess_bytes.filter(|bytes| *bytes < tuning.unsent_write_bytes))
-            .and_then(|_| context.feeds.find_oldest_live_cursor(context.env.round_ts))
+        let excess_bytes =
+            previous_use.recent_write_bytes.saturating_sub(tuning.recent_write_bytes);
+        let unsent_floor_ts = (context.feeds.find_oldest_live_cursor(context.env.round_ts))
+            .filter(|_| excess_bytes < tuning.unsent_write_bytes)
             .unwrap_or(Timestamp::MAX);
         let backlog_ts = context.feeds.find_backlog_start(context.env.round_ts);
         let (mut awake_leader_count, mut log_only_count, mut log_only_regions) = (0, 0, Vec::new());
