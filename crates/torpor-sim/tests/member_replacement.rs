@@ -152,6 +152,26 @@ fn store_without_a_feed_finds_the_successors_of_all_members() {
 }
 
 #[test]
+fn store_finds_the_successors_although_its_nearest_member_is_stale() {
+    let mut cluster = Cluster::new(ClusterConfig::default());
+    let founders = NodeSet::MEMBERS.to_vec();
+    let stale_member = founders[0];
+    cluster.inject(Fault::CutLinks(Links::one_way(NodeSet::MEMBERS - stale_member, stale_member)));
+    cluster.advance(2 * SECOND);
+    for &founder in &founders[..2] {
+        replace_member(&mut cluster, founder);
+        cluster.advance(10 * SECOND);
+    }
+    let list_leaders = |cluster: &Cluster| [1, 2, 3].map(|id| cluster.get_leader(RegionId(id)));
+    let expected_leaders = list_leaders(&cluster);
+
+    cluster.inject(Fault::Crash { node: founders[2], is_power_loss: true });
+    cluster.advance(3 * SECOND);
+    assert_eq!(list_leaders(&cluster), expected_leaders);
+    cluster.verify();
+}
+
+#[test]
 fn request_to_members_that_have_all_been_replaced_reaches_their_successors() {
     let mut cluster = create_cluster();
     for founder in NodeSet::MEMBERS.iter() {

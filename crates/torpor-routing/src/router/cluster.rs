@@ -165,12 +165,14 @@ impl<N: Network> Router<N> {
     pub(super) fn list_candidates(&self, request: &PlacementRequest) -> Vec<NodeId> {
         // A member that is cut from its leader serves the same stale routes at every try, and it
         // can be the only one that this client reaches. So route requests start at a random node.
-        let needs_variety = matches!(
-            request,
+        let needs_variety = match request {
             PlacementRequest::GetRoutes { .. }
-                | PlacementRequest::GetLastRoutes { .. }
-                | PlacementRequest::GetRoutesOfRanges { .. }
-        );
+            | PlacementRequest::GetLastRoutes { .. }
+            | PlacementRequest::GetRoutesOfRanges { .. } => true,
+            // A store learns of new members from the topology.
+            PlacementRequest::GetTopology => self.shared.nodes.is_in_store(),
+            _ => false,
+        };
         let random = needs_variety.then(|| self.get_network().get_random());
         let mut candidates = match random {
             Some(random) => {

@@ -195,6 +195,27 @@ fn delayed_append_of_a_former_leader_gets_no_answer() {
 }
 
 #[test]
+fn delayed_pre_vote_of_a_silent_store_gets_no_answer() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, followers) = script.get_roles();
+        script.put_value("awake");
+        let pre_votes = script.hold_messages(followers, followers, filters::CAMPAIGN_STARTS);
+        let crash = script.inject(Fault::Crash { node: leader, is_power_loss: false });
+        script.expect_message(filters::PRE_VOTE_REQUESTS);
+        let messages = script.hold_messages(followers, followers, filters::ALL);
+        script.repair(crash);
+        script.advance(10 * SECOND);
+        script.put_value("new");
+        script.advance(2 * MAX_LAG);
+
+        // The silence checker rejects any answer, since every budget has expired.
+        script.repair(pre_votes);
+        script.repair(messages);
+        script.advance(SECOND);
+    });
+}
+
+#[test]
 fn removed_candidate_forces_no_campaign_on_a_voter_that_is_cut_from_its_leader() {
     run_script_with_config(create_config(6, 12), |script| {
         let (leader, [removed, voter]) = script.get_roles();

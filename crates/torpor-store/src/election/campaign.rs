@@ -222,7 +222,10 @@ impl Replica {
         let can_vote = context.env.liveness.status.health.can_follow();
         if is_removed || !can_vote || self.has_trusted_leader(last, context) {
             context.output.counters.increment(Counter::PreVotesIgnored);
-            if is_outdated && can_vote {
+            // A silent store's request can be from a campaign that has long ended. A live one retries.
+            let is_silent =
+                matches!(context.env.liveness.neighbors.get(&candidate.store), Some(None));
+            if is_outdated && can_vote && !is_silent {
                 self.send_message(candidate, RegionBody::CandidateOutdated, &mut context.output);
             }
             return false;
