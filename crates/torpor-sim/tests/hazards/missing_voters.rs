@@ -107,6 +107,23 @@ fn voter_that_is_cut_from_its_leader_and_misses_a_move_becomes_silent() {
 }
 
 #[test]
+fn waiting_request_does_not_repeat_the_campaign_of_an_outdated_voter() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [cut_voter, replaced]) = script.get_roles();
+        script.cut_links(leader, cut_voter);
+        let destination = script.start_move(REGION, replaced);
+        script.wait_for_move(REGION, destination);
+        script.advance(10 * SECOND);
+
+        let (start_time, key) = (script.get_time(), script.key.clone());
+        script.start_get(&key, cut_voter);
+        script.advance(SECOND);
+        let message_count = script.count_raft_messages(REGION, start_time);
+        assert!(message_count <= 40, "the region sent {message_count} Raft messages in 1 s");
+    });
+}
+
+#[test]
 fn parent_that_is_cut_from_its_leader_vacates_the_range_of_a_child_with_another_leader() {
     run_script_with_config(create_config(6, 3), |script| {
         let (leader, [missing, other]) = script.get_roles();

@@ -68,6 +68,12 @@ impl VoterSets {
         }
     }
 
+    /// Returns whether the region has yet to reconcile with its view.
+    pub fn is_stale(&self, descriptor: &RegionDescriptor) -> bool {
+        let members = self.0.get(&VoterSet::new(descriptor));
+        members.and_then(|it| it.first_stale_region).is_some_and(|first| first <= descriptor.id)
+    }
+
     /// Returns up to `limit` regions whose view has changed.
     pub(super) fn take_stale_regions(&mut self, limit: usize) -> Vec<RegionId> {
         let mut taken = Vec::new();

@@ -58,7 +58,9 @@ impl Replica {
             }
             _ => {
                 // A large store takes many rounds to reconcile all of its regions.
-                if self.get_claimant().is_some() {
+                if self.get_claimant().is_some()
+                    && context.elections.voter_sets.is_stale(&self.state.descriptor)
+                {
                     self.reconcile(context);
                 }
                 context.elections.timers.expedite_turn(self.get_region_id(), context.env.now);
