@@ -144,7 +144,7 @@ fn store_without_a_feed_finds_the_successors_of_all_members() {
         cluster.advance(extra_seconds * SECOND);
         cluster.repair(isolation);
         // Its probation takes 5 s of these.
-        cluster.advance(8 * SECOND);
+        cluster.advance(7 * SECOND);
 
         assert_eq!(cluster.get_leader(RegionId(1)), store, "leadership returns to a healthy store");
         cluster.verify();
