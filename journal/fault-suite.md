@@ -123,8 +123,10 @@ judges exports, restores, imports and deletions, the recorder's concurrent write
 **Interrupting a command that takes 0.2 s.** A delay would mostly miss it, and more data would take minutes. The suite waits for
 10 to 40 ms of the command's CPU time, and counts the interruptions that met a running command. That count showed that the
 deletion ended before any of them. Its fault then came first, with a kill 600 ms later, but that relied on a `leader_timeout`
-of 750 ms, and nothing asserted it. The deletion now runs in steps of 0.5 ms between `SIGCONT` and `SIGSTOP`, until its first key
-is gone. The suite asserts that its last key still exists, and then injects the fault and kills it.
+of 750 ms, and nothing asserted it. The deletion now runs in steps of 0.5 ms between `SIGCONT` and `SIGSTOP`, until one of its
+batches has committed. The suite asserts that another has not, and then injects the fault and kills it. With only the import's 12
+batches, and the first and last key as evidence, that assertion failed in 2 of 7 runs on a busy machine. A deletion keeps 16
+batches in flight, so the suite now adds 32 and samples a key of each.
 
 **Disasters have their own history**, since the other checkers rightly reject any lost write. Each transaction writes new
 keys, so a final scan shows which are lost or partial.

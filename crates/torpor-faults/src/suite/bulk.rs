@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use rand::Rng;
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::process::Signal;
 use serde_json::Value;
 use torpor_client::{
-    Client, ClusterChange, FeedEvent, FeedOptions, FeedStart, KeyRange, ScanOptions,
+    Client, ClusterChange, FeedEvent, FeedOptions, FeedStart, KeyRange, Mutation, ScanOptions,
 };
 use torpor_local::{ClusterOptions, LocalCluster, Node, Role};
 
@@ -38,6 +38,9 @@ const MAX_PROGRESS: Duration = Duration::from_millis(40);
 /// A deletion is too short for that, so it alternates between running and being stopped.
 const DELETE_RUN_DURATION: Duration = Duration::from_micros(500);
 const DELETE_STOP_DURATION: Duration = Duration::from_millis(10);
+/// With these, a deletion has over twice the 16 batches that it keeps in flight, so no step completes it.
+const EXTRA_BATCH_COUNT: usize = 32;
+const DELETE_BATCH_KEYS: usize = 1000;
 const RESTORE_MARKER_KEY: &[u8] = b"\xff\xfftorpor/restore";
 
 /// What happens to a store, to the placement leader and to the command, after it has been killed once.
@@ -137,6 +140,14 @@ impl BulkRun {
     }
 
     async fn delete_rows(&self, testbed: &mut Testbed, fault: BulkFault) -> Result<()> {
+        for batch_index in 0..EXTRA_BATCH_COUNT {
+            let group = batch_index % (GROUP_COUNT / 2);
+            let puts = (0..DELETE_BATCH_KEYS).map(|index| Mutation::Put {
+                key: format!("rows/{group:03b}/extra-{batch_index}-{index}").into(),
+                value: "extra".into(),
+            });
+            self.client.write(puts.collect()).await?;
+        }
         let start_ts = self.client.get_timestamp().await?;
         let line = format!("delete --prefix {DELETED_PREFIX} --origin {DELETE_ORIGIN} --yes");
         self.run_in_fault(testbed, Some(fault), &line).await?;
@@ -211,26 +222,22 @@ impl BulkRun {
 
     /// Returns the stopped command, which has deleted some of its rows and not all.
     async fn spawn_partial_deletion(&self, line: &str) -> Result<RunningCommand> {
-        let find_end_key = async |is_reverse| {
-            let range = KeyRange::from_prefix(DELETED_PREFIX.as_bytes());
-            let options = ScanOptions { limit: Some(1), is_reverse, ..ScanOptions::default() };
-            anyhow::Ok(self.client.scan(range, options).await?.pop().map(|row| row.key))
-        };
-        let (first_key, last_key) = (find_end_key(false).await?, find_end_key(true).await?);
+        let range = KeyRange::from_prefix(DELETED_PREFIX.as_bytes());
+        let rows = self.client.scan(range, ScanOptions::default()).await?;
         let command = self.command_line.spawn(line)?;
         loop {
             command.resume_for(DELETE_RUN_DURATION)?;
             tokio::time::sleep(DELETE_STOP_DURATION).await;
-            ensure!(command.is_running()?, "`torpor {line}` has exited before its interruption");
-            if find_end_key(false).await? != first_key {
-                break;
+            let sample = rows.iter().step_by(DELETE_BATCH_KEYS);
+            let results = try_join_all(sample.map(|row| self.client.get(row.key.clone()))).await?;
+            ensure!(
+                command.is_running()? && results.iter().any(Option::is_some),
+                "`torpor {line}` has ended before its interruption"
+            );
+            if results.iter().any(Option::is_none) {
+                return Ok(command);
             }
         }
-        ensure!(
-            find_end_key(true).await? == last_key,
-            "`torpor {line}` has deleted its last key {last_key:?} before its interruption"
-        );
-        Ok(command)
     }
 
     /// Restores into a new cluster of another size, and exports that to `export.jsonl`.
