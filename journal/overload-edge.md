@@ -149,15 +149,55 @@ On 32 cores, all changes together gave a worst lag of 1.4, 1.4 and 1.3 s, and a 
 and 14.0 s, a p99 of 2.6 to 3.5 s, and served 303,000 to 371,000 a second instead of 318,000 to 331,000. They did not alternate with these.
 The feed's store counted 57 to 118 congested rounds over its workers, so the write limit may account for some of the gain.
 
+## Liveness by pauses alone
+
+Single runs of 4 to 10 s at load averages of 14 to 37. Rates drifted by 40% between runs of one binary.
+
+**The lost throughput.** The rule for the expected wait never counted a departure, so a queue refused everything from its second
+period until it was empty. Its test had only an upper bound for the wait. The fix was not measured alone. With it, `greedy-client`
+served 47,900 and 44,800 a second with batches of 2,048, and 58,700 and 53,000 with 512, which also refused a fifth as many.
+Commit 32c0966 served 71,000 and 48,800. So the limit is 512 again. The whole machine was not measured again.
+
+**Large transactions.** Blaming frames of 16 MiB was a wrong guess: frames that start at 2 MiB gave 1.87 s of lag. With the first changes
+below the runs had 0.72 to 0.97 s, and 32c0966 had 0.80 to 1.04 s between them. The final code had 1.13 s, and the code before 1.11 to 1.20 s.
+So neither a regression nor a gain is shown. The 702 elections did not recur with any version, and their cause is unknown.
+
+**Liveness.** A lag of 3 s no longer ends it, and a pause of four rounds does, instead of 1 s. Counting rounds keeps a stalled worker's time
+out of the pause. Unsent writes were also dropped after 2.5 s while their budget was half to fully used. With five busy loops on the
+store's core, `many-feeds` reached 3.8 s and ended at 0.17 s. Another run reached 4.6 s. The old code peaked at 3.3 s early in its one such run, so
+its failure to recover was not reproduced.
+
+Transactions a second, and congested rounds, beside one more consumer of old values (`--consumer-pause`):
+
+| Load | No such consumer | Pauses of 1 ms | 150 ms | 500 ms |
+| --- | --- | --- | --- | --- |
+| `many-keys`, which saturates | 131, 158; 0 | 90; 12 | 81; 11 | 105, 103; 0 |
+| `late-feeds --scale 2`, which offers 400 | 382; 0 | | 358; 0 | 351; 1 |
+
+So a consumer with short pauses limits writes as a prompt one does. A slower one costs only CPU time. The old rule was not measured
+with it. `slow_or_hung_consumer_slows_no_writer` fails if every full frame counts as congestion. It passes without the liveness
+rule, since its engine is faster than a round, so only unit tests cover that. A script with a slower engine passed that mutation too, for
+an unknown reason, and was not kept.
+
+**The first peak.** A trace of `many-feeds` showed 92 MB in the first frames instead of 32, because no feed counted as busy yet. None was
+full, so the signal came 500 ms later. Encoding and sending took only 18% of the core over a run, so sharing encoded writes was not built.
+
+| Worst lag, s | `many-feeds` | `many-old-values` |
+| --- | --- | --- |
+| Before | 2.4, 2.9, 4.3 | 1.6, 2.1 |
+| Overdue polls count as a backlog (not kept, as one more rule) | 1.9 | 1.3 |
+| And the limit falls to a quarter in each round (not kept) | 1.8 | 0.8 |
+| Instead: the first frames share the budget, saturation is sampled at the round, and only the first step is a quarter (not measured apart) | 2.0, 2.1, 2.8 | 1.4, 1.3 |
+
 ## Open
 
-- These changes may have cost something. Alternating single runs, before and after: `large-txns` lagged by 0.96 and 1.81 s, then by
-  0.75 and 0.94 s. `greedy-client` served 65,900 and 52,600 a second, and `batch` 30,200 and 26,300. The suspects are
-  frames of 16 MiB from the start, and the batch of 2,048 requests.
-- Writes run at full speed for about half a second before a feed's congestion reaches the leaders. The lag peaks at that time
+- Writes run at full speed for about four rounds before a feed's congestion reaches the leaders. The lag peaks at that time
   multiplied by the ratio of the write rate to the feed's. A bound for every ratio needs a slow start, or a write's cost
   must include its feeds.
-- A feed that passes 3 s is no longer live, and may not recover until the overload ends.
+- In `queue-head`, 243 and 315 light operations failed, and 92 before the changes of the last section, at a lower load average. The
+  suspect is the wait limit of 500 ms for short scans, behind long ones that fill the window.
+- A feed whose poll times out subscribes again, and is not live until it has caught up.
+- A feed that is not live still takes CPU time from saturated writers.
 - Each consumer's frame is encoded separately.
 - The simulator has no feed threads, so it does not run the rule for their saturation.
 - The write limit has not run on a large cluster.
