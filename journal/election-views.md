@@ -104,4 +104,7 @@ delayed vote request then deposes a leader that answers again, and six scripts f
 
 Six two-core stores at 11,000 operations/s lost power five times, 13 s apart. From the restart, the feed took 1.2, 2.1, 2.7, 3.2
 and 3.3 s. The replay grew from 0.4 to 2.0 s, because each restart began a new minute without a checkpoint. The log is now
-truncated every 20 s, and 5 s after a start.
+truncated every 20 s, and 5 s after a start. The same schedule, with a last gap of 26 s, then took 1.2, 1.5, 1.2, 1.3 and 1.5 s. That build
+also refuses by the expected wait and ends retries after 900 ms, so 1.2% of the run's operations failed as `overloaded`, against 0.01% in an earlier
+run with three losses. Its spaced syncs raised a second's read p99 from about 42 to 49 ms, on other machines. The cost of the more
+frequent flushes in compactions was not measured.
