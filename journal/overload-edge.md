@@ -201,3 +201,23 @@ full, so the signal came 500 ms later. Encoding and sending took only 18% of the
 - Each consumer's frame is encoded separately.
 - The simulator has no feed threads, so it does not run the rule for their saturation.
 - The write limit has not run on a large cluster.
+
+## Loads that an independent user found
+
+Three one-core stores, on a shared machine. Each load was reproduced at least twice before its fix, and run once or twice after it.
+
+| Load | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| 200 transactions commit 16 ranges of a busy region, 1 s after reading them | Each range was compared with every write since | Scan the range, unless it has more rows than that search would cost | 4.8 s, 3,674 elections | 0.4 s |
+| Six feeds with 10,000 ranges in that region | Each write was compared with every range | A binary search for each key | 8.5 s, 2,185 elections | 0.4 s |
+| 64 commits with 500 conditions on values of 1 MB | The values were copied, on 16 threads and again on the worker | Fewer threads, and a budget for costly validations | 4.1 s, 5,390 elections | 0.8 s |
+| A deletion of 500 such values, beside 100 `Feed` calls with old values | Each call read 24 MB at a time | Smaller reads gave 1,172 MB. The calls now also wait for the memory budget | 1,286 MB | 868 MB |
+| One greedy gRPC connection | The gateway shed every connection's requests for its refusals | Shed only for the refused ones | 40 to 52% of a light client's requests failed | None |
+| 400 loops that open and cancel feeds | An abandoned subscription kept its slot for 10 s | 1 s, if the slot is needed | A new consumer waited 7 to 8 s | 0.7 s |
+
+The first validation budget let no such transaction commit: its first part spent the budget, and its others were refused. The
+transaction that spends it now keeps it. Competing ones can still each hold one store's, so 64 of them committed only once in 10 s.
+Each `Feed` call still holds up to 4 MiB of old values outside the budget, so several hundred can exceed `--memory`.
+
+The user's three criticisms stand in part. Admission does not know the stored data that a request reads. One long batch of a worker
+still causes elections in all its regions. The gateway's retry budget is shared by its connections.

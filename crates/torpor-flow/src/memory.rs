@@ -61,6 +61,10 @@ impl MemoryBudget {
 }
 
 impl MemoryAccount {
+    pub fn get_limit_bytes(&self) -> usize {
+        self.budget.limit_bytes
+    }
+
     /// Charges `bytes` that already exist, also above the limit.
     pub fn create_charge(self: &Arc<Self>, bytes: usize) -> MemoryCharge {
         let charge =

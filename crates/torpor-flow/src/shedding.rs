@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use torpor_proto::MonotonicTime;
+use torpor_proto::request::ClientId;
 
 use crate::Cost;
 
@@ -21,6 +22,8 @@ const BULK_LIMIT_DURATION: Duration = Duration::from_secs(2);
 pub struct Shedder {
     remaining_count: AtomicU64,
     end_time: AtomicU64,
+    /// A gateway serves many clients, and sheds only for those that were refused. Each has one bit.
+    refused_clients: AtomicU64,
     /// Of the unanswered bulk requests.
     bulk_cost: AtomicU64,
     /// What the store held of those when it last refused one.
@@ -38,6 +41,10 @@ impl Drop for InFlightGuard<'_> {
     fn drop(&mut self) {
         self.shedder.bulk_cost.fetch_sub(self.cost.0, Relaxed);
     }
+}
+
+fn get_client_bit(client: ClientId) -> u64 {
+    1 << (client.0 % 64)
 }
 
 impl Shedder {
@@ -58,7 +65,7 @@ impl Shedder {
         !remaining.is_zero() && bulk_cost > 0 && bulk_cost + cost.0 > limit
     }
 
-    pub fn record_refusal(&self, cost: Cost, now: MonotonicTime) {
+    pub fn record_refusal(&self, client: ClientId, cost: Cost, now: MonotonicTime) {
         if cost.is_bulk() {
             self.accepted_bulk_cost.store(self.bulk_cost.load(Relaxed), Relaxed);
             self.bulk_limit_end_time.store((now + BULK_LIMIT_DURATION).0, Relaxed);
@@ -66,14 +73,19 @@ impl Shedder {
         if self.end_time.swap((now + SHEDDING_DURATION).0, Relaxed) <= now.0 {
             self.remaining_count.store(0, Relaxed);
         }
+        if self.remaining_count.load(Relaxed) == 0 {
+            self.refused_clients.store(0, Relaxed);
+        }
+        self.refused_clients.fetch_or(get_client_bit(client), Relaxed);
         self.remaining_count.fetch_add(SHED_COUNT_PER_REFUSAL, Relaxed);
     }
 
-    pub fn should_shed(&self, cost: Cost, now: MonotonicTime) -> bool {
+    pub fn should_shed(&self, client: ClientId, cost: Cost, now: MonotonicTime) -> bool {
         if cost.is_bulk() && self.exceeds_bulk_limit(cost, now) {
             return true;
         }
         now.0 < self.end_time.load(Relaxed)
+            && self.refused_clients.load(Relaxed) & get_client_bit(client) != 0
             && self.remaining_count.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
     }
 }
@@ -114,23 +126,35 @@ impl RetryBudget {
 mod tests {
     use super::*;
 
+    const CLIENT: ClientId = ClientId(1);
+
+    #[test]
+    fn refusal_of_one_client_sheds_no_request_of_another() {
+        let (shedder, now) = (Shedder::default(), MonotonicTime(1));
+        shedder.record_refusal(CLIENT, Cost(1), now);
+        assert!(!shedder.should_shed(ClientId(2), Cost(1), now));
+        assert!(shedder.should_shed(CLIENT, Cost(1), now));
+    }
+
     #[test]
     fn refusals_shed_a_few_requests_for_a_short_time() {
         let (shedder, now) = (Shedder::default(), MonotonicTime(1));
-        let count_shed = |time| (0..100).filter(|_| shedder.should_shed(Cost(1), time)).count();
-        (0..2).for_each(|_| shedder.record_refusal(Cost(1), now));
+        let count_shed =
+            |time| (0..100).filter(|_| shedder.should_shed(CLIENT, Cost(1), time)).count();
+        (0..2).for_each(|_| shedder.record_refusal(CLIENT, Cost(1), now));
         assert_eq!(count_shed(now), 8);
-        shedder.record_refusal(Cost(1), now);
+        shedder.record_refusal(CLIENT, Cost(1), now);
         assert_eq!(count_shed(now + SHEDDING_DURATION), 0);
     }
 
     #[test]
     fn after_a_refusal_a_bulk_request_needs_an_answer_or_time() {
         let (shedder, cost) = (Shedder::default(), Cost::of_bytes(8_000_000));
-        let is_shed_at = |time_ms: u64| shedder.should_shed(cost, MonotonicTime(time_ms * 1000));
+        let is_shed_at =
+            |time_ms: u64| shedder.should_shed(CLIENT, cost, MonotonicTime(time_ms * 1000));
         let [first_request, _second_request] = [(); 2].map(|()| shedder.track_request(cost));
         assert!(!is_shed_at(0));
-        shedder.record_refusal(cost, MonotonicTime(0));
+        shedder.record_refusal(CLIENT, cost, MonotonicTime(0));
         assert_eq!([is_shed_at(200), is_shed_at(500)], [true, false]);
         drop(first_request);
         assert!(!is_shed_at(200));

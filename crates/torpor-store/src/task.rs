@@ -153,7 +153,7 @@ impl Task {
     pub fn is_cache_miss(&self) -> bool {
         match &self.job {
             Job::Read { lookup, .. } => matches!(lookup.target, ReadTarget::Keys(_)),
-            job => matches!(job, Job::Prefetch(_)),
+            job => matches!(job, Job::Prefetch(prefetch) if prefetch.is_small()),
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::limits::MAX_VALUE_BYTES;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, Key, Timestamp, Value};
 
@@ -14,13 +15,14 @@ use super::FeedEvent;
 use crate::{Freshness, Network, ReadOptions, Router};
 
 /// This many values of the maximum size are within the response limit of `Router::get_many`.
-const KEYS_PER_READ: usize = 24;
+const MAX_KEYS_PER_READ: usize = 24;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Exceeds the encoding overhead of one change.
 const CHANGE_OVERHEAD_BYTES: usize = 16;
 
 pub(super) struct TxnAssembler {
     max_txn_bytes: Option<usize>,
+    keys_per_read: usize,
     /// The commit timestamps of the undelivered writes that lack old values.
     incomplete_commits: BTreeSet<Timestamp>,
     /// The transaction that waits for old values, and the events that follow it.
@@ -48,7 +50,17 @@ pub(super) struct OldValueRequest {
 impl TxnAssembler {
     pub fn new(max_txn_bytes: Option<usize>) -> Self {
         let (incomplete_commits, held_events) = Default::default();
-        Self { max_txn_bytes, incomplete_commits, open_txn: None, held_events }
+        Self {
+            max_txn_bytes,
+            keys_per_read: MAX_KEYS_PER_READ,
+            incomplete_commits,
+            open_txn: None,
+            held_events,
+        }
+    }
+
+    pub fn limit_read_bytes(&mut self, max_bytes: usize) {
+        self.keys_per_read = (max_bytes / MAX_VALUE_BYTES).clamp(1, MAX_KEYS_PER_READ);
     }
 
     /// Must precede the events of the frame that lists `commits`.
@@ -91,12 +103,21 @@ impl TxnAssembler {
         }
     }
 
+    /// Returns the most memory that the open transaction's reads, its part and that part's encoding take.
+    pub fn estimate_peak_bytes(&self) -> usize {
+        let txn_bytes =
+            self.open_txn.as_ref().map_or(0, |txn| txn.source.mutations.len() * MAX_VALUE_BYTES);
+        2 * txn_bytes.min(self.max_txn_bytes.unwrap_or(usize::MAX))
+            + txn_bytes.min(self.keys_per_read * MAX_VALUE_BYTES)
+    }
+
     /// Returns the read that the open transaction waits for, unless it is in progress.
     pub fn take_request(&mut self) -> Option<OldValueRequest> {
         let txn = self.open_txn.as_mut().filter(|txn| !txn.is_loading)?;
         txn.is_loading = true;
         let keys = txn.source.mutations[txn.next_index..].iter().map(|mutation| mutation.key());
-        let keys = keys.filter(|key| txn.source.get_old_value(key).is_none()).take(KEYS_PER_READ);
+        let keys =
+            keys.filter(|key| txn.source.get_old_value(key).is_none()).take(self.keys_per_read);
         let read_ts = txn.source.commit_ts.previous();
         Some(OldValueRequest { keys: keys.cloned().collect(), read_ts })
     }

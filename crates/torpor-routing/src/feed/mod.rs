@@ -1,6 +1,7 @@
 //! The change feed's consumer. [`Feed`] makes the calls, and the frontier holds the state.
 
 mod assembler;
+mod assembly_memory;
 mod checkpoint;
 mod connection;
 mod event;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
@@ -32,6 +34,7 @@ use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
 use self::assembler::TxnAssembler;
+use self::assembly_memory::AssemblyMemory;
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::event::{FeedEvent, RegionTable};
@@ -83,6 +86,7 @@ pub struct Feed<N> {
     /// Set for ordered delivery.
     order_buffer: Option<OrderBuffer>,
     assembler: TxnAssembler,
+    assembly_memory: AssemblyMemory,
     gap_filter: GapFilter,
     /// The latest generation of the placement service in which the gaps have been listed.
     generation: u32,
@@ -114,6 +118,7 @@ enum Completion {
     Discovery,
     ScanPage(Result<Page, Error>),
     RescanPage(Result<Page, Error>),
+    AssemblyMemory(MemoryCharge),
     OldValues(Result<Vec<Option<Value>>, Error>),
     Report(Result<(), Error>),
 }
@@ -154,6 +159,7 @@ impl<N: Network> Feed<N> {
             is_scanning: false,
             frontier: Frontier::new(ranges, start_ts, fresh_ts, delivery),
             order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
+            assembly_memory: AssemblyMemory::default(),
             assembler: TxnAssembler::new(max_txn_bytes),
             gap_filter: GapFilter::new(delivery, accepted_gaps),
             generation: 0,
@@ -179,9 +185,15 @@ impl<N: Network> Feed<N> {
 
     /// Makes ordered delivery aim to hold at most `max_bytes`, if that is less than by default.
     pub fn limit_order_buffer(&mut self, max_bytes: usize) {
+        self.assembler.limit_read_bytes(max_bytes);
         if let Some(buffer) = &mut self.order_buffer {
             buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
         }
+    }
+
+    /// Makes a transaction with large old values wait until `account` has memory for it.
+    pub fn set_memory_account(&mut self, account: Arc<MemoryAccount>) {
+        self.assembly_memory.account = Some(account);
     }
 
     pub fn get_start_ts(&self) -> Timestamp {
@@ -267,6 +279,7 @@ impl<N: Network> Feed<N> {
                     None => self.gap_filter.finish_rescan(&mut self.events),
                 }
             }
+            Completion::AssemblyMemory(charge) => self.assembly_memory.hold_charge(charge),
             Completion::OldValues(values) => self.assembler.add_old_values(values?),
             // An unreachable placement service does not end the feed.
             Completion::Report(Err(error)) if !error.is_retryable() => return Err(error),
@@ -337,8 +350,17 @@ impl<N: Network> Feed<N> {
 
     /// The read waits until the earlier parts have been returned, which bounds the memory.
     fn start_old_value_read(&mut self) {
-        if self.events.is_empty()
-            && self.gap_filter.get_rescan().is_none()
+        if !self.events.is_empty() || self.gap_filter.get_rescan().is_some() {
+            return;
+        }
+        if !self.assembler.is_waiting() {
+            return self.assembly_memory.release_charge();
+        }
+        let peak_bytes = self.assembler.estimate_peak_bytes();
+        if let Some(wait) = self.assembly_memory.request_charge(peak_bytes, &self.router) {
+            self.calls.push(wait.map(Completion::AssemblyMemory).boxed());
+        }
+        if self.assembly_memory.is_granted()
             && let Some(request) = self.assembler.take_request()
         {
             let read = request.read_values(self.router.clone());

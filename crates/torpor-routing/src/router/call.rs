@@ -82,7 +82,10 @@ impl<N: Network> Router<N> {
             // A read has no effect, whatever became of its earlier tries.
             retry.may_have_effect &= retry.is_write;
             let (shedder, cost) = self.shared.nodes.get_health(path.node).get_shedder(&request);
-            if retry.is_refusable && retry.is_first_try() && shedder.should_shed(cost, now) {
+            if retry.is_refusable
+                && retry.is_first_try()
+                && shedder.should_shed(self.caller.client, cost, now)
+            {
                 if self.shared.retry_budget.try_spend(cost, now) {
                     self.back_off(retry).await?;
                     continue;
@@ -129,7 +132,7 @@ impl<N: Network> Router<N> {
                 TryResult::Refused(error @ Error::Overloaded(_)) => {
                     let (send_time, now) = (now, self.get_network().now());
                     retry.overload_wait += now - send_time;
-                    shedder.record_refusal(cost, now);
+                    shedder.record_refusal(self.caller.client, cost, now);
                     if waits_for_capacity {
                         retry.deadline = self.extend_deadline(retry.deadline);
                         retry.extend_backoff(target == Target::Nearest);

@@ -55,8 +55,9 @@ pub async fn serve_feed<N: Network>(
         Some(name) => caller.check_named_feed_consumer(name)?,
         None => caller.check_feed(&options.ranges)?,
     }
-    let feed =
+    let mut feed =
         router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout).await?;
+    feed.set_memory_account(client.memory.clone());
     let recorder = name.map(|name| DeliveryRecorder { router, name, is_auto_ack, timeout });
     let start = feed.get_checkpoint(feed.get_start_ts());
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);

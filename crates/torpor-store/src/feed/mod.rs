@@ -33,6 +33,8 @@ use crate::{Counter, Tuning};
 const MAX_SUBSCRIPTIONS: usize = 1024;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same when a new consumer needs its slot.
+const FULL_STORE_SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Feeds {
@@ -83,6 +85,13 @@ impl Feeds {
         }
     }
 
+    fn drop_unpolled_subscriptions(&mut self, timeout: Duration, now: MonotonicTime) {
+        self.subscriptions.retain(|_, subscription| {
+            !matches!(subscription.poll_state, PollState::Answered)
+                || now - subscription.last_poll_at < timeout
+        });
+    }
+
     fn admit_poll(
         &mut self,
         poll: &mut FeedPoll,
@@ -90,6 +99,9 @@ impl Feeds {
     ) -> Result<&mut Subscription, Error> {
         let id = poll.subscription;
         if poll.sequence == 0 && !self.subscriptions.contains_key(&id) {
+            if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
+                self.drop_unpolled_subscriptions(FULL_STORE_SUBSCRIPTION_TIMEOUT, now);
+            }
             if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
                 let message = format!("the store already serves {MAX_SUBSCRIPTIONS} feeds");
                 return Err(Error::Overloaded(message));
@@ -148,11 +160,8 @@ impl Worker {
 
     /// Once a round: answers the waiting polls, and drops the abandoned subscriptions.
     pub(crate) fn send_feed_frames(&mut self) {
-        let (now, subscriptions) = (self.context.env.now, &mut self.context.feeds.subscriptions);
-        subscriptions.retain(|_, subscription| {
-            !matches!(subscription.poll_state, PollState::Answered)
-                || now - subscription.last_poll_at < SUBSCRIPTION_TIMEOUT
-        });
+        let now = self.context.env.now;
+        self.context.feeds.drop_unpolled_subscriptions(SUBSCRIPTION_TIMEOUT, now);
         let feeds = &mut self.context.feeds;
         feeds.update_congestion(now, &self.context.env.config.tuning);
         if self.context.env.is_retry_round {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use torpor_proto::feed::{FeedFilter, ShardBy};
-use torpor_proto::txn::{CommittedWrite, slice_mutations};
+use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
 
 use crate::engine::Engine;
@@ -54,7 +54,10 @@ impl Selection {
             return writes.cloned().collect();
         }
         let select = |write: &Arc<CommittedWrite>| {
-            let selected = ranges.iter().flat_map(|range| slice_mutations(&write.mutations, range));
+            let selected = write.mutations.iter().filter(|mutation| {
+                let index = ranges.partition_point(|range| !range.ends_after(mutation.key()));
+                ranges.get(index).is_some_and(|range| range.start <= *mutation.key())
+            });
             let selected = selected
                 .filter(|it| shard.contains_change(|| it.key(), || write.header.partition_hash));
             let mutations: Vec<_> = selected.cloned().collect();

@@ -61,7 +61,7 @@ impl Proposer<'_> {
         // Validation will refuse the attempt whatever the holders do, so it does not wait for them.
         if let Proposal::Lock(request) = proposal
             && !is_table_empty
-            && self.has_conflict(&request.part.read_set)
+            && self.has_conflict(&request.part)
         {
             self.context.output.counters.increment(Counter::Conflicts);
             self.release_reservation(owner.id);

@@ -121,7 +121,12 @@ impl Proposer<'_> {
                 return false;
             }
         }
-        self.validate(&request.part).map_err(|outcome| self.refuse_lock(token, outcome)).is_ok()
+        match self.validate(&request.part) {
+            Ok(None) => return true,
+            Ok(Some(outcome)) => self.refuse_lock(token, outcome),
+            Err(error) => self.context.output.reply(token, Err(error)),
+        }
+        false
     }
 
     /// Resolves the decided locks, and raises `min_commit_ts` of all the others with one entry.

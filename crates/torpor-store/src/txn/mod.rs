@@ -13,6 +13,7 @@ mod pipeline;
 mod prefetch;
 mod proposer;
 mod validation;
+mod validation_budget;
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
 use self::proposer::Proposer;
+pub(crate) use self::validation_budget::ValidationBudget;
 use crate::internal::DecisionAnswer;
 use crate::io::Token;
 use crate::region::RegionState;

@@ -31,6 +31,11 @@ impl Proposal {
 }
 
 impl Prefetch {
+    /// A larger one mostly takes CPU time, so it must not run on many threads at once.
+    pub fn is_small(&self) -> bool {
+        self.submission.proposal.get_txn().is_none_or(|txn| txn.conditions.len() <= MAX_PROBED_KEYS)
+    }
+
     pub fn run(&self, engine: &dyn Engine) {
         for condition in self.submission.proposal.get_txn().iter().flat_map(|txn| &txn.conditions) {
             engine.get(&condition.key, Timestamp::MAX);

@@ -148,7 +148,11 @@ impl Proposer<'_> {
             return;
         }
         // A failure is recorded too: otherwise a delayed copy of this try could still commit.
-        if let Err(outcome) = self.validate(&txn) {
+        let failure = match self.validate(&txn) {
+            Ok(failure) => failure,
+            Err(error) => return self.context.output.reply(token, Err(error)),
+        };
+        if let Some(outcome) = failure {
             return self.append_record(
                 token,
                 OutcomeRequest { key, content_hash, outcome },

@@ -1,7 +1,6 @@
 //! Validation against the state at the end of the leader's log: the unapplied entries over the engine.
 
-use std::borrow::Cow;
-
+use torpor_flow::Cost;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::txn::CommittedWrite;
@@ -9,20 +8,28 @@ use torpor_proto::txn::{
     Condition, Expected, Outcome, ReadSet, RecordedOutcome, RetryKey, Txn, find_mutation,
     slice_mutations,
 };
-use torpor_proto::{KeyRange, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use super::proposer::Proposer;
+use super::validation_budget::CostMeter;
 use crate::Counter;
 use crate::engine::Version;
 
 /// With more writes since a read, one engine lookup is cheaper than searching them for a key.
 const MAX_SEARCHED_WRITES: usize = 8;
-/// Searching the changes for one range takes longer the older the read is. With more ranges than this,
-/// each is scanned instead where that is cheaper, so all together cost about one scan of the region at most.
+/// More ranges than this are merged first, so that together they cost about one scan of the region at most.
 const MAX_SEARCHED_RANGES: usize = 16;
 /// A scan passes one row in the time that the change index needs for this much history.
 const HISTORY_MS_PER_SCANNED_ROW: u64 = 100;
 const MIN_SCANNED_ROWS: u64 = 16;
+/// Searching this many recent writes costs as much as scanning one row.
+const WRITES_PER_SCANNED_ROW: u64 = 8;
+const SEEK_COST: Cost = Cost(5);
+
+/// The engine copies a value at about 3 GB/s, even if only its timestamp is needed.
+fn estimate_copy_cost(value_bytes: usize) -> Cost {
+    Cost(value_bytes as u64 / 3000)
+}
 
 /// Returns `spans` without overlapping ranges, or `None` if they have few ranges.
 fn merge_many_ranges(spans: &[KeyRange]) -> Option<Vec<KeyRange>> {
@@ -48,17 +55,26 @@ impl Proposer<'_> {
 
     /// No lock may conflict with `txn`. A conflict takes precedence over a failed condition, since
     /// the application may have chosen the condition from what it read.
-    pub fn validate(&mut self, txn: &Txn) -> Result<(), Outcome> {
-        if let Some(span) = self.find_conflict(&txn.read_set) {
+    /// Returns the failure, if any. An error means that nothing was decided.
+    pub fn validate(&mut self, txn: &Txn) -> Result<Option<Outcome>, Error> {
+        let mut meter = self.context.validation_budget.create_meter(txn.header.id);
+        let result = self.find_failure(txn, &mut meter);
+        self.context.validation_budget.charge_meter(meter);
+        result
+    }
+
+    fn find_failure(&mut self, txn: &Txn, meter: &mut CostMeter) -> Result<Option<Outcome>, Error> {
+        if let Some(span) = self.find_conflict(&txn.read_set, meter)? {
             if let Some(key) = span.as_single_key() {
                 self.context.contention.record_conflict(key, self.context.env.now);
             }
             self.context.output.counters.increment(Counter::Conflicts);
-            return Err(Outcome::Conflict);
+            return Ok(Some(Outcome::Conflict));
         }
         for (condition_index, Condition { key, expected }) in (0..).zip(&txn.conditions) {
             let version = self.find_newest_version(key);
             let actual = version.and_then(|version| Some((version.value?, version.commit_ts)));
+            meter.add_cost(estimate_copy_cost(actual.as_ref().map_or(0, |it| it.0.len())))?;
             let is_met = match (expected, &actual) {
                 (Expected::Absent, None) => true,
                 (Expected::Value(expected), Some((value, _))) => expected == value,
@@ -66,10 +82,10 @@ impl Proposer<'_> {
                 _ => false,
             };
             if !is_met {
-                return Err(Outcome::ConditionFailed { condition_index, actual });
+                return Ok(Some(Outcome::ConditionFailed { condition_index, actual }));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Lists the unapplied writes, the newest first.
@@ -92,66 +108,98 @@ impl Proposer<'_> {
             .or_else(|| self.context.env.engine.get(key, Timestamp::MAX))
     }
 
-    pub fn has_conflict(&self, read_set: &ReadSet) -> bool {
-        self.find_conflict(read_set).is_some()
+    /// Is false if the answer would cost too much now.
+    pub fn has_conflict(&mut self, txn: &Txn) -> bool {
+        let mut meter = self.context.validation_budget.create_meter(txn.header.id);
+        let result = self.find_conflict(&txn.read_set, &mut meter);
+        self.context.validation_budget.charge_meter(meter);
+        matches!(result, Ok(Some(_)))
     }
 
-    fn find_conflict(&self, read_set: &ReadSet) -> Option<KeyRange> {
+    fn find_conflict(
+        &self,
+        read_set: &ReadSet,
+        meter: &mut CostMeter,
+    ) -> Result<Option<KeyRange>, Error> {
         if self.pipeline.newest_commit_ts <= read_set.read_ts {
-            return None;
+            return Ok(None);
         }
         let merged_spans = merge_many_ranges(&read_set.spans);
-        let has_many_ranges = merged_spans.is_some();
-        let spans = merged_spans.map_or(Cow::from(&read_set.spans), Cow::from);
-        let is_conflict = |span: &&KeyRange| {
+        for span in merged_spans.as_deref().unwrap_or(&read_set.spans) {
             // A deletion below the collection point may be gone, so that counts as a conflict.
-            self.is_written_after(span, read_set.read_ts, has_many_ranges)
+            if self.is_written_after(span, read_set.read_ts, meter)?
                 || read_set.read_ts < self.context.env.engine.get_collection_point().history_ts
-        };
-        spans.iter().find(is_conflict).cloned()
+            {
+                return Ok(Some(span.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// A read is usually milliseconds old, so the few writes since then are still in memory.
-    fn is_written_after(&self, span: &KeyRange, read_ts: Timestamp, has_many_ranges: bool) -> bool {
+    fn is_written_after(
+        &self,
+        span: &KeyRange,
+        read_ts: Timestamp,
+        meter: &mut CostMeter,
+    ) -> Result<bool, Error> {
         let is_conflict = |write: &CommittedWrite| {
             write.commit_ts > read_ts && !slice_mutations(&write.mutations, span).is_empty()
         };
         let newest_ts = self.pipeline.newest_commit_ts;
         let recent_writes = self.recent_writes.list_writes(read_ts, newest_ts);
+        let few_writes = recent_writes.clone().filter(|writes| writes.len() <= MAX_SEARCHED_WRITES);
+        let is_recently_written =
+            few_writes.map(|mut writes| writes.any(|write| is_conflict(write)));
         if let Some(key) = span.as_single_key() {
-            let version = match recent_writes.filter(|writes| writes.len() <= MAX_SEARCHED_WRITES) {
-                Some(mut writes) => match writes.any(|write| is_conflict(write)) {
-                    true => return true,
-                    false => self.find_unapplied_version(key),
-                },
+            let version = match is_recently_written {
+                Some(true) => return Ok(true),
+                Some(false) => self.find_unapplied_version(key),
                 None => self.find_newest_version(key),
             };
-            return version.is_some_and(|version| version.commit_ts > read_ts);
+            let value = version.as_ref().and_then(|version| version.value.as_ref());
+            meter.add_cost(estimate_copy_cost(value.map_or(0, |value| value.len())))?;
+            return Ok(version.is_some_and(|version| version.commit_ts > read_ts));
         }
-        self.list_unapplied_writes().any(is_conflict)
-            || match recent_writes.filter(|it| !has_many_ranges || it.len() <= MAX_SEARCHED_WRITES)
-            {
-                Some(mut writes) => writes.any(|write| is_conflict(write)),
-                None => {
-                    let scan_result = has_many_ranges.then(|| self.scan_for_changes(span, read_ts));
-                    scan_result
-                        .flatten()
-                        .unwrap_or_else(|| self.has_stored_changes(span, read_ts, newest_ts))
-                        || self.has_collected_changes(span, read_ts)
-                }
-            }
+        if self.list_unapplied_writes().any(is_conflict) {
+            return Ok(true);
+        }
+        if let Some(is_written) = is_recently_written {
+            return Ok(is_written);
+        }
+        let search_cost = match &recent_writes {
+            Some(writes) => writes.len() as u64 / WRITES_PER_SCANNED_ROW,
+            None => (newest_ts.physical_ms() - read_ts.physical_ms()) / HISTORY_MS_PER_SCANNED_ROW,
+        };
+        if let Some(is_changed) =
+            self.scan_for_changes(span, read_ts, MIN_SCANNED_ROWS + search_cost, meter)?
+        {
+            return Ok(is_changed || self.has_collected_changes(span, read_ts));
+        }
+        meter.add_cost(Cost(search_cost))?;
+        Ok(match recent_writes {
+            Some(mut writes) => writes.any(|write| is_conflict(write)),
+            None => self.has_stored_changes(span, read_ts, newest_ts),
+        })
     }
 
-    /// Returns `None` if `span` has so many rows that the change index is cheaper.
-    fn scan_for_changes(&self, span: &KeyRange, read_ts: Timestamp) -> Option<bool> {
-        let history_ms = self.pipeline.newest_commit_ts.physical_ms() - read_ts.physical_ms();
-        let mut remaining_count = MIN_SCANNED_ROWS + history_ms / HISTORY_MS_PER_SCANNED_ROW;
-        let mut is_changed = false;
+    /// Returns `None` if `span` has `row_limit` rows, so that a search of its changes is cheaper.
+    fn scan_for_changes(
+        &self,
+        span: &KeyRange,
+        read_ts: Timestamp,
+        row_limit: u64,
+        meter: &mut CostMeter,
+    ) -> Result<Option<bool>, Error> {
+        let (mut remaining_count, mut is_changed, mut result) =
+            (row_limit, false, meter.add_cost(SEEK_COST));
         self.context.env.engine.scan(span, Timestamp::MAX, false, &mut |_, version| {
             (is_changed, remaining_count) = (version.commit_ts > read_ts, remaining_count - 1);
-            !is_changed && remaining_count > 0
+            let value_cost = estimate_copy_cost(version.value.map_or(0, |value| value.len()));
+            result = meter.add_cost(Cost(1 + value_cost.0));
+            !is_changed && remaining_count > 0 && result.is_ok()
         });
-        (is_changed || remaining_count > 0).then_some(is_changed)
+        result.map(|()| (is_changed || remaining_count > 0).then_some(is_changed))
     }
 
     /// The change index has no entries below a span point. The point only rises, so this check follows
@@ -161,7 +209,8 @@ impl Proposer<'_> {
         points.is_some_and(|points| points.check_history(span, read_ts).is_err())
     }
 
-    fn has_stored_changes(&self, span: &KeyRange, mut from: Timestamp, to: Timestamp) -> bool {
+    fn has_stored_changes(&self, span: &KeyRange, read_ts: Timestamp, to: Timestamp) -> bool {
+        let mut from = read_ts;
         while from < to {
             let page = self.context.env.engine.read_changes(span, Shard::ALL, from, to, 1);
             if !page.writes.is_empty() {
@@ -169,6 +218,6 @@ impl Proposer<'_> {
             }
             from = page.to;
         }
-        false
+        self.has_collected_changes(span, read_ts)
     }
 }

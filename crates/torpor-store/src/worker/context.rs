@@ -14,7 +14,7 @@ use crate::leader_check::SessionViews;
 use crate::lifecycle::{Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit};
 use crate::liveness::Liveness;
 use crate::read::{Reader, Reads};
-use crate::txn::ContentionCounts;
+use crate::txn::{ContentionCounts, ValidationBudget};
 
 /// The replicas that need the worker's attention, so that no step visits all of them.
 #[derive(Default)]
@@ -37,6 +37,7 @@ pub(crate) struct Context {
     pub random: SmallRng,
 
     pub contention: ContentionCounts,
+    pub validation_budget: ValidationBudget,
     pub sessions: SessionViews,
     pub elections: Elections,
     pub reads: Reads,
@@ -63,6 +64,7 @@ impl Context {
             random: SmallRng::seed_from_u64(env.config.seed.wrapping_add(worker_index as u64)),
             env,
             contention: ContentionCounts::default(),
+            validation_budget: ValidationBudget::default(),
             sessions: SessionViews::default(),
             elections: Elections::default(),
             reads: Reads::default(),

@@ -65,6 +65,9 @@ impl Worker {
         self.check_hand_overs();
         self.send_feed_frames();
         self.update_feed_rate_limit();
+        if self.context.env.is_retry_round {
+            self.context.validation_budget.start_round();
+        }
         self.context.shrink_buffers();
         let report = RoundReport {
             congestion: self.get_congestion(),
