@@ -221,3 +221,6 @@ Each `Feed` call still holds up to 4 MiB of old values outside the budget, so se
 
 The user's three criticisms stand in part. Admission does not know the stored data that a request reads. One long batch of a worker
 still causes elections in all its regions. The gateway's retry budget is shared by its connections.
+
+With the shorter waits and retries, 155 of the light client's 2,173 requests failed in `queue-head`. A skipped key was charged a tenth
+of its time, so too many scans were admitted. At four times that charge, 1 and 51 failed.

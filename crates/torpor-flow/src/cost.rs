@@ -36,7 +36,7 @@ impl Cost {
 
     /// For the deleted keys that a scan passes. They cost little, since read threads run in parallel.
     pub const fn of_skipped_keys(count: usize) -> Self {
-        Self(count as u64 / 16)
+        Self(count as u64 / 4)
     }
 
     pub const fn of_gets(count: u64) -> Self {

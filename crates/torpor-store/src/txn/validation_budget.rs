@@ -61,8 +61,8 @@ impl CostMeter {
 mod tests {
     use super::*;
 
-    fn is_admitted(budget: &mut ValidationBudget, txn: u128, cost: u64) -> bool {
-        let mut meter = budget.create_meter(TxnId(txn));
+    fn is_admitted(budget: &mut ValidationBudget, txn: u8, cost: u64) -> bool {
+        let mut meter = budget.create_meter(TxnId([txn; 16]));
         let result = meter.add_cost(Cost(cost));
         budget.charge_meter(meter);
         result.is_ok()
