@@ -94,6 +94,7 @@ before it hedged, took 2 s to hedge one interleaved group after another, and the
 | Before | 9.8, 7.3, 8.3 |
 | Bitmaps for the consumer's sets, one sequential pass, a wait of 0.7 s, hedges from opposite ends, larger polls, prefetches, campaigns in batches of 512, regions with requests first | 2.9, 3.8, 4.6; again 3.9, 3.8, 3.1 |
 | An elected region changes its group in one step, 8,192 campaigns, a wait of 0.5 s, checkpoints wait | 3.5, 3.4, 3.8, so no gain is shown. With another store frozen: 1.9, 2.0, 2.0 |
+| A stalled group is watched in bulk, and polls are twice as large | 3.2, 3.8, 6.8, while the host took 11 to 23% of the CPU time. No gain is shown |
 
 The changes of one step were not measured apart, since the shared machine was three times slower than a quiet one.
 

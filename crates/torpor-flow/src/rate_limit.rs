@@ -11,6 +11,8 @@ const THRESHOLD_DECAY_FACTOR: f64 = 0.93;
 const MIN_LIMIT: f64 = 0.025;
 /// In windows for each round. No worker reaches it, so the limit ends here.
 const MAX_LIMIT: f64 = 16.0;
+/// In windows for each round. By default about 5,000 small writes a second.
+const SLOW_START_LIMIT: f64 = 0.5;
 
 /// Starts at a quarter of the admitted rate, halves in each further congested round, and otherwise grows.
 pub struct AdaptiveRateLimit {
@@ -46,6 +48,14 @@ impl AdaptiveRateLimit {
         self.limit.map_or(0.0, |limit| cost.0 as f64 / limit)
     }
 
+    /// Keeps the limit within twice the admitted rate. Until the signal arrives, a sudden load would
+    /// otherwise run at many times the capacity.
+    pub fn require_slow_start(&mut self) {
+        let ceiling =
+            (2.0 * self.recent_cost as f64).max(SLOW_START_LIMIT * self.window_size.0 as f64);
+        self.limit = Some(self.limit.map_or(ceiling, |limit| limit.min(ceiling)));
+    }
+
     pub fn finish_round(&mut self, is_congested: bool) {
         self.recent_cost = std::mem::take(&mut self.round_cost).max(self.recent_cost / 2);
         let (window_size, recent_cost) = (self.window_size.0 as f64, self.recent_cost as f64);
@@ -76,6 +86,19 @@ impl AdaptiveRateLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn slow_start_bounds_a_sudden_load_and_lets_a_lasting_one_grow() {
+        let mut limit = AdaptiveRateLimit::new(Cost(1000));
+        limit.require_slow_start();
+        assert_eq!(limit.limit, Some(500.0));
+        for _ in 0..50 {
+            limit.record_admission(Cost(limit.limit.unwrap() as u64));
+            limit.finish_round(false);
+            limit.require_slow_start();
+        }
+        assert!((5000.0..6000.0).contains(&limit.limit.unwrap()), "{:?}", limit.limit);
+    }
 
     #[test]
     fn limit_halves_to_its_minimum_and_ends_after_the_congestion() {

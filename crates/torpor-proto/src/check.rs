@@ -50,6 +50,8 @@ pub struct CheckMessage {
 pub enum Congestion {
     #[default]
     None,
+    /// Nothing yet, but it has so many live feeds that its leaders let the write rate rise only gradually.
+    ManyFeeds,
     /// Store them. Its leaders hold back bulk writes, and throttle all but the small ones.
     Storage,
     /// Pass them to its live feeds. Its leaders also throttle small writes.

@@ -31,6 +31,7 @@ use crate::worker::{Context, Worker};
 use crate::{Counter, Tuning};
 
 const MAX_SUBSCRIPTIONS: usize = 1024;
+const MIN_SLOW_START_FEEDS: f32 = 12.0;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same when a new consumer needs its slot.
@@ -46,6 +47,8 @@ pub(crate) struct Feeds {
     /// The bytes of the live feeds' full frames minus those of all other frames, halved in each round.
     backlog_byte_balance: i64,
     live_feed_count: usize,
+    /// The same, with each shard counted as its share of a feed.
+    live_feed_weight: f32,
     busy_feed_count: usize,
     /// Exists while several subscriptions have old values.
     old_value_cache: Option<Arc<OldValueCache>>,
@@ -56,6 +59,10 @@ impl Feeds {
         for subscription in self.subscriptions.values_mut() {
             subscription.detach_region(region, attachment);
         }
+    }
+
+    pub fn has_many_live_feeds(&self) -> bool {
+        self.live_feed_weight >= MIN_SLOW_START_FEEDS
     }
 
     pub fn find_oldest_live_cursor(&self, round_ts: Timestamp) -> Option<Timestamp> {
@@ -71,6 +78,8 @@ impl Feeds {
         self.subscriptions.values_mut().for_each(|it| it.update_busy_flag(tuning));
         let live_feeds = self.subscriptions.values().filter(|it| it.is_live);
         self.live_feed_count = live_feeds.clone().count();
+        self.live_feed_weight =
+            live_feeds.clone().map(|it| 1.0 / it.selection.filter.shard.count as f32).sum();
         self.busy_feed_count = live_feeds.clone().filter(|it| it.is_busy).count();
         // A thread that is busy with anything else says nothing about the cause of a full frame.
         let is_thread_limiting = self.is_thread_saturated && self.backlog_byte_balance > 0;

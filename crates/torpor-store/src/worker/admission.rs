@@ -205,6 +205,10 @@ impl Worker {
             let is_congested =
                 feeds.is_congested || admission.neighbor_congestion == Congestion::Feeds;
             admission.feed_rate_limit.finish_round(is_congested);
+            if feeds.has_many_live_feeds() || admission.neighbor_congestion == Congestion::ManyFeeds
+            {
+                admission.feed_rate_limit.require_slow_start();
+            }
         }
     }
 
@@ -216,6 +220,8 @@ impl Worker {
             || env.engine.get_flush_backlog() != FlushBacklog::Small
         {
             Congestion::Storage
+        } else if feeds.has_many_live_feeds() {
+            Congestion::ManyFeeds
         } else {
             Congestion::None
         }
@@ -234,14 +240,16 @@ impl Worker {
                 let is_rate_limited = context.output.admission.feed_rate_limit.is_active();
                 match (context.env.engine.get_flush_backlog(), get_congestion()) {
                     (FlushBacklog::Critical, _) => ClassState::Closed,
-                    (_, Congestion::None) if !is_rate_limited => ClassState::Open,
+                    (_, Congestion::None | Congestion::ManyFeeds) if !is_rate_limited => {
+                        ClassState::Open
+                    }
                     _ if throttle_delay >= MAX_THROTTLED_BURST => ClassState::Closed,
                     (FlushBacklog::Large, _) => ClassState::Throttled,
-                    (_, Congestion::None) => ClassState::Open,
+                    (_, Congestion::None | Congestion::ManyFeeds) => ClassState::Open,
                     (_, Congestion::Storage | Congestion::Feeds) => ClassState::PartlyThrottled,
                 }
             }
-            WorkClass::BulkWrite if get_congestion() != Congestion::None => ClassState::Closed,
+            WorkClass::BulkWrite if get_congestion() >= Congestion::Storage => ClassState::Closed,
             WorkClass::Read | WorkClass::BulkRead | WorkClass::BulkWrite => ClassState::Open,
         }
     }
