@@ -44,7 +44,7 @@ These were added after the product had failed on them, so they deserve the most 
 | A change stays open while its move lasts | It gains no message |
 | A full disk impairs a change or a return | The replica answers but cannot be created, like one with a hung disk |
 | Any fault restarts the time for a return of leadership, which allows a second try | The design limits only the rate of returns. It gains no try |
-| After another fault among the voters, an isolated store has 750 ms | Its leader really is lost. The old checker had no limit there |
+| After another fault among the voters, an isolated store has 750 ms | Its leader really is lost. The old checker had no limit there. [Since withdrawn](failing-seeds.md#changes-to-checkers) |
 
 Still loose: a lock earns retries for 4 s even after it was resolved, a busy region accumulates unused messages, and every
 repeated command is a new cause.
@@ -66,13 +66,13 @@ rate, and only for work that exists.
 | Leadership returned 50 ms after a stuck worker resumed | Fixed |
 | Two candidates deposed each other for over 3 s across a link with up to 200 ms of delay | Fixed |
 | A listed leader handed over to a dead store, or woke to probe a current follower | Fixed |
-| A voter that is cut from its leader and misses a move campaigns after the change has ended | Open, in `known_gaps.rs` |
+| A voter that is cut from its leader and misses a move campaigns after the change has ended | Fixed; the script is in `missing_voters.rs` |
 | Two consumers at one follower lag by 1.0 to 1.1 s under large puts; one lags by 0.3 s | Open, in `known_gaps.rs` |
 | Extra rounds repeated a merge's reports | Slower extra rounds after a gap left 49 messages in 10 rounds, of 60. Now only one round in each interval retries, for reads and merges |
 | A paused store sent a burst of merge reports, which had queued behind its log sync | Fixed: a follower relays at most one in half a round |
 | A cross-region write timed out although both regions had leaders. A cut had lost a greeting, so the coordinator's witness dropped two lock replies, and the pings that followed succeeded | Fixed: a dropped reply fails its call. A dropped request still waits for its deadline. TCP cannot lose a greeting alone |
 | Under large puts, a leader's commit index trails its followers' acceptances, and the lag reaches 3.5 s | Open; one seed in 2,000, without a script |
-| With chunks of 300 bytes, a new replica is still pulling when the recovery check reads it | Open, in `known_gaps.rs`; one seed in 2,000 |
+| With chunks of 300 bytes, a new replica is still pulling when the recovery check reads it | [The check now waits](failing-seeds.md#changes-to-checkers) up to 30 s. A longer pull is in `known_gaps.rs` |
 
 Named feeds needed only a test consumer that acknowledges beside its reads.
 
@@ -89,7 +89,7 @@ Named feeds needed only a test consumer that acknowledges beside its reads.
 
 ## Unused seeds at 190c305
 
-Of the seeds 300,000 to 303,999, seven fail. None was diagnosed.
+Of the seeds 300,000 to 303,999, seven fail. [Failing seeds](failing-seeds.md) has their causes, and the later runs.
 
 | Checker | Seeds |
 | --- | --- |
