@@ -61,7 +61,7 @@ These replay at f2be05f. The causes are read from traces. Only 607076 has a scri
 
 | Checker | Observation | Seeds |
 | --- | --- | --- |
-| P4 | **One partition suffices.** A cut-off leader keeps moving the region to a new feed group. Each group has a new stall timer, so the consumer does not hedge | 620037 |
+| P4 | **Since fixed:** a span now follows only a group that advances it. One partition sufficed. A cut-off leader keeps moving the region to a new feed group. Each group has a new stall timer, so the consumer does not hedge | 620037 |
 | P4 | Only a log-only replica can commit an inherited change | 607076 |
 | P4 | The only voter with timestamps has missed a move | 613767, 618102 |
 | P4 | A store whose appends are held, while its checks pass, keeps leading or campaigning | 620649, 630492, 637059, 638827 |

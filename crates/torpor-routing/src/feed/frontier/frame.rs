@@ -209,9 +209,8 @@ impl Frontier {
         let Advance { slot_ts, resolved_ts } = advance;
         let followed_slot = self.spans[id].followed_slot;
         if followed_slot != Some(slot_index as u8) {
-            let has_reached =
-                slot_ts > resolved_ts || (slot_ts == resolved_ts && followed_slot.is_none());
-            if !has_reached {
+            // Following a group that is merely level would restart the span's stall timer.
+            if slot_ts <= resolved_ts {
                 return true;
             }
             if !self.pass_floors(id, slot_ts) {

@@ -131,3 +131,13 @@ fn region_behind_full_frames_is_hedged_sooner_unless_it_reads_history() {
         assert_eq!(hedge_tick_count, Some(expected_tick_count));
     }
 }
+
+#[test]
+fn region_that_keeps_changing_groups_without_an_advance_is_hedged() {
+    let mut frontier = create_frontier();
+    for group in 1..=10 {
+        apply_groups(&mut frontier, Some(group), &[(group, 20)]);
+        (0..8).for_each(|_| frontier.handle_tick(Timestamp::MAX));
+    }
+    assert_eq!(frontier.streams.len(), 3);
+}
