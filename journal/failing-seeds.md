@@ -8,6 +8,9 @@ The goal is that no seed of 50,000 fails. It is not reached. No run found a viol
 | f2be05f | 600,000 to 649,999 | **33** | 12 | 18 | 3 |
 | 2aa3b3a, with the last three fixes below | 700,000 to 704,999 | 2 | 0 | 2 | 0 |
 
+**The runs of 50,000 and of 5,000 seeds undercount recovery failures.** Both used a [looser recovery check](#changes-to-checkers),
+which is now reverted. Neither was repeated with the strict check.
+
 No seed of these runs had been used before. Partial runs between 400,000 and about 521,000 found the causes, so those seeds are used.
 
 ## Speed
@@ -23,9 +26,10 @@ on ten cores of a busy machine, beside builds.
 | --- | --- | --- |
 | An isolated store has the documented 300 ms, not 750 ms | Stricter | |
 | A full disk extends only the budgets that involve a snapshot | Stricter | 27 had accepted all 414 made-up messages |
-| If a region has moved at least 80 chunks, the recovery check retries its read within the 30 s for a move | **Weaker**: no promise bounds a transfer in chunks of 300 bytes | 305, 301792, 402434, 411096 |
+| If a region has moved at least 80 chunks, the recovery check retries its read within the 30 s for a move | **Weaker** (02f2da5), and reverted | 305, 301792, 402434, 411096 |
 
-So one of the first row's seven seeds passes because the checker changed.
+So one of the first run's seven seeds passed only because the checker changed. Raising a limit after a failing seed was a mistake:
+it hid the slow pull and did not fix it. The limit is 5 s again, and `known_gaps.rs` has the pull as an expected failure.
 
 ## Fixed
 

@@ -13,20 +13,16 @@ use torpor_routing::{Freshness, ReadOptions, Scan};
 use super::{Audit, CheckResult, Property, Violation};
 use crate::cluster::Cluster;
 use crate::config::AUDITOR;
-use crate::history::{FeedRecord, ObservedRow, TrafficKind};
+use crate::history::{FeedRecord, ObservedRow};
 use crate::node::Runtime;
 use crate::node_set::NodeSet;
 use crate::regions::get_voter_stores;
 use crate::session::{ConsumerOptions, FeedProgress, Session, TxnDraft};
-use crate::time::VirtualTime;
 use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse, Setting};
 
 /// The time after the last repair by which every node serves, and then the timeout of each probe.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A region that transfers this many chunks during a failed read has the rest of `SETTLE_TIMEOUT`, as
-/// a move has. It is twice the chunks of a full region at the default size, so only tiny chunks reach it.
-const MIN_CHUNK_COUNT: usize = 80;
 const FEED_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Checks that every region commits writes, alone and with another region, and that every replica
@@ -57,26 +53,9 @@ pub(crate) fn check_recovery(cluster: &mut Cluster) -> CheckResult {
         probe_regions(cluster, probe_writes)?;
     }
     let servers = get_servers(cluster);
-    loop {
-        let start_time = cluster.get_time();
-        let result = probe_regions(cluster, async move |session, region, _| {
-            probe_reads(session, get_first_key(region), get_voter_stores(region) & servers).await
-        });
-        let failed_region = result.as_ref().err().and_then(|violation| violation.region);
-        if cluster.get_time() >= settle_start + SETTLE_TIMEOUT
-            || failed_region
-                .is_none_or(|it| count_chunks(cluster, it, start_time) < MIN_CHUNK_COUNT)
-        {
-            return result;
-        }
-    }
-}
-
-/// Counts the pairs of a pull and a chunk that `region` has sent since `start_time`.
-fn count_chunks(cluster: &Cluster, region: RegionId, start_time: VirtualTime) -> usize {
-    let history = cluster.environment.recorder.history.borrow();
-    let records = history.traffic.iter().rev().take_while(|record| record.time >= start_time);
-    records.filter(|it| it.region == region && it.kind == TrafficKind::SnapshotMessage).count() / 2
+    probe_regions(cluster, async move |session, region, _| {
+        probe_reads(session, get_first_key(region), get_voter_stores(region) & servers).await
+    })
 }
 
 /// Runs `probe` on all regions at once. It also gets the next region.

@@ -98,21 +98,6 @@ fn pull_continues_from_the_next_leader() {
     });
 }
 
-/// A pull has one chunk in flight, and waits for a sync before each request.
-#[test]
-fn replica_that_pulls_chunks_of_300_bytes_serves_within_the_time_for_a_move() {
-    let mut config = create_config(3, 1);
-    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
-    run_script_with_config(config, |script| {
-        script.cut_links(script.followers[0], script.get_stores());
-        let value: &str = "v".repeat(300).leak();
-        for _ in 0..400 {
-            script.put(&get_key(REGION, 1), value).unwrap();
-        }
-        script.advance(MAX_LAG);
-    });
-}
-
 #[test]
 fn pull_of_a_learner_keeps_no_leader_that_cannot_commit() {
     let mut config = create_config(6, 3);

@@ -7,19 +7,29 @@ use crate::fixture::*;
 use crate::log_only::start_endless_pull;
 
 /// A pull has one chunk in flight, and waits for a sync before each request.
-#[test]
-#[should_panic(expected = "recovery at")]
-fn replica_that_pulls_chunks_of_300_bytes_serves_in_time_for_the_recovery_check() {
+fn run_slow_pull(missed_write_count: usize) {
     let mut config = create_config(3, 1);
     (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
     run_script_with_config(config, |script| {
         script.cut_links(script.followers[0], script.get_stores());
         let value: &str = "v".repeat(300).leak();
-        for _ in 0..1600 {
+        for _ in 0..missed_write_count {
             script.put(&get_key(REGION, 1), value).unwrap();
         }
         script.advance(MAX_LAG);
     });
+}
+
+#[test]
+#[should_panic(expected = "recovery at")]
+fn replica_that_pulls_400_writes_in_chunks_of_300_bytes_passes_the_recovery_check() {
+    run_slow_pull(400);
+}
+
+#[test]
+#[should_panic(expected = "recovery at")]
+fn replica_that_pulls_1600_writes_in_chunks_of_300_bytes_passes_the_recovery_check() {
+    run_slow_pull(1600);
 }
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
