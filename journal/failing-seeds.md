@@ -6,7 +6,7 @@ The goal is that no seed of 50,000 fails. It is not reached. No run found a viol
 | --- | --- | --- | --- | --- | --- |
 | 190c305, before the fixes | 300,000 to 303,999 | 7 | 1 | 4 | 2 |
 | f2be05f | 600,000 to 649,999 | **33** | 12 | 18 | 3 |
-| 2aa3b3a, with the last three fixes below | 700,000 to 704,999 | 2 | 0 | 2 | 0 |
+| 2aa3b3a, with the first three fixes after the long run | 700,000 to 704,999 | 2 | 0 | 2 | 0 |
 
 **The runs of 50,000 and of 5,000 seeds undercount recovery failures.** Both used a [looser recovery check](#changes-to-checkers),
 which is now reverted. Neither was repeated with the strict check.
@@ -56,8 +56,15 @@ it hid the slow pull and did not fix it. The limit is 5 s again, and `known_gaps
 | After the long run: a delayed pre-vote was answered | 602450, 615394, 626092, 638262 |
 | After the long run: a store always asked the same stale member for the topology | 502581, 615014 |
 | After the long run: a waiting request restarted an outdated voter's campaign every 4 ms | 622513 |
+| After the long run: a listed candidate with a hung disk started another term before its vote was synced | 643186 |
+| After the long run: the winner of a listed election, whose appends were held, won again with its longer log | 638827 |
+| After the long run: a stalled leader took the turn of a candidate that was equally unfit | 630492 |
 
 Any change to the product changes what a seed does, so the scripts are the evidence for a fix.
+
+The last three fixes are too rare to show in 1,000 seeds. With and without them, the same two of the seeds 860,000 to 860,999 fail, under
+the strict recovery check. Stalls above 1.5 s went from 601 to 617, and those above 2 s stayed at 24. A listed append that is merely
+750 ms late now also starts a probation. Its effect on the return of a large store's leaderships is not measured.
 
 ## Open
 
@@ -68,7 +75,8 @@ These replay at f2be05f. The causes are read from traces. Only 607076 has a scri
 | P4 | **Since fixed:** a span now follows only a group that advances it. One partition sufficed. A cut-off leader keeps moving the region to a new feed group. Each group has a new stall timer, so the consumer does not hedge | 620037 |
 | P4 | Only a log-only replica can commit an inherited change | 607076 |
 | P4 | The only voter with timestamps has missed a move | 613767, 618102 |
-| P4 | A store whose appends are held, while its checks pass, keeps leading or campaigning | 620649, 630492, 637059, 638827 |
+| P4 | A leader's region messages are held while its checks pass, and one of the other voters has no replica yet | 620649, 637059 |
+| P4 | A log-only voter refuses the only candidate, whose log ends in uncommitted entries of an older term | 643652 |
 | P4 | The majority needs a replica that pulls chunks of 300 bytes | 632423, 634544 |
 | P5 | Leadership is handed to an idle store whose slow disk is not yet noticed | 621586, 623425 |
 | P5 | A former leader sends messages before it learns of its removal or its successor | 621137, 640364 |
@@ -77,10 +85,10 @@ These replay at f2be05f. The causes are read from traces. Only 607076 has a scri
 | P5 | No member answers a store's decisions for 750 ms, which deposes its leaders | 605137 |
 | Recovery | A lock request is delivered but never handled, probably after [a lost greeting](restored-checks.md#what-the-checks-found) | 640988 |
 | Recovery | A write is refused as overloaded soon after the last repair; not diagnosed | 632667, 647039 |
-| P4 | Not diagnosed | 643186, 643652 |
 | P5 | Not diagnosed | 634726, 643989, 644720, 647331, 649042 |
 
-At 2aa3b3a, 702428 and 702489 fail for P5, and are not diagnosed.
+At 2aa3b3a, 702428 and 702489 fail for P5, and are not diagnosed. With all fixes above, 860226 fails for P4 as 637059 does. 860506 fails
+the recovery check: after a pull in chunks of 300 bytes, a voter still lacks its replica.
 
 Earlier versions showed four more causes, which are not fixed either:
 

@@ -53,6 +53,35 @@ fn leader_whose_appends_are_held_is_not_elected_again_for_its_longer_log() {
     });
 }
 
+/// Neither store has timestamps, so both are unfit, and the fitness does not show the leader's probation.
+#[test]
+fn stalled_leader_yields_its_turn_to_an_equally_unfit_candidate() {
+    let mut config = create_config(3, 1);
+    config.store_tuning.hibernation_delay = 4 * SECOND;
+    run_script_with_config(config, |script| {
+        let (leader, [candidate, other]) = script.get_roles();
+        script.put_value("awake");
+        script.cut_links(leader, other);
+        script.hold_messages(other, candidate, filters::CAMPAIGN_STARTS);
+        script.hold_messages(leader, candidate, filters::APPENDS);
+        script.start_put("new");
+        script.advance(50 * MILLISECOND);
+        script.cut_links([leader, candidate], NodeSet::MEMBERS);
+        script.wait_for_count("stalled_leaders", MAX_LAG);
+        // The former leader receives the pre-vote first, and refuses it.
+        let pre_votes = script.hold_messages(candidate, other, filters::PRE_VOTE_REQUESTS);
+        let term = script.get_status(REGION, leader).term;
+        assert!(
+            (0..20).any(|_| script.expect_message(filters::PRE_VOTE_REQUESTS).from == candidate)
+        );
+        script.advance(50 * MILLISECOND);
+        assert_eq!(script.get_status(REGION, leader).term, term);
+
+        script.repair(pre_votes);
+        script.wait_for_new_leader(SECOND);
+    });
+}
+
 /// Timestamps that are 450 ms late keep each follower from counting as stable.
 #[test]
 fn leader_without_timestamps_is_replaced_by_a_follower_with_late_ones() {

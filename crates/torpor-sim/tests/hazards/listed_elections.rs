@@ -150,3 +150,34 @@ fn hand_over_from_before_a_pause_deposes_no_leader() {
         assert_eq!(script.get_status(REGION, successor).term, term);
     });
 }
+
+#[test]
+fn listed_candidate_with_an_unsynced_vote_starts_no_further_term() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let term = script.get_status(REGION, script.leader).term;
+        script.cut_links(script.leader, NodeSet::MEMBERS);
+        let candidate = script.expect_message(filters::CAMPAIGN_STARTS).from;
+        script.inject(Fault::HangDisk(candidate));
+        // Only `candidate` can then raise a term.
+        script.hold_messages(
+            script.get_stores() - candidate,
+            NodeSet::ALL,
+            filters::CAMPAIGN_STARTS,
+        );
+        script.advance(SECOND);
+        assert_eq!(script.get_status(REGION, candidate).term.0, term.0 + 1);
+    });
+}
+
+#[test]
+fn listed_winner_whose_appends_are_held_is_not_elected_again() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let leader = script.leader;
+        script.cut_links(leader, NodeSet::MEMBERS);
+        let winner = script.expect_message(filters::CAMPAIGN_STARTS).from;
+        script.hold_messages(winner, NodeSet::ALL, filters::APPENDS);
+        script.wait_until(SECOND, |script| script.find_leader(REGION).is_none());
+        script.wait_until(FAILOVER_TIMEOUT, |script| script.find_leader(REGION).is_some());
+        assert_ne!(script.find_leader(REGION), Some(winner));
+    });
+}

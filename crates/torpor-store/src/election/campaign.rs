@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use rand::Rng;
-use torpor_proto::check::LinkState;
+use torpor_proto::check::{LinkState, Probation};
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
 use torpor_proto::{MonotonicTime, NodeId};
 
+use super::ListPhase;
 use super::timers::TimerKind;
 use super::view::{Step, Trigger, View};
 use crate::Counter;
@@ -124,6 +125,9 @@ impl Replica {
         {
             return self.take_turn_in_list(context);
         }
+        if self.is_listed_append_pending(context) {
+            return self.abandon_listed_election(context);
+        }
         let (region, duration) = (self.get_region_id(), self.get_turn_duration(context));
         let retry_delay = duration.mul_f32(1.0 + context.random.random::<f32>() / 2.0);
         // It would lose, and force the others to campaign, which restarts its catch-up.
@@ -132,8 +136,14 @@ impl Replica {
                 .get_claimant()
                 .is_some_and(|leader| context.env.liveness.can_replicate_to(leader));
         // Its vote has not left yet, so the election that it would end has had no chance.
-        let is_voting =
-            self.get_awake().is_some_and(|it| !context.output.log.is_synced(it.log_sequence));
+        let is_voting = match self.get_awake() {
+            Some(awake) => !context.output.log.is_synced(awake.log_sequence),
+            // A hibernated replica stores no log sequence, so the worker's oldest unsynced record counts.
+            None => {
+                self.get_list_phase() == ListPhase::Candidate
+                    && context.output.log.get_sync_wait(context.env.running_time) > duration
+            }
+        };
         let must_wait = is_catching_up || is_voting;
         let kind = if must_wait { TimerKind::Waiting } else { TimerKind::Campaigning };
         context.elections.timers.schedule(
@@ -240,8 +250,14 @@ impl Replica {
             let view = self.get_view(context);
             let is_fitter =
                 view.get_fitness(candidate.store) < view.get_fitness(context.env.config.store);
-            let deadline = context.env.now
-                + self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
+            let mut delay = self.get_rank_delay((!is_fitter).then_some(candidate.store), context);
+            // `Fitness::Unfit` hides the probation of a store whose leader could not commit.
+            let has_stalled =
+                |store| context.env.liveness.find_probation(store) == Some(Probation::AfterStall);
+            if has_stalled(context.env.config.store) && !has_stalled(candidate.store) {
+                delay = delay.max(self.get_turn_duration(context));
+            }
+            let deadline = context.env.now + delay;
             context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }
         true

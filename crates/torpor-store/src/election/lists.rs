@@ -244,6 +244,8 @@ impl Replica {
                 self.postpone_campaign(timeout, context);
                 return Some(ElectionStep::GrantVote);
             }
+            // The other voter has granted its vote, and has until the timeout to accept the entry.
+            ElectionStep::RefuseVote if self.is_listed_append_pending(context) => {}
             ElectionStep::RefuseVote
                 if is_campaigning
                     && (phase == Some(ListPhase::Candidate)

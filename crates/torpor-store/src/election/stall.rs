@@ -2,6 +2,7 @@
 
 use torpor_proto::check::Probation;
 
+use super::ListPhase;
 use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
@@ -39,5 +40,23 @@ impl Replica {
             self.update_group(context, |group| group.step_down());
             self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
         }
+    }
+
+    /// Returns whether this replica has won a listed election, and no
+    /// voter has accepted its entry although it has links to both.
+    pub(super) fn is_listed_append_pending(&self, context: &Context) -> bool {
+        let mut voters = self.state.descriptor.voters.iter().filter(|it| it.replica != self.id);
+        self.get_list_phase() == ListPhase::Elected
+            && voters.all(|voter| context.env.liveness.can_replicate_to(voter.store))
+    }
+
+    /// Treats the winner as a stalled leader. With its longer log it would otherwise win again.
+    pub(super) fn abandon_listed_election(&mut self, context: &mut Context) {
+        // Waking ends the list phase, so the next timer starts an ordinary campaign.
+        self.wake(context);
+        context.output.counters.increment(Counter::StalledLeaders);
+        context.elections.has_stalled_leader = true;
+        context.output.needs_extra_round = true;
+        self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
     }
 }
