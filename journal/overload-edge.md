@@ -214,10 +214,14 @@ Three one-core stores, on a shared machine. Each load was reproduced at least tw
 | A deletion of 500 such values, beside 100 `Feed` calls with old values | Each call read 24 MB at a time | Smaller reads gave 1,172 MB. The calls now also wait for the memory budget | 1,286 MB | 868 MB |
 | One greedy gRPC connection | The gateway shed every connection's requests for its refusals | Shed only for the refused ones | 40 to 52% of a light client's requests failed | None |
 | 400 loops that open and cancel feeds | An abandoned subscription kept its slot for 10 s | 1 s, if the slot is needed | A new consumer waited 7 to 8 s | 0.7 s |
+| A second user: 1,000 commits whose condition fails on a value of 290 KB | The outcome is replicated and stored with that value | The validation budget counts it | 16 s, 1,229 MB | 0.3 s, 237 MB |
+| Commits of 9,999 keys beside 600 range locks | Every pair of a key and a lock was listed | One search for each lock | 2.1 s, 3,310 elections | 0.9 s |
+| 1,000 commits of an old read range of 300,000 rows | Each searched the change index, and was charged only for its age | A charge of 4 ms | 2.2 s, 3,356 elections | 0.3 s |
 
 The first validation budget let no such transaction commit: its first part spent the budget, and its others were refused. The
 transaction that spends it now keeps it. Competing ones can still each hold one store's, so 64 of them committed only once in 10 s.
-Each `Feed` call still holds up to 4 MiB of old values outside the budget, so several hundred can exceed `--memory`.
+Each `Feed` call still holds some old values outside the budget, so their number is now limited. Each of the two searches found new
+loads within 15 minutes, so a third would probably find more.
 
 The user's three criticisms stand in part. Admission does not know the stored data that a request reads. One long batch of a worker
 still causes elections in all its regions. The gateway's retry budget is shared by its connections.

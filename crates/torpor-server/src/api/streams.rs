@@ -49,6 +49,7 @@ pub async fn serve_feed<N: Network>(
 ) -> Result<BoxStream<'static, Result<v1::FeedResponse, Status>>, Error> {
     let (Operations { router, timeout, caller, client }, is_auto_ack) =
         (operations, request.auto_ack);
+    let permit = request.old_values.then(|| client.limits.admit_old_value_feed()).transpose()?;
     let (options, format) = parse_feed_request(request)?;
     let name = options.named.as_ref().map(|named| named.name.clone());
     match &name {
@@ -72,7 +73,10 @@ pub async fn serve_feed<N: Network>(
         })
         .map_ok(|events| stream::iter(split_by_size(events)).map(Ok))
         .try_flatten();
-    let build_response = move |events| v1::FeedResponse { events, session };
+    let build_response = move |events| {
+        let _held_permit = &permit;
+        v1::FeedResponse { events, session }
+    };
     Ok(first_events.chain(later_events).map_ok(build_response).boxed())
 }
 

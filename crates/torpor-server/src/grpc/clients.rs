@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
@@ -17,6 +17,8 @@ pub const MAX_RESERVING_CALLS: usize = 1024;
 /// A forwarded write shares its link with replication, whose queue it must not fill.
 const BULK_WRITE_BYTES_PER_THREAD: usize = 12 << 20;
 const MAX_BULK_WRITE_BYTES: usize = 48 << 20;
+/// Such a call can hold about 8 MiB outside the budget, so together they take up to half of `--memory`.
+const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
@@ -25,6 +27,7 @@ pub struct SharedLimits {
     pub bulk_writes: AsyncWindow,
     /// Each `Feed` call that is behind holds a clone.
     pub lagging_feeds: Arc<()>,
+    old_value_feeds: Arc<Semaphore>,
     client_runtime: Handle,
     feed_runtime: Handle,
     next_client_id: AtomicU32,
@@ -52,9 +55,19 @@ impl SharedLimits {
             catch_up_turns: TurnQueue::new(thread_count),
             bulk_writes: AsyncWindow::new(Cost::of_bytes(bulk_bytes), WorkClass::BulkWrite),
             lagging_feeds: Arc::default(),
+            old_value_feeds: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_OLD_VALUE_FEED).into(),
             client_runtime: client_runtime.clone(),
             feed_runtime: feed_runtime.clone(),
             next_client_id: AtomicU32::new(1),
+        })
+    }
+
+    pub fn admit_old_value_feed(&self) -> Result<OwnedSemaphorePermit, Error> {
+        self.old_value_feeds.clone().try_acquire_owned().map_err(|_| {
+            Error::Overloaded(format!(
+                "the store already serves {} Feed calls with old values; use another store, or raise --memory",
+                self.memory.get_limit_bytes() / BUDGET_BYTES_PER_OLD_VALUE_FEED
+            ))
         })
     }
 

@@ -24,6 +24,8 @@ const HISTORY_MS_PER_SCANNED_ROW: u64 = 100;
 const MIN_SCANNED_ROWS: u64 = 16;
 /// Searching this many recent writes costs as much as scanning one row.
 const WRITES_PER_SCANNED_ROW: u64 = 8;
+/// A search of the change index also passes the range's earlier versions in the same bucket or buffer.
+const CHANGE_INDEX_COST: u64 = 4000;
 const SEEK_COST: Cost = Cost(5);
 
 /// The engine copies a value at about 3 GB/s, even if only its timestamp is needed.
@@ -82,6 +84,8 @@ impl Proposer<'_> {
                 _ => false,
             };
             if !is_met {
+                // The outcome is replicated and stored with the value, and then sent to the client.
+                meter.add_cost(Cost::of_bytes(2 * actual.as_ref().map_or(0, |it| it.0.len())))?;
                 return Ok(Some(Outcome::ConditionFailed { condition_index, actual }));
             }
         }
@@ -169,7 +173,10 @@ impl Proposer<'_> {
         }
         let search_cost = match &recent_writes {
             Some(writes) => writes.len() as u64 / WRITES_PER_SCANNED_ROW,
-            None => (newest_ts.physical_ms() - read_ts.physical_ms()) / HISTORY_MS_PER_SCANNED_ROW,
+            None => {
+                CHANGE_INDEX_COST
+                    + (newest_ts.physical_ms() - read_ts.physical_ms()) / HISTORY_MS_PER_SCANNED_ROW
+            }
         };
         if let Some(is_changed) =
             self.scan_for_changes(span, read_ts, MIN_SCANNED_ROWS + search_cost, meter)?

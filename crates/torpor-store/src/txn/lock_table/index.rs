@@ -46,18 +46,32 @@ impl FootprintIndex {
         self.keys.get(key).is_some_and(|owners| !owners[Mode::Write as usize].is_empty())
     }
 
-    /// Lists each conflicting owner once for each key that it conflicts on.
+    /// Lists each owner at least once, with a key, if it has a conflict for which `is_relevant` holds.
     pub fn list_conflicts<'a>(
         &'a self,
         footprint: &'a Footprint,
+        is_relevant: impl Fn(TxnId, &Key) -> bool + Copy,
     ) -> impl Iterator<Item = (TxnId, &'a Key)> {
         let key_owners = footprint.keys.iter().flat_map(|(key, mode)| {
             let owners = self.keys.get(key).into_iter().flat_map(|owners| {
                 mode.list_conflicting_modes().iter().flat_map(|mode| &owners[*mode as usize])
             });
-            let range_readers = (self.range_readers.iter())
-                .filter(move |(_, ranges)| *mode != Mode::Read && ranges.has_range_with(key));
-            owners.chain(range_readers.map(|(owner, _)| owner)).map(move |owner| (*owner, key))
+            owners.map(move |owner| (*owner, key))
+        });
+        let range_readers = self.range_readers.iter().filter_map(move |(owner, reader)| {
+            let is_conflict =
+                |(key, mode): &&(Key, Mode)| *mode != Mode::Read && is_relevant(*owner, key);
+            // Iterates the shorter list, and searches the longer one.
+            let keys = &footprint.keys;
+            let conflict = if keys.len() <= reader.ranges.len() {
+                keys.iter().filter(|(key, _)| reader.has_range_with(key)).find(is_conflict)
+            } else {
+                reader.ranges.iter().find_map(|range| {
+                    let keys = &keys[keys.partition_point(|(key, _)| *key < range.start)..];
+                    keys.iter().take_while(|(key, _)| range.ends_after(key)).find(is_conflict)
+                })
+            };
+            conflict.map(|(key, _)| (*owner, key))
         });
         let range_writers = footprint.ranges.iter().flat_map(|range| {
             let keys = self.keys.range::<Key, _>(&range.start..);
@@ -65,6 +79,9 @@ impl FootprintIndex {
                 owners[Mode::Write as usize].iter().map(move |owner| (*owner, key))
             })
         });
-        key_owners.chain(range_writers)
+        key_owners
+            .chain(range_writers)
+            .filter(move |(id, key)| is_relevant(*id, key))
+            .chain(range_readers)
     }
 }

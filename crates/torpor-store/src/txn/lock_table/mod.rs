@@ -179,7 +179,8 @@ impl<T> LockTable<T> {
     pub fn has_logged_conflict(&self, owner: TxnId, footprint: &Footprint) -> bool {
         let is_logged =
             |id| self.entries.get(&id).is_some_and(|it| matches!(it.state, State::Logged));
-        is_logged(owner) || self.index.list_conflicts(footprint).any(|(id, _)| is_logged(id))
+        is_logged(owner)
+            || self.index.list_conflicts(footprint, |id, _| is_logged(id)).next().is_some()
     }
 
     /// Ends the entry of `owner` if it is for `hold`, also if it still waits.
@@ -254,10 +255,10 @@ impl<T> LockTable<T> {
     /// Omits the entries that wait for a key that `owner` has reserved.
     fn list_conflicts(&self, owner: TxnId, footprint: &Footprint) -> Conflicts {
         let reservation = self.entries.get(&owner);
-        let conflicts = self.index.list_conflicts(footprint).filter(|(id, key)| {
-            *id != owner
+        let conflicts = self.index.list_conflicts(footprint, |id, key| {
+            id != owner
                 && !reservation
-                    .is_some_and(|it| it.successors.contains(id) && it.footprint.covers_key(key))
+                    .is_some_and(|it| it.successors.contains(&id) && it.footprint.covers_key(key))
         });
         let mut conflicts = SmallVec::<[_; 2]>::from_iter(conflicts);
         conflicts.sort_by_key(|(id, _)| *id);
@@ -385,7 +386,7 @@ impl<T> LockTable<T> {
                 self.refuse_wait(id, *wait);
             }
             for request in entry.parked {
-                let mut conflicts = self.index.list_conflicts(&request.footprint);
+                let mut conflicts = self.index.list_conflicts(&request.footprint, |_, _| true);
                 let is_free = conflicts.all(|(id, _)| !self.entries[&id].is_holder());
                 drop(conflicts);
                 match is_free && request.hold == Hold::Nothing {

@@ -346,7 +346,11 @@ fn random_transactions_exclude_each_other_and_all_finish() {
                 holders[region]
                     .iter()
                     .for_each(|it| index.insert(get_owner(*it).id, &get_footprint(*it)));
-                assert_eq!(index.list_conflicts(&get_footprint(number)).count(), 0, "seed {seed}");
+                assert_eq!(
+                    index.list_conflicts(&get_footprint(number), |_, _| true).count(),
+                    0,
+                    "seed {seed}"
+                );
                 holders[region].insert(number);
                 runnable.insert(number, 1 - region);
             }
