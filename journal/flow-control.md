@@ -84,6 +84,10 @@ on repairs and on the load after a store's failure was not measured, so they wer
 With the limit of 900 ms on refused tries, reads were normal 6 s after a burst of three times the rate, against 10 s on other machines before.
 Transactions took 12 s, since the benchmark repeats a conflict for 10 s. The hottest store's machine was 99% busy, and synced 19 times a second.
 
+At a70d1e3, on other machines, 150 s without a fault served 99.4% with 0.81 s of lag, and had 25 elections beside 50 moves. After a zone's
+return, read p99 rose for 10 s, to 3.2 s when the run ended, with up to 4,800 refused reads a second. The run before it had recovered
+in 6 s. That was not investigated.
+
 ## One machine at twice its capacity
 
 Three stores with two million regions got 600,000 operations/s, in three alternating runs on a noisy host. 79211f5 had a

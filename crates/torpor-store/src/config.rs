@@ -19,6 +19,18 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
+    #[cfg(test)]
+    pub(crate) fn create_for_test() -> Self {
+        Self {
+            store: NodeId(4),
+            incarnation: 1,
+            placement_members: vec![NodeId(1)],
+            worker_count: 1,
+            seed: 0,
+            tuning: Tuning::default(),
+        }
+    }
+
     /// Returns the index of the worker that owns `region`.
     pub fn get_worker_index(&self, region: RegionId) -> usize {
         // Placement assigns consecutive IDs in a cycle, so the remainder alone would be skewed.

@@ -343,14 +343,7 @@ mod tests {
 
     #[test]
     fn shared_timestamp_outage_does_not_make_a_neighbor_starved() {
-        let config = StoreConfig {
-            store: NodeId(4),
-            incarnation: 1,
-            placement_members: vec![NodeId(1)],
-            worker_count: 1,
-            seed: 0,
-            tuning: Tuning::default(),
-        };
+        let config = StoreConfig::create_for_test();
         let detector = &mut FailureDetector::new(&config, MonotonicTime(0));
         detector.add_neighbor(NEIGHBOR, Duration::from_secs(3600));
         detector.neighbors.get_mut(&NEIGHBOR).unwrap().liveness.status =

@@ -147,7 +147,7 @@ mod tests {
     use torpor_proto::message::Lane;
     use torpor_proto::placement::RegionStatistics;
     use torpor_proto::region::RegionDescriptor;
-    use torpor_proto::{Epoch, Key, NodeId, ReplicaId};
+    use torpor_proto::{Epoch, Key, ReplicaId};
 
     use super::*;
     use crate::io::ControlAction;
@@ -169,14 +169,7 @@ mod tests {
 
     #[test]
     fn unanswered_statistics_back_off_and_delay_no_descriptor_or_split() {
-        let config = StoreConfig {
-            store: NodeId(4),
-            incarnation: 1,
-            placement_members: vec![NodeId(1)],
-            worker_count: 1,
-            seed: 0,
-            tuning: Default::default(),
-        };
+        let config = StoreConfig::create_for_test();
         let (mut reporter, mut placement) = (Reporter::default(), PlacementClient::new(&config));
         (0..5000).for_each(|id| reporter.add_report(create_report(id, create_statistics(None))));
         let mut sent_batches = BTreeMap::<Lane, Vec<(u64, usize)>>::new();

@@ -49,7 +49,7 @@ mod tests {
 
     use torpor_proto::region::RegionDescriptor;
     use torpor_proto::txn::{Anchor, AttemptId, CommittedWrite, Mutation, TxnHeader};
-    use torpor_proto::{Epoch, KeyRange, MonotonicTime, NodeId, ReplicaId, Timestamp, codec};
+    use torpor_proto::{Epoch, KeyRange, MonotonicTime, ReplicaId, Timestamp, codec};
 
     use super::*;
     use crate::StoreConfig;
@@ -92,14 +92,7 @@ mod tests {
         items.extend(next_item);
         let mut recovery = Recovery::new(engine.clone()).unwrap();
         recovery.replay(&codec::encode(&items)).unwrap();
-        let config = StoreConfig {
-            store: NodeId(4),
-            incarnation: 1,
-            placement_members: vec![NodeId(1)],
-            worker_count: 1,
-            seed: 0,
-            tuning: Default::default(),
-        };
+        let config = StoreConfig::create_for_test();
         recovery.finish(config, MonotonicTime(0), false).unwrap();
         KEYS.into_iter()
             .filter(|key| engine.get(key.as_bytes(), Timestamp::MAX).is_some())
