@@ -99,3 +99,9 @@ give up one of two copies of an acknowledged write.
 
 The cost: a region that `recover` has refused lags for ever, so its survivor's neighbors need an operator's order to be
 replaced. `node remove` and `--replaces` keep the first rule for that reason, and so still miss the partitioned voter.
+
+## A stale route after a replacement
+
+`node_with_an_old_disk_sets_it_aside_and_rejoins` failed once in 14 runs. A read at the successor store was refused, because its reloaded
+route still named the predecessor. Any member serves routes from its own state, and one had just joined, so that one is the suspect.
+It was not confirmed. Such a read now keeps reloading while its route names a removed store.

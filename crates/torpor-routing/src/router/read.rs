@@ -214,14 +214,20 @@ impl<N: Network> Router<N> {
         if let Some(store) = store
             && !route.stores.contains(&store)
         {
-            // The region may have moved to that store since its route was cached.
-            if !std::mem::replace(&mut retry.is_route_reloaded, true) {
-                return self.invalidate_route(key, route, retry).await;
-            }
             let (region, stores) = (route.region, route.stores.map(|store| store.0));
-            return Err(Error::InvalidArgument(format!(
+            let error = Error::InvalidArgument(format!(
                 "store {store} has no replica of region {region}; its stores are {stores:?}"
-            )));
+            ));
+            // The region may have moved to that store since its route was cached. A route that names a
+            // removed store is about to change, or is from a placement member that is behind.
+            let topology = self.get_topology();
+            if std::mem::replace(&mut retry.is_route_reloaded, true)
+                && !route.stores.iter().any(|store| topology.is_removed(*store))
+            {
+                return Err(error);
+            }
+            retry.record_error(None, error);
+            return self.invalidate_route(key, route, retry).await;
         }
         let build_request = || {
             let read = ReadRequest { target: target.clone(), consistency };
