@@ -106,3 +106,21 @@ limit and the workload.
 **Not covered:** network partitions, overlapping faults in several zones, loss of unsynced writes, old or damaged disks, clock
 steps, TLS, bulk commands, disaster recovery, compact delivery, sharding by transaction, the Rust transaction runner, and
 overload or scale. The load was about 800 successful operations a second.
+
+## Commit 931780e
+
+A new recorder and checker, on generated gRPC stubs, ran six stores for 185 s. The load stressed the rewritten validation of read
+ranges: transactions scanned a range in a busy region, waited up to 3 s, and committed, beside inserts and deletes in those ranges.
+It found no violation, and rejected 13 corrupted histories.
+
+| | |
+| --- | --- |
+| Commits, reads, resends | 80,896, 62,126, 4,723 |
+| Range transactions that committed, and that conflicted | 13,361, 5,698 |
+| Kills, pauses, crashes of every node | 13, 13, 1 |
+| Splits, merges, moves | 41, 31, 31 |
+| Largest lag under minority faults | 1.02 s |
+| Largest lag before any fault, probably a consumer's start | 2.10 s |
+
+Another 65 s with ranges of 4,700 rows passed too. **Not covered:** partitions, power loss, disk and clock faults, history
+collection, reservations, named feeds, bulk commands, disaster recovery and scale.
