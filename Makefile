@@ -10,7 +10,7 @@ PYTHON_TEST_DIRECTORIES := clients/python/tests examples/billing
 PYTHON_STUB_DIRECTORIES := clients/python/src examples/billing
 
 .PHONY: build dist demo test fault-test mutation-test fuzz upgrade-fixture lint prerequisites clean
-.PHONY: python-environment python-stubs python-lint python-test monitoring-test
+.PHONY: python-environment python-stubs python-lint python-test process-test monitoring-test
 
 # Leaves the optimized binary at target/release/torpor.
 build: prerequisites
@@ -25,7 +25,7 @@ demo: build
 
 test: prerequisites
 	$(CARGO) test --release --locked --workspace --no-fail-fast
-	$(MAKE) python-test
+	$(MAKE) python-test process-test
 
 # The long form of the fault suite, about 12 minutes. `make test` includes the short form.
 fault-test: prerequisites
@@ -74,6 +74,11 @@ python-lint: python-stubs
 
 python-test: build python-stubs
 	set -e; for directory in $(PYTHON_TEST_DIRECTORIES); do $(PYTHON_BIN)/pytest $$directory; done
+
+# Real partitions, full disks and signals. The tests are skipped without root.
+process-test: build python-stubs
+	@scripts/install-prerequisites.sh --process-test
+	$(PYTHON_BIN)/pytest tests/processes -rxX --durations 10 --maxschedchunk 1 -n $$(( ($$(nproc) + 3) / 4 ))
 
 # Needs promtool and chromium on PATH (Debian: prometheus, chromium).
 monitoring-test: build python-environment

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs what the build needs and this machine lacks: a C++ compiler, and libclang for RocksDB's
-# bindings. It changes nothing if both are present.
+# bindings. It changes nothing if both are present. With --process-test, it installs the tools of
+# tests/processes instead, which run only as root.
 set -euo pipefail
 
 has_command() { command -v "$1" >/dev/null; }
@@ -19,6 +20,21 @@ has_libclang() {
 run_as_root() {
     if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
+
+if [[ ${1:-} == --process-test ]]; then
+    if ((EUID != 0)) || { has_command nft && has_command ip && has_command tc && has_command strace; }; then
+        exit 0
+    elif has_command apt-get; then
+        apt-get update -qq
+        DEBIAN_FRONTEND=noninteractive exec apt-get install -y -qq --no-install-recommends nftables iproute2 strace
+    elif has_command dnf; then
+        exec dnf install -y nftables iproute iproute-tc strace
+    elif has_command pacman; then
+        exec pacman -S --needed --noconfirm nftables iproute2 strace
+    fi
+    echo "error: found no apt-get, dnf or pacman; install nft, ip, tc and strace" >&2
+    exit 1
+fi
 
 if ! has_command cargo; then
     echo "error: cargo is not on PATH; install Rust 1.95 or later from https://rustup.rs" >&2

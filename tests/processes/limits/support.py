@@ -1,0 +1,247 @@
+"""Shared by the scripts in this directory: a local cluster in a private network namespace, and gRPC stubs."""
+
+import contextlib
+import fcntl
+import json
+import os
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+import grpc
+from harness import BINARY, wait_until
+from torpor.v1 import torpor_pb2 as pb
+from torpor.v1 import torpor_pb2_grpc as pb_grpc
+
+IS_CONTROL = "--control" in sys.argv
+MIB = 1 << 20
+# The watchdog ends the run when the nodes together exceed this resident size.
+MAX_TOTAL_RSS_BYTES = 14 << 30
+
+
+def enter_namespaces():
+    """Re-executes the script with a private loopback interface and a private mount table."""
+    if not os.environ.get("STRESS_IN_NAMESPACE"):
+        environment = {**os.environ, "STRESS_IN_NAMESPACE": "1"}
+        os.execvpe(
+            "unshare", ["unshare", "--net", "--mount", sys.executable, "-u", *sys.argv], environment
+        )
+    set_interface_flags, up_loopback_running = 0x8914, 0x49
+    with socket.socket() as control:
+        fcntl.ioctl(
+            control, set_interface_flags, struct.pack("16sH22x", b"lo", up_loopback_running)
+        )
+
+
+def finish(has_bug, expected, actual):
+    print(f"expected: {expected}; actual: {actual}", flush=True)
+    sys.exit(1 if has_bug else 0)
+
+
+def read_status_bytes(pid, field):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for line in Path(f"/proc/{pid}/status").read_text().splitlines():
+            if line.startswith(field + ":"):
+                return int(line.split()[1]) << 10
+    return 0
+
+
+def get_error_code(error):
+    return dict(error.trailing_metadata() or ()).get("torpor-error-code", error.code().name)
+
+
+def build_put(key, value):
+    return pb.Mutation(put=pb.Mutation.Put(key=key, value=value))
+
+
+def build_delete(key):
+    return pb.Mutation(delete=pb.Mutation.Delete(key=key))
+
+
+class Cluster:
+    def __init__(self, regions=1, memory="256MB", options=(), config=None, store_disk_size=None):
+        self.options = ["--regions", str(regions), "--memory", memory, "--workers", "2", *options]
+        self.config, self.store_disk_size, self.mounts, self.children = (
+            config,
+            store_disk_size,
+            [],
+            [],
+        )
+
+    def __enter__(self):
+        enter_namespaces()
+        self.directory = Path(tempfile.mkdtemp(prefix="stress-"))
+        self.data_dir = self.directory / "cluster"
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+        try:
+            if self.config:
+                (self.directory / "node.toml").write_text(self.config)
+                self.options += ["--config", str(self.directory / "node.toml")]
+            self._start_nodes()
+            if self.store_disk_size:
+                self._move_stores_to_small_disks()
+        except BaseException:
+            self.__exit__()
+            raise
+        self.endpoints = self.read_manifest()["endpoints"]
+        self.env = {**os.environ, "TORPOR_ENDPOINTS": ",".join(self.endpoints)}
+        threading.Thread(target=self._enforce_memory_limit, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        for child in self.children:
+            child.kill()
+        self.kill_nodes()
+        time.sleep(0.3)
+        for path in self.mounts:
+            subprocess.run(["umount", "-l", path])
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def _start_nodes(self):
+        subprocess.run(
+            [BINARY, "cluster", "up", "--detach", "--data-dir", self.data_dir, *self.options],
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
+
+    def _move_stores_to_small_disks(self):
+        """Gives each store its own tmpfs of `store_disk_size`, while the cluster is stopped."""
+        subprocess.run(
+            [BINARY, "cluster", "down", "--data-dir", self.data_dir],
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
+        for node in self.list_nodes("store"):
+            path, original = Path(node["data_dir"]), self.directory / node["name"]
+            path.rename(original)
+            path.mkdir()
+            subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", f"size={self.store_disk_size}", "tmpfs", path],
+                check=True,
+            )
+            self.mounts.append(path)
+            subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
+        self._start_nodes()
+
+    def _enforce_memory_limit(self):
+        with contextlib.suppress(FileNotFoundError):
+            while (
+                sum(read_status_bytes(node["pid"], "VmRSS") for node in self.list_nodes())
+                < MAX_TOTAL_RSS_BYTES
+            ):
+                time.sleep(0.05)
+            print("the nodes reached MAX_TOTAL_RSS_BYTES; killing them", flush=True)
+            self.kill_nodes()
+
+    def kill_nodes(self):
+        with contextlib.suppress(FileNotFoundError):
+            for node in self.list_nodes():
+                if self.is_running(node):
+                    os.kill(node["pid"], signal.SIGKILL)
+
+    def read_manifest(self):
+        return json.loads((self.data_dir / "cluster.json").read_text())
+
+    def list_nodes(self, role=None):
+        return [node for node in self.read_manifest()["nodes"] if role in (None, node["role"])]
+
+    def is_running(self, node):
+        try:
+            return str(self.directory) in Path(f"/proc/{node['pid']}/cmdline").read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def list_stopped_nodes(self):
+        return [node["name"] for node in self.list_nodes() if not self.is_running(node)]
+
+    def list_store_memory_mib(self, field="VmHWM"):
+        return [read_status_bytes(node["pid"], field) // MIB for node in self.list_nodes("store")]
+
+    def count_elections(self):
+        pages = (
+            urllib.request.urlopen(f"http://{node['http_address']}/metrics").read().decode()
+            for node in self.list_nodes("store")
+        )
+        return sum(
+            int(float(line.split()[-1]))
+            for page in pages
+            for line in page.splitlines()
+            if line.startswith("torpor_elections_total")
+        )
+
+    def list_log_lines(self, *patterns):
+        paths = sorted(self.data_dir.glob("*.log"))
+        return [
+            f"{path.name}: {line[:400]}"
+            for path in paths
+            for line in path.read_text(errors="replace").splitlines()
+            if any(pattern in line for pattern in patterns)
+        ]
+
+    def run_command(self, *arguments, stdin=None, timeout_s=60):
+        return subprocess.run(
+            [BINARY, *map(str, arguments)],
+            env=self.env,
+            input=stdin,
+            capture_output=True,
+            text=True,
+            errors="replace",
+            timeout=timeout_s,
+        )
+
+    def control_node(self, action, name):
+        return self.run_command("cluster", action, name, "--data-dir", self.data_dir)
+
+    def open_channel(self, store_index=0, tls_dir=None, options=()):
+        """Each channel has its own connection."""
+        options = [
+            ("grpc.max_receive_message_length", 64 * MIB),
+            ("grpc.max_send_message_length", -1),
+            ("grpc.use_local_subchannel_pool", 1),
+            *options,
+        ]
+        if tls_dir is None:
+            return grpc.insecure_channel(self.endpoints[store_index], options)
+        authority, key, certificate = (
+            (Path(tls_dir) / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")
+        )
+        credentials = grpc.ssl_channel_credentials(authority, key, certificate)
+        return grpc.secure_channel(self.endpoints[store_index], credentials, options)
+
+    def create_stub(self, store_index=0, tls_dir=None, options=()):
+        return pb_grpc.TorporStub(self.open_channel(store_index, tls_dir, options))
+
+
+class LagMonitor:
+    """Measures the resolved lag of `torpor feed` against this machine's clock."""
+
+    def __init__(self, cluster, *arguments):
+        self.resolved_ts, self.max_lag_s = 0, 0.0
+        self.process = subprocess.Popen(
+            [BINARY, "feed", "--json", *arguments], env=cluster.env, stdout=subprocess.PIPE
+        )
+        cluster.children.append(self.process)
+        threading.Thread(target=self._read_lines, daemon=True).start()
+        assert wait_until(lambda: self.resolved_ts, 30), "the feed published no resolved timestamp"
+
+    def get_lag_s(self):
+        return time.time() - (self.resolved_ts >> 18) / 1000
+
+    def take_max_lag_s(self):
+        result, self.max_lag_s = max(self.max_lag_s, self.get_lag_s()), 0.0
+        return round(result, 2)
+
+    def _read_lines(self):
+        for line in self.process.stdout:
+            if b'"resolved"' in line[:40]:
+                if self.resolved_ts:
+                    self.max_lag_s = max(self.max_lag_s, self.get_lag_s())
+                self.resolved_ts = int(json.loads(line)["ts"])

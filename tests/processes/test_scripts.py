@@ -1,0 +1,59 @@
+"""Runs each script in the subdirectories as one test."""
+
+import os
+import signal
+import subprocess
+import sys
+import tomllib
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
+SCRIPT_TIMEOUT_S = 600
+OPEN_BUGS = tomllib.loads((SCRIPT_DIRECTORY / "open_bugs.toml").read_text())
+
+
+def list_scripts():
+    paths = sorted(path for path in SCRIPT_DIRECTORY.glob("*/*.py") if path.stem != "support")
+    return [f"{path.parent.name}/{path.stem}" for path in paths]
+
+
+def create_parameter(name):
+    # Not strict, because a script that depends on a race can miss an open bug.
+    marks = [pytest.mark.xfail(reason=OPEN_BUGS[name])] if name in OPEN_BUGS else []
+    return pytest.param(name, marks=marks)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def pin_worker():
+    """Gives each pytest-xdist worker its own cores, so that no script starves another."""
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[worker_index::worker_count] or cores)
+
+
+def test_each_open_bug_has_a_script():
+    assert set(OPEN_BUGS) <= set(list_scripts())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="network and mount namespaces need root")
+@pytest.mark.parametrize("name", [create_parameter(name) for name in list_scripts()])
+def test_script(name):
+    environment = {
+        "TORPOR_BINARY": str(SOURCE_DIRECTORY / "target/release/torpor"),
+        **os.environ,
+        "TORPOR_SOURCE": str(SOURCE_DIRECTORY),
+        "PYTHONPATH": f"{SCRIPT_DIRECTORY}:{SOURCE_DIRECTORY / 'clients/python/src'}",
+    }
+    command = [sys.executable, SCRIPT_DIRECTORY / f"{name}.py"]
+    process = subprocess.Popen(command, env=environment, process_group=0)
+    try:
+        assert process.wait(SCRIPT_TIMEOUT_S) == 0
+    finally:
+        # A script stops its detached nodes on SIGTERM.
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGTERM)
