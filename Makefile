@@ -44,8 +44,8 @@ fuzz: prerequisites
 
 # Adds a cluster that the released BINARY writes to those that the tests open.
 upgrade-fixture: prerequisites
-	$(if $(BINARY),,$(error pass the released binary, as in: make upgrade-fixture BINARY=bin/torpor))
-	TORPOR_FIXTURE_BINARY=$(abspath $(BINARY)) $(CARGO) test --release --locked -p torpor --test end_to_end cluster_of_each_release
+	$(if $(and $(BINARY),$(RELEASE)),,$(error pass both, as in: make upgrade-fixture BINARY=bin/torpor RELEASE=0.2.0))
+	TORPOR_FIXTURE_RELEASE=$(RELEASE) TORPOR_FIXTURE_BINARY=$(abspath $(BINARY)) $(CARGO) test --release --locked -p torpor --test end_to_end cluster_of_each_release
 
 lint: prerequisites
 	cargo fmt --all --check

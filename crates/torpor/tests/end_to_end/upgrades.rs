@@ -1,7 +1,7 @@
 //! Stored formats and protocol versions across releases.
 //!
 //! `fixtures/` has one cluster for each release, written by that release's binary. None is ever
-//! replaced. `make upgrade-fixture BINARY=PATH` adds one.
+//! replaced. `make upgrade-fixture BINARY=PATH RELEASE=NAME` adds one.
 
 use std::fs;
 use std::net::TcpListener;
@@ -107,6 +107,22 @@ impl FixtureCluster {
         parse_timestamp(&self.run_with_input("txn", &input).await[0]["commit_ts"])
     }
 
+    /// Stores more kinds of log entries and placement commands, which every later release must decode.
+    async fn store_other_records(&self, name: &str) {
+        let options = "--prefix a --prefix x --shards 2 --shard-by key --retain 1h --initial-scan";
+        for line in [
+            format!("feed create {name} {options}"),
+            format!("feed seek {name} --shard 1 --to now"),
+            format!("feed create {name}-dropped --max-hold 1h"),
+            format!("feed drop {name}-dropped"),
+            format!("split {name}"),
+            "merge a".into(),
+            "settings --balancing off".into(),
+        ] {
+            self.run(&line).await;
+        }
+    }
+
     async fn scan_rows(&self, flags: &str) -> Value {
         let rows = self.run(&format!("scan {flags}")).await;
         rows.iter().map(|row| json!([row["key"], row["value"]])).collect()
@@ -131,8 +147,8 @@ impl FixtureCluster {
 
 /// A checkpoint puts the first two transactions in the engine. The third is only in the log.
 async fn write_fixture(binary: &str) {
-    let version = run_command(&mut build_binary_command(binary, ["--version"]), b"").await.stdout;
-    let path = format!("{FIXTURE_DIRECTORY}/{}.tar.gz", version.trim().replace(' ', "-"));
+    let release = std::env::var("TORPOR_FIXTURE_RELEASE").unwrap();
+    let path = format!("{FIXTURE_DIRECTORY}/torpor-{release}.tar.gz");
     assert!(
         !fs::exists(&path).unwrap(),
         "{path} exists, and a release's fixture is never replaced"
@@ -151,8 +167,10 @@ async fn write_fixture(binary: &str) {
     let lines = cluster.run(&format!("feed --from {first} --until {second}")).await;
     let checkpoint = &lines.last().unwrap()["checkpoint"];
     cluster.run(&format!("backup {}", cluster.directory.path().join("backup").display())).await;
+    cluster.store_other_records("early").await;
     cluster.stop_nodes(Signal::INT).await;
     cluster.start_nodes();
+    cluster.store_other_records("later").await;
     let third = cluster.commit_mutations(json!([put("c", ""), put("y", "3")])).await;
     cluster.stop_nodes(Signal::KILL).await;
     fs::write(
