@@ -18,8 +18,8 @@ use super::stream::ByteStream;
 
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
-const MIN_PROTOCOL_VERSION: u32 = 3;
-const MAX_PROTOCOL_VERSION: u32 = 3;
+const MIN_PROTOCOL_VERSION: u32 = 4;
+const MAX_PROTOCOL_VERSION: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
