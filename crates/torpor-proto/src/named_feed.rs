@@ -142,7 +142,8 @@ pub struct ConsumerProgress {
     pub reported_ts: Timestamp,
 }
 
-/// Every request is idempotent, and a delayed copy of one changes nothing.
+/// Every request is idempotent, and a delayed copy of one changes nothing. `readable_ranges` is as in
+/// [`ConsumeRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedRequest {
     /// Gives `Feeds`.
@@ -150,11 +151,16 @@ pub enum FeedRequest {
     /// Gives `Status`.
     GetStatus { name: String },
     /// Gives `Done`, or `Fenced` for a consumer that has been replaced.
-    Report { name: String, consumer: ConsumerId, sent_ts: Timestamp },
+    Report {
+        name: String,
+        consumer: ConsumerId,
+        sent_ts: Timestamp,
+        readable_ranges: Option<Vec<KeyRange>>,
+    },
     /// Gives `Attached`.
     Consume { name: String, request: Box<ConsumeRequest> },
     /// Gives `Feed` for `Create` and `Seek`, `Attached` for `Attach`, and otherwise `Done`.
-    Update { name: String, update: FeedUpdate },
+    Update { name: String, update: FeedUpdate, readable_ranges: Option<Vec<KeyRange>> },
 }
 
 /// Starts a consumer, or continues one on a new stream.
@@ -235,7 +241,7 @@ impl FeedRequest {
             Self::List => return Ok(()),
             Self::GetStatus { name } | Self::Report { name, .. } => return check_feed_name(name),
             Self::Consume { name, request } => (name, &request.build_attachment()),
-            Self::Update { name, update } => (name, update),
+            Self::Update { name, update, .. } => (name, update),
         };
         check_feed_name(name)?;
         let position = match update {

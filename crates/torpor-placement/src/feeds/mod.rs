@@ -65,6 +65,22 @@ impl FeedTable {
         })
     }
 
+    /// Refuses a caller that is limited to `readable_ranges`, unless they hold all keys of the feed.
+    pub fn check_read_access(
+        &self,
+        name: &str,
+        readable_ranges: Option<&[KeyRange]>,
+    ) -> Result<(), Error> {
+        let Some(readable_ranges) = readable_ranges else { return Ok(()) };
+        let is_readable = |range| readable_ranges.iter().any(|it| it.contains_range(range));
+        if list_held_ranges(&self.get_feed(name)?.definition).iter().all(is_readable) {
+            return Ok(());
+        }
+        Err(Error::PermissionDenied(format!(
+            "feed {name:?} covers keys outside the prefixes of the certificate"
+        )))
+    }
+
     /// Refuses a consumer before it fences another one. The attachment of a resumed session that
     /// passes this check is a copy of the current consumer's, and changes nothing.
     pub fn admit_consumer(
@@ -74,14 +90,7 @@ impl FeedTable {
         history: &History,
     ) -> Result<(), Error> {
         let feed = self.get_feed(name)?;
-        if let Some(readable_ranges) = &request.readable_ranges {
-            let is_readable = |range| readable_ranges.iter().any(|it| it.contains_range(range));
-            if !list_held_ranges(&feed.definition).iter().all(is_readable) {
-                return Err(Error::PermissionDenied(format!(
-                    "feed {name:?} covers keys outside the prefixes of the certificate"
-                )));
-            }
-        }
+        self.check_read_access(name, request.readable_ranges.as_deref())?;
         if request.is_resumed {
             check_consumer(feed, identify_consumer(feed, request.shard_index, request.session)?)?;
         }

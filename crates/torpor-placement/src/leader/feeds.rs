@@ -43,7 +43,7 @@ impl FeedPipeline {
                     continue;
                 }
                 let (name, update) = match request.clone() {
-                    FeedRequest::Update { name, update } => (name, update),
+                    FeedRequest::Update { name, update, .. } => (name, update),
                     FeedRequest::Consume { name, request } => (name, request.build_attachment()),
                     request => unreachable!("{request:?} needs no log entry"),
                 };
@@ -72,7 +72,8 @@ impl FeedPipeline {
                 });
                 FeedResponse::Status { progress: progress.collect(), feed }
             }
-            FeedRequest::Report { name, consumer, sent_ts } => {
+            FeedRequest::Report { name, consumer, sent_ts, readable_ranges } => {
+                feeds.check_read_access(name, readable_ranges.as_deref())?;
                 check_consumer(feeds.get_feed(name)?, *consumer)?;
                 let progress = ConsumerProgress { sent_ts: *sent_ts, reported_ts: last_issued };
                 self.progress.insert((name.clone(), consumer.shard.index), progress);
@@ -82,7 +83,9 @@ impl FeedPipeline {
                 feeds.admit_consumer(name, request, &state.get_history())?;
                 return self.try_finish_update(name, &request.build_attachment(), state);
             }
-            FeedRequest::Update { name, update } => {
+            FeedRequest::Update { name, update, readable_ranges } => {
+                // A feed that is created again before the entry applies has none of this one's sessions.
+                feeds.check_read_access(name, readable_ranges.as_deref())?;
                 return self.try_finish_update(name, update, state);
             }
         }))

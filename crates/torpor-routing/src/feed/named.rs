@@ -8,7 +8,7 @@ use torpor_proto::named_feed::{
     NamedFeed,
 };
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::{Error, MonotonicTime, Timestamp};
+use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
 
 use super::options::{Subscription, normalize_ranges};
 use super::{Checkpoint, FeedStart};
@@ -80,12 +80,24 @@ impl<N: Network> Router<N> {
         checkpoint: &Checkpoint,
         timeout: Duration,
     ) -> Result<(), Error> {
+        self.acknowledge_feed_within(name, checkpoint, None, timeout).await
+    }
+
+    /// Is [`Self::acknowledge_feed`] for a caller whose feed must lie within `readable_ranges`.
+    pub async fn acknowledge_feed_within(
+        &self,
+        name: &str,
+        checkpoint: &Checkpoint,
+        readable_ranges: Option<Vec<KeyRange>>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         let position = checkpoint.validate_for_cluster(self.get_topology().cluster)?.position;
         let update =
             FeedUpdate::Acknowledge { consumer: get_consumer(name, checkpoint)?, position };
         let deadline = self.compute_deadline(timeout);
         self.check_history(checkpoint.get_history_position(), timeout).await?;
-        self.update_feed(name, update, deadline).await.map(drop)
+        let request = FeedRequest::Update { name: name.into(), update, readable_ranges };
+        self.call_feeds(request, deadline).await.map(drop)
     }
 
     /// Sets the sent timestamp that the feed's status shows. A [`Feed`](super::Feed) does this by
@@ -97,7 +109,8 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<(), Error> {
         let (consumer, sent_ts) = (get_consumer(name, checkpoint)?, checkpoint.timestamp);
-        let request = FeedRequest::Report { name: name.into(), consumer, sent_ts };
+        let request =
+            FeedRequest::Report { name: name.into(), consumer, sent_ts, readable_ranges: None };
         self.call_feeds(request, self.compute_deadline(timeout)).await.map(drop)
     }
 
@@ -162,7 +175,8 @@ impl<N: Network> Router<N> {
         update: FeedUpdate,
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
-        self.call_feeds(FeedRequest::Update { name: name.into(), update }, deadline).await
+        let request = FeedRequest::Update { name: name.into(), update, readable_ranges: None };
+        self.call_feeds(request, deadline).await
     }
 
     pub(super) async fn call_feeds(

@@ -138,13 +138,14 @@ impl Caller {
             FeedRequest::List | FeedRequest::GetStatus { .. } => {
                 self.check_every_key(Role::ReadOnly)
             }
-            FeedRequest::Report { name, .. } => self.check_named_feed_consumer(name),
-            FeedRequest::Consume { name, request } => {
-                request.readable_ranges = self.get_ranges().map(Vec::from);
-                self.check_named_feed_consumer(name)
+            FeedRequest::Report { name, consumer: _, sent_ts: _, readable_ranges } => {
+                self.authorize_consumer(name, readable_ranges)
             }
-            FeedRequest::Update { name, update } => match update {
-                FeedUpdate::Acknowledge { .. } => self.check_named_feed_consumer(name),
+            FeedRequest::Consume { name, request } => {
+                self.authorize_consumer(name, &mut request.readable_ranges)
+            }
+            FeedRequest::Update { name, update, readable_ranges } => match update {
+                FeedUpdate::Acknowledge { .. } => self.authorize_consumer(name, readable_ranges),
                 // It would bypass the checks of `Consume`.
                 FeedUpdate::Attach { .. } => self.check_role(Role::Node),
                 // These decide how much history the whole cluster keeps.
@@ -153,6 +154,16 @@ impl Caller {
                 }
             },
         }
+    }
+
+    /// Only the placement service knows the keys of the feed, so the request takes the caller's along.
+    fn authorize_consumer(
+        &self,
+        name: &str,
+        readable_ranges: &mut Option<Vec<KeyRange>>,
+    ) -> Result<(), Error> {
+        *readable_ranges = self.get_ranges().map(Vec::from);
+        self.check_named_feed_consumer(name)
     }
 
     /// A router asks for the region at one end of `range`, and for those beyond it only to fill its

@@ -185,7 +185,9 @@ impl<N: Network> Torpor for PublicService<N> {
         let (Operations { router, timeout, caller, .. }, request) = self.begin_call(request);
         caller.check_named_feed_consumer(&request.name).map_err(to_status)?;
         let checkpoint = request.checkpoint.parse().map_err(to_status)?;
-        let result = router.acknowledge_feed(&request.name, &checkpoint, timeout).await;
+        let ranges = caller.get_ranges().map(Vec::from);
+        let result =
+            router.acknowledge_feed_within(&request.name, &checkpoint, ranges, timeout).await;
         build_response(result.map(|()| v1::AcknowledgeFeedResponse {}))
     }
 

@@ -235,6 +235,7 @@ async fn named_feeds_and_prefix_deletion_need_their_roles() {
         (&other_feed, &consume),
         (&other_feed, &acknowledge),
         (&other_keys, &consume),
+        (&other_keys, &acknowledge),
         (&consumer, "put a/x 2"),
         (&consumer, "feed seek billing --to now"),
         (&limited, &consume),
@@ -246,10 +247,15 @@ async fn named_feeds_and_prefix_deletion_need_their_roles() {
     }
     run_as(&reader, "feed status billing").await.assert_success();
     run_as(&limited, "delete --prefix b/ --yes").await.assert_success();
-    let mut stub = TorporClient::new(secure.open_channel(&other_feed).await);
-    let result =
-        stub.acknowledge_feed(AcknowledgeFeedRequest { name: "billing".into(), checkpoint }).await;
-    assert_eq!(result.unwrap_err().code(), tonic::Code::PermissionDenied);
+    let request = AcknowledgeFeedRequest { name: "billing".into(), checkpoint };
+    let denied = Err(tonic::Code::PermissionDenied);
+    for (credentials, expected) in
+        [(&other_feed, denied), (&other_keys, denied), (&consumer, Ok(()))]
+    {
+        let mut stub = TorporClient::new(secure.open_channel(credentials).await);
+        let result = stub.acknowledge_feed(request.clone()).await;
+        assert_eq!(result.map(drop).map_err(|status| status.code()), expected);
+    }
     // No refused request has fenced the consumer.
     run_as(&consumer, &acknowledge).await.assert_success();
 }
