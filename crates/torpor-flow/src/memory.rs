@@ -116,6 +116,13 @@ impl MemoryCharge {
         self.account.check_growth(self.bytes.load(Relaxed), bytes).map(|()| self.add_bytes(bytes))
     }
 
+    /// Makes the charge at least `total_bytes`.
+    pub fn try_raise_bytes(&self, total_bytes: usize) -> Result<(), Error> {
+        let held_bytes = self.bytes.load(Relaxed);
+        let Some(bytes @ 1..) = total_bytes.checked_sub(held_bytes) else { return Ok(()) };
+        self.account.check_growth(held_bytes, bytes).map(|()| self.add_bytes(bytes))
+    }
+
     /// Charges `bytes` that already exist, also above the limit.
     pub fn add_bytes(&self, bytes: usize) {
         for counter in [&self.bytes, &self.account.used_bytes, &self.account.budget.used_bytes] {

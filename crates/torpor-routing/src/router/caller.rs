@@ -44,6 +44,10 @@ impl<N: Network> Router<N> {
         self.caller.memory.as_ref().map_or(Ok(()), |memory| memory.try_reserve_bytes(bytes))
     }
 
+    pub(super) fn raise_charge(&self, total_bytes: usize) -> Result<(), Error> {
+        self.caller.memory.as_ref().map_or(Ok(()), |memory| memory.try_raise_bytes(total_bytes))
+    }
+
     pub(super) fn charge_response(&self, response: &ReadResponse) -> Result<(), Error> {
         let Some(memory) = &self.caller.memory else { return Ok(()) };
         measure_response(response).map_or(Ok(()), |bytes| memory.try_add_bytes(bytes))

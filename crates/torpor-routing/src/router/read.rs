@@ -91,6 +91,31 @@ impl<N: Network> Router<N> {
         options: ReadOptions,
         timeout: Duration,
     ) -> Result<MultiGetResult, Error> {
+        let snapshot = self.read_keys(keys, options, timeout).await?;
+        self.admit_results(keys, &snapshot.results).map(|()| snapshot)
+    }
+
+    /// Limits and charges the results as they will be encoded. Until then, those of a repeated key
+    /// share one row.
+    pub(super) fn admit_results(&self, keys: &[Key], results: &[GetResult]) -> Result<(), Error> {
+        let (mut row_bytes, mut absent_key_bytes) = (0, 0);
+        for (key, result) in keys.iter().zip(results) {
+            match &result.row {
+                Some(row) => row_bytes += count_row_bytes(row),
+                None => absent_key_bytes += key.len(),
+            }
+        }
+        check_response_bytes(row_bytes)?;
+        self.raise_charge(row_bytes + absent_key_bytes)
+    }
+
+    /// Is [`Self::get_many`] without [`Self::admit_results`].
+    pub(super) async fn read_keys(
+        &self,
+        keys: &[Key],
+        options: ReadOptions,
+        timeout: Duration,
+    ) -> Result<MultiGetResult, Error> {
         check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
         keys.iter().try_for_each(|key| check_key(key))?;
         if keys.is_empty() {
@@ -141,7 +166,7 @@ impl<N: Network> Router<N> {
             unread_keys.extend(Some(rest).filter(|rest| !rest.is_empty()));
             consistency = Consistency::At(get_read_ts(&response)?);
             byte_count += response.rows.iter().map(count_row_bytes).sum::<usize>();
-            check_limit("response size in bytes of the read", byte_count, MAX_MULTI_GET_BYTES)?;
+            check_response_bytes(byte_count)?;
             let unread_count =
                 if responses.is_empty() { unread_keys.iter().map(|it| it.len()).sum() } else { 0 };
             if unread_count > 0 {
@@ -255,9 +280,13 @@ impl<N: Network> Router<N> {
         freshness: Freshness,
         timeout: Duration,
     ) -> Result<Timestamp, Error> {
+        let fresh_ts = Box::pin(self.get_timestamp(timeout)).await?;
         match freshness {
+            Freshness::At(read_ts) if read_ts > fresh_ts => Err(Error::InvalidArgument(format!(
+                "timestamp {read_ts} is in the future; the current timestamp is {fresh_ts}"
+            ))),
             Freshness::At(read_ts) => Ok(read_ts),
-            _ => Box::pin(self.get_timestamp(timeout)).await,
+            _ => Ok(fresh_ts),
         }
     }
 
@@ -276,6 +305,10 @@ impl<N: Network> Router<N> {
             }
         }
     }
+}
+
+fn check_response_bytes(byte_count: usize) -> Result<(), Error> {
+    check_limit("response size in bytes of the read", byte_count, MAX_MULTI_GET_BYTES)
 }
 
 pub(super) fn get_read_ts(response: &ReadResponse) -> Result<Timestamp, Error> {

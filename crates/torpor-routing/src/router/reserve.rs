@@ -74,13 +74,14 @@ impl<N: Network> Router<N> {
         let unread_keys =
             Vec::from_iter(keys.iter().filter(|key| !results.contains_key(*key)).cloned());
         let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
-        let snapshot =
-            self.get_many(&unread_keys, options, deadline - self.get_network().now()).await?;
-        results.extend(unread_keys.into_iter().zip(snapshot.results));
-        Ok(MultiGetResult {
-            results: keys.iter().map(|key| results[key].clone()).collect(),
-            read_ts,
-        })
+        if !unread_keys.is_empty() {
+            let snapshot =
+                self.read_keys(&unread_keys, options, deadline - self.get_network().now()).await?;
+            results.extend(unread_keys.into_iter().zip(snapshot.results));
+        }
+        let results = Vec::from_iter(keys.iter().map(|key| results[key].clone()));
+        self.admit_results(keys, &results)?;
+        Ok(MultiGetResult { results, read_ts })
     }
 
     /// Reserves those keys of `request` that are in the region of `key`, and returns them. If those

@@ -153,7 +153,7 @@ impl<N: Network> Router<N> {
             }
         }
         let read_ts = match page.consistency {
-            Consistency::At(read_ts) => read_ts,
+            Consistency::At(read_ts) if !page.scan.range.is_empty() => read_ts,
             _ => self.choose_read_ts(options.freshness, timeout).await?,
         };
         Ok(ScanPage { rows: page.rows, read_ts, remaining: page.remaining })

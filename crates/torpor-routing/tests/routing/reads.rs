@@ -1,14 +1,15 @@
 //! Gets, scans and interactive transactions, also while regions change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use torpor_flow::MemoryBudget;
 use torpor_proto::request::Request;
-use torpor_proto::txn::Mutation;
-use torpor_proto::{Error, Key, KeyRange, NodeId, Timestamp, Value};
+use torpor_proto::txn::{Mutation, TxnIdentity};
+use torpor_proto::{Error, ErrorCode, Key, KeyRange, NodeId, Timestamp, Value};
 use torpor_routing::{CommitRequest, Freshness, ReadOptions, Scan};
 
 use crate::mock::{Cluster, TIMEOUT, make_commit, make_key, make_put, run_test};
@@ -239,4 +240,48 @@ fn multi_get_with_outdated_routes_ends_before_its_timeout() {
             assert!(duration < TIMEOUT / 2, "{duration:?}");
         });
     }
+}
+
+#[test]
+fn every_repetition_of_a_key_counts_toward_the_response_limit_and_the_memory() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        router.commit(make_commit(&[0], &"x".repeat(1 << 20)), TIMEOUT).await.unwrap();
+        for (key_count, memory_mib, expected) in [
+            (31, 64, Ok(31)),
+            (31, 16, Err(ErrorCode::Overloaded)),
+            (33, 64, Err(ErrorCode::TooLarge)),
+            (10_000, 64, Err(ErrorCode::TooLarge)),
+        ] {
+            for reserved_keys in [BTreeSet::new(), BTreeSet::from([make_key(0)])] {
+                let charge = MemoryBudget::new(memory_mib << 20).open_account().create_charge(0);
+                let router = router.with_client(Default::default(), Some(charge.into()));
+                let owner = TxnIdentity { id: Default::default(), first_try_ms: 0 };
+                let keys = vec![make_key(0); key_count];
+                let result = router.reserve_and_get(owner, &reserved_keys, &keys, TIMEOUT).await;
+                let actual = result.map(|it| it.results.len()).map_err(|error| error.get_code());
+                assert_eq!(actual, expected, "{key_count} keys, reserved: {reserved_keys:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn read_of_no_region_refuses_a_future_timestamp() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let issued_ts = cluster.lock().model.issue_timestamp();
+        for (read_ts, expected) in
+            [(issued_ts, Ok(issued_ts)), (Timestamp::MAX, Err(ErrorCode::InvalidArgument))]
+        {
+            let options = ReadOptions { freshness: Freshness::At(read_ts), store: None };
+            let scan = Scan { range: KeyRange::new("a", "a"), is_reverse: false, row_limit: 1 };
+            for result in [
+                router.get_many(&[], options, TIMEOUT).await.map(|it| it.read_ts),
+                router.scan(scan, options, TIMEOUT).await.map(|it| it.read_ts),
+            ] {
+                assert_eq!(result.map_err(|error| error.get_code()), expected);
+            }
+        }
+    });
 }
