@@ -189,7 +189,12 @@ impl Reader<'_> {
             Consistency::At(timestamp) | Consistency::NotBefore(timestamp) => {
                 let is_exact = matches!(consistency, Consistency::At(_));
                 let resolved_ts = replica.get_resolved_ts(self.sessions);
-                if timestamp <= resolved_ts {
+                // The resolved timestamp is zero after a restart, and a stalled one can be collected.
+                let is_retained = || {
+                    resolved_ts > self.env.engine.get_collection_point().history_ts
+                        && self.env.engine.get_span_points_above(resolved_ts).is_none()
+                };
+                if (is_exact || is_retained()) && timestamp <= resolved_ts {
                     self.output.counters.increment(Counter::LocalPastReads);
                     lookup.read_ts = Some(if is_exact { timestamp } else { resolved_ts });
                     return self.run_lookup(&[token], lookup);
