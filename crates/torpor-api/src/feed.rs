@@ -67,8 +67,9 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         resumed_session: (request.session != 0).then_some(Timestamp(request.session)),
         request_ts: parse_request_ts(request.request_ts),
         max_txn_bytes: Some(max_txn_bytes),
+        until_ts: (request.until_ts != 0).then_some(Timestamp(request.until_ts)),
     };
-    let until_ts = if request.until_ts == 0 { Timestamp::MAX } else { Timestamp(request.until_ts) };
+    let until_ts = options.until_ts.unwrap_or(Timestamp::MAX);
     Ok((options, FeedFormat { delivery, until_ts }))
 }
 

@@ -1,5 +1,6 @@
 //! The change feed's consumer. [`Feed`] makes the calls, and the frontier holds the state.
 
+mod alignment;
 mod assembler;
 mod assembly_memory;
 mod checkpoint;
@@ -33,6 +34,7 @@ use torpor_proto::request::{Reply, Response};
 use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
+use self::alignment::RegionAlignment;
 use self::assembler::TxnAssembler;
 use self::assembly_memory::AssemblyMemory;
 pub use self::checkpoint::Checkpoint;
@@ -59,7 +61,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The most calls whose results go into one batch of events.
 const MAX_COMPLETIONS_PER_READ: usize = 16;
-/// The bytes that ordered delivery aims to hold: over a second of 150,000 transactions a second.
+/// The bytes that a feed aims to hold: over a second of 150,000 transactions a second.
 const ORDER_BUFFER_BYTES: usize = 128 << 20;
 
 /// A subscription to the change feed.
@@ -83,8 +85,9 @@ pub struct Feed<N> {
     /// No region is subscribed until the initial scan has been delivered.
     is_scanning: bool,
     frontier: Frontier,
-    /// Set for ordered delivery.
-    order_buffer: Option<OrderBuffer>,
+    order_buffer: OrderBuffer,
+    /// Set for per-region delivery.
+    alignment: Option<RegionAlignment>,
     assembler: TxnAssembler,
     assembly_memory: AssemblyMemory,
     gap_filter: GapFilter,
@@ -142,9 +145,12 @@ impl<N: Network> Feed<N> {
             accepted_gaps,
             session,
             max_txn_bytes,
+            until_ts,
         } = subscription;
         let (start_ts, now) = (start.timestamp, router.get_network().now());
-        let is_ordered = delivery == Delivery::Ordered;
+        let mut frontier = Frontier::new(ranges.clone(), start_ts, fresh_ts, delivery);
+        let alignment = (delivery == Delivery::PerRegion)
+            .then(|| RegionAlignment::new(&mut frontier, until_ts));
         let mut feed = Self {
             cluster: router.get_topology().cluster,
             start_timeline: timeline_status.timeline,
@@ -153,12 +159,13 @@ impl<N: Network> Feed<N> {
             start_ts,
             collected_ts: start_ts,
             resolved_ts: start_ts,
-            ranges: ranges.as_slice().into(),
+            ranges: ranges.into(),
             filter,
             session,
             is_scanning: false,
-            frontier: Frontier::new(ranges, start_ts, fresh_ts, delivery),
-            order_buffer: is_ordered.then(|| OrderBuffer::new(start_ts, ORDER_BUFFER_BYTES)),
+            frontier,
+            order_buffer: OrderBuffer::new(start_ts, delivery, ORDER_BUFFER_BYTES),
+            alignment,
             assembly_memory: AssemblyMemory::default(),
             assembler: TxnAssembler::new(max_txn_bytes),
             gap_filter: GapFilter::new(delivery, accepted_gaps),
@@ -183,12 +190,10 @@ impl<N: Network> Feed<N> {
         poll_fn(|context| self.poll_events(context)).await
     }
 
-    /// Makes ordered delivery aim to hold at most `max_bytes`, if that is less than by default.
+    /// Makes the feed aim to hold at most `max_bytes`, if that is less than by default.
     pub fn limit_order_buffer(&mut self, max_bytes: usize) {
         self.assembler.limit_read_bytes(max_bytes);
-        if let Some(buffer) = &mut self.order_buffer {
-            buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
-        }
+        self.order_buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
     }
 
     /// Makes a transaction with large old values wait until `account` has memory for it.
@@ -256,6 +261,7 @@ impl<N: Network> Feed<N> {
                 // No region has stalled while the stores are not polled.
                 if !self.is_polling_paused() {
                     self.frontier.handle_tick(self.get_ceiling());
+                    self.alignment.iter_mut().for_each(RegionAlignment::handle_tick);
                 }
                 self.route_loads.is_paused = false;
                 self.schedule_tick(time);
@@ -315,9 +321,12 @@ impl<N: Network> Feed<N> {
     fn collect_events(&mut self) {
         let minimum = self.frontier.get_minimum();
         let newest_ts = self.frontier.get_newest_ts();
-        match &mut self.order_buffer {
-            None => self.events.extend(self.frontier.drain_events()),
-            Some(buffer) => {
+        let buffer = &mut self.order_buffer;
+        match &mut self.alignment {
+            Some(alignment) => {
+                alignment.release_events(&mut self.frontier, buffer, &mut self.events)
+            }
+            None => {
                 for event in self.frontier.drain_events() {
                     if let FeedEvent::Txn(write) = event {
                         buffer.insert_write(write);
@@ -327,7 +336,8 @@ impl<N: Network> Feed<N> {
             }
         }
         let minimum = self.timeline_guard.exclude_outage(minimum);
-        if minimum > self.collected_ts {
+        let is_exact = self.alignment.as_ref().is_none_or(|it| it.is_exact_checkpoint(minimum));
+        if minimum > self.collected_ts && is_exact {
             self.collected_ts = minimum;
             self.events.push(FeedEvent::Resolved(minimum));
         }
@@ -385,7 +395,10 @@ impl<N: Network> Feed<N> {
     }
 
     fn get_ceiling(&self) -> Timestamp {
-        self.order_buffer.as_ref().map_or(Timestamp::MAX, OrderBuffer::get_ceiling)
+        match self.alignment.as_ref().is_none_or(RegionAlignment::is_aligned) {
+            true => self.order_buffer.get_ceiling(),
+            false => Timestamp::MAX,
+        }
     }
 
     /// Missed ticks are not made up for, so a pause of the consumer never looks like a stall.

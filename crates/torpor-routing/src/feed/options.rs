@@ -48,6 +48,9 @@ pub struct FeedOptions {
     /// [parts](super::FeedEvent::TxnPart), each with at least one change. By default a transaction is
     /// held whole, and its old values can have 10 GiB.
     pub max_txn_bytes: Option<usize>,
+    /// The caller stops at the first resolved timestamp that reaches this one, and uses this one as
+    /// its checkpoint. The feed may leave out later changes.
+    pub until_ts: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +93,7 @@ pub(super) struct Subscription {
     /// The named feed, and this consumer's identity in it.
     pub session: Option<(String, ConsumerId)>,
     pub max_txn_bytes: Option<usize>,
+    pub until_ts: Timestamp,
 }
 
 impl FeedOptions {
@@ -167,6 +171,7 @@ impl<N: Network> Router<N> {
             accepted_gaps,
             session: None,
             max_txn_bytes: options.max_txn_bytes,
+            until_ts: options.until_ts.unwrap_or(Timestamp::MAX),
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
             let request = ConsumeRequest {

@@ -1,4 +1,4 @@
-//! Ordered delivery: holds writes until the minimum passes them, and grants the ceiling.
+//! Holds writes until the minimum passes them, and grants the ceiling.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use torpor_proto::Timestamp;
 use torpor_proto::txn::CommittedWrite;
 
-use super::FeedEvent;
+use super::{Delivery, FeedEvent};
 
 const INITIAL_WINDOW_MS: u64 = 1000;
 /// The widest window of a feed that has caught up. It lets changes flow during a failover.
@@ -16,6 +16,7 @@ const LIVE_WINDOW_MS: u64 = 4000;
 /// The ceiling is the minimum plus a window. The window doubles while it holds few bytes, and
 /// shrinks at once to the part that holds `target_bytes`.
 pub(super) struct OrderBuffer {
+    delivery: Delivery,
     /// By the physical millisecond of their commit timestamps.
     buckets: BTreeMap<u64, Bucket>,
     byte_count: usize,
@@ -35,8 +36,9 @@ struct Bucket {
 }
 
 impl OrderBuffer {
-    pub fn new(start_ts: Timestamp, target_bytes: usize) -> Self {
+    pub fn new(start_ts: Timestamp, delivery: Delivery, target_bytes: usize) -> Self {
         Self {
+            delivery,
             buckets: BTreeMap::new(),
             byte_count: 0,
             target_bytes,
@@ -89,7 +91,11 @@ impl OrderBuffer {
             let kept_bytes = bucket.writes[count..].iter().map(|write| write.count_bytes()).sum();
             self.byte_count -= bucket.byte_count - kept_bytes;
             bucket.byte_count = kept_bytes;
-            merge_parts(bucket.writes.drain(..count), events);
+            let writes = bucket.writes.drain(..count);
+            match self.delivery {
+                Delivery::Ordered => merge_parts(writes, events),
+                Delivery::PerRegion => events.extend(writes.map(FeedEvent::Txn)),
+            }
             if !bucket.writes.is_empty() {
                 return;
             }

@@ -85,6 +85,7 @@ impl<N: Network> Router<N> {
             accepted_gaps: Vec::new(),
             session: None,
             max_txn_bytes: None,
+            until_ts: Timestamp::MAX,
         };
         let mut feed = Feed::new(self.clone(), subscription);
         // The filter selects no transaction, so the first event is a resolved timestamp.

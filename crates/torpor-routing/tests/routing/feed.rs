@@ -95,10 +95,11 @@ impl Consumer {
                     let model = &self.cluster.lock().model;
                     let expected = model.list_writes(&KeyRange::default(), &self.ranges, from, to);
                     assert_eq!(expected, std::slice::from_ref(write));
-                    self.last_commit_ts = to;
                 }
+                self.last_commit_ts = self.last_commit_ts.max(write.commit_ts);
             }
             FeedEvent::Resolved(ts) => {
+                assert!(self.last_commit_ts <= *ts, "resuming at {ts:?} would repeat a change");
                 self.delivered.keys().for_each(|k| self.check_complete(k, *ts))
             }
             FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => self.check_regions(),
@@ -305,6 +306,53 @@ fn stalled_region_holds_back_no_other_in_per_region_delivery() {
         assert_eq!(Vec::from_iter(stalled), [2, 8, 14, 20]);
         assert_eq!(consumer.feed.get_resolved_ts(), consumer.feed.get_start_ts());
     });
+}
+
+#[test]
+fn per_region_feed_reaches_until_ts_although_a_region_stalls_above_it() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        start_writer(&cluster);
+        cluster.lock().faults.frozen = [NodeId(2)].into();
+        let until_ts = cluster.lock().model.issue_timestamp().saturating_add(SECOND);
+        let fault_cluster = cluster.clone();
+        cluster.spawn(async move {
+            for stores in [&[2, 3][..], &[3]] {
+                fault_cluster.sleep(2 * SECOND).await;
+                fault_cluster.lock().faults.frozen = stores.iter().copied().map(NodeId).collect();
+            }
+        });
+        let options = FeedOptions {
+            delivery: Delivery::PerRegion,
+            until_ts: Some(until_ts),
+            ..Default::default()
+        };
+        let mut feed = cluster.create_router("a").subscribe(options, TIMEOUT).await.unwrap();
+        let deadline = cluster.now() + 6 * SECOND;
+        while feed.get_resolved_ts() < until_ts {
+            feed.read_events().await.unwrap();
+            assert!(cluster.now() < deadline);
+        }
+    });
+}
+
+#[test]
+fn feed_that_catches_up_has_checkpoints_between_its_changes() {
+    for delivery in DELIVERIES {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            let start = FeedStart::After(cluster.lock().model.issue_timestamp());
+            for _ in 0..100 {
+                cluster.sleep(SECOND).await;
+                commit_random_txn(&mut cluster.lock().model, &"v".into());
+            }
+            let [first_ts, last_ts] = [0, 99].map(|it| cluster.lock().model.writes[it].commit_ts);
+            let options = FeedOptions { start, delivery, ..Default::default() };
+            let mut consumer = Consumer::subscribe(&cluster, options).await;
+            while consumer.feed.get_resolved_ts() < first_ts {
+                consumer.read_events(Duration::from_micros(1)).await;
+            }
+            assert!(consumer.feed.get_resolved_ts() < last_ts, "{delivery:?}");
+        });
+    }
 }
 
 #[test]

@@ -93,6 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
         accepted_gaps: args.accepted_gaps.into_iter().map(Timestamp).collect(),
         named: args.name.clone().map(|name| NamedShard { name, shard_index: args.shard }),
         max_txn_bytes: args.max_txn_bytes.map(NonZeroUsize::get),
+        until_ts: args.until,
         ..FeedOptions::default()
     };
     let client = args.client.connect().await?;

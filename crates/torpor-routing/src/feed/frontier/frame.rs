@@ -148,10 +148,10 @@ impl Frontier {
             (group.progress_tick, group.is_stalled) = (tick, false);
         }
         let watched: Vec<SpanId> = group.watched.iter().collect();
-        if let Group { number, follower_count: 1.., .. } = *group {
+        if group.follower_count > 0 {
             self.holders.remove(old_ts);
             self.holders.insert(new_ts);
-            self.publish_group_ts(number, new_ts);
+            self.publish_store_group(store, group_id);
         }
         self.visit_prefetched(
             &watched,

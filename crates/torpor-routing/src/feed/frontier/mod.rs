@@ -27,7 +27,7 @@ use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::feed::{FeedPoll, GroupId, RegionSubscription};
 use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
 
-use self::span_set::{SpanId, SpanRing};
+use self::span_set::{SpanId, SpanRing, SpanSet};
 use self::state::{Floor, Group, Slot, SpanTable, Stream, Tick, TimestampCounts};
 use super::{Delivery, FeedEvent};
 
@@ -71,6 +71,10 @@ pub(super) struct Frontier {
     recent_ceilings: VecDeque<Timestamp>,
     /// The next unused group number of the emitted events.
     next_group_number: u64,
+    /// No group event has a higher timestamp.
+    max_published_ts: Timestamp,
+    /// The spans whose own timestamps were published at `max_published_ts`.
+    limited_spans: SpanSet,
     new_stores: Vec<NodeId>,
     events: Vec<FeedEvent>,
 }
@@ -100,6 +104,8 @@ impl Frontier {
             hedged_spans: SpanRing::default(),
             recent_ceilings: VecDeque::new(),
             next_group_number: 1,
+            max_published_ts: Timestamp::MAX,
+            limited_spans: SpanSet::default(),
             new_stores: Vec::new(),
             events: Vec::new(),
         };
@@ -133,6 +139,27 @@ impl Frontier {
     /// Yields each region's part of each transaction, and in per-region delivery the group events.
     pub fn drain_events(&mut self) -> impl Iterator<Item = FeedEvent> {
         self.events.drain(..)
+    }
+
+    /// Limits the timestamps of later group events to `max_ts`, which is at least every published one.
+    /// `Timestamp::MAX` also publishes what the previous limit has cut off.
+    pub fn limit_published_ts(&mut self, max_ts: Timestamp) {
+        let previous_ts = std::mem::replace(&mut self.max_published_ts, max_ts);
+        if max_ts < Timestamp::MAX || previous_ts == max_ts {
+            return;
+        }
+        let groups = self.streams.iter().flat_map(|(store, stream)| {
+            let followed = stream.groups.iter().filter(|(_, group)| group.follower_count > 0);
+            followed.map(|(group_id, _)| (*store, *group_id))
+        });
+        for (store, group_id) in Vec::from_iter(groups) {
+            self.publish_store_group(store, group_id);
+        }
+        for id in std::mem::take(&mut self.limited_spans).iter() {
+            if self.spans.get(id).is_some_and(|span| span.followed_slot.is_none()) {
+                self.publish_own_ts(id);
+            }
+        }
     }
 
     /// Yields the stores that need to be polled from now on.
@@ -262,9 +289,11 @@ impl Frontier {
         group.follower_count += 1;
         let Group { number, resolved_ts, follower_count, is_stalled, .. } = *group;
         if follower_count == 1 {
+            // A consumer forgets a group without members.
+            group.published_ts = None;
             self.holders.insert(resolved_ts);
-            self.publish_group_ts(number, resolved_ts);
         }
+        self.publish_store_group(store, group_id);
         self.publish_region(id, number);
         if is_stalled {
             self.hedge_span(id);
@@ -293,10 +322,22 @@ impl Frontier {
         let span = &self.spans[id];
         let (own_ts, number) = (span.own_ts, span.get_own_group_number());
         if self.pass_floors(id, own_ts) && self.delivery == Delivery::PerRegion {
-            self.publish_group_ts(number, own_ts);
+            self.publish_group_ts(number, own_ts.min(self.max_published_ts));
+            if own_ts > self.max_published_ts {
+                self.limited_spans.insert(id);
+            }
             if !std::mem::replace(&mut self.spans[id].is_own_group_published, true) {
                 self.publish_region(id, number);
             }
+        }
+    }
+
+    fn publish_store_group(&mut self, store: NodeId, group_id: GroupId) {
+        let max_ts = self.max_published_ts;
+        let group = self.get_group_mut(store, group_id);
+        let (number, ts) = (group.number, group.resolved_ts.min(max_ts));
+        if group.published_ts.replace(ts) != Some(ts) {
+            self.publish_group_ts(number, ts);
         }
     }
 

@@ -284,6 +284,8 @@ pub(super) struct Group {
     /// Names the group in the emitted events.
     pub number: u64,
     pub resolved_ts: Timestamp,
+    /// The timestamp of its latest emitted event.
+    pub published_ts: Option<Timestamp>,
     pub progress_tick: Tick,
     /// When the group last advanced or lost many members, and its size then.
     pub election_progress: (Tick, usize),
