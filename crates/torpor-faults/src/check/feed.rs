@@ -87,14 +87,20 @@ impl<'a> Subscription<'a> {
             FeedEvent::Resolved(ts) => {
                 let previous_ts = std::mem::replace(&mut self.min_resolved_ts, *ts);
                 ensure!(*ts >= previous_ts, "the minimum was resolved to {previous_ts:?}");
+                ensure!(
+                    *ts >= self.last_commit_ts,
+                    "it follows a commit at {:?}",
+                    self.last_commit_ts
+                );
                 (0..self.ledger.keys.len())
                     .try_for_each(|index| self.check_is_delivered(index, *ts))
             }
             FeedEvent::Txn { commit_ts, changes, .. } => {
                 let txn = self.ledger.identify_feed_txn(event).context("no client sent it")?;
                 ensure!(changes.is_sorted_by(|a, b| a.0 < b.0), "the keys are not ascending");
+                let previous_ts = self.last_commit_ts;
+                self.last_commit_ts = previous_ts.max(*commit_ts);
                 if self.is_ordered {
-                    let previous_ts = std::mem::replace(&mut self.last_commit_ts, *commit_ts);
                     ensure!(*commit_ts > previous_ts, "it follows a commit at {previous_ts:?}");
                     let write_count = self.ledger.txns[&txn].commit.writes.len();
                     ensure!(changes.len() == write_count, "it has {write_count} writes");
