@@ -75,7 +75,7 @@ impl Connection {
         service: Service,
         credentials: Option<&Credentials>,
     ) -> io::Result<Self> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = crate::connect_socket(address).await?;
         Self::start_client(socket, address, service, credentials).await
     }
 

@@ -8,12 +8,14 @@ mod connection;
 mod credentials;
 mod failure;
 mod principal;
+mod resolver;
 
 pub use authority::{Authority, CertificateRequest};
 pub use connection::{Connection, Peer, Service, create_grpc_connector};
 pub use credentials::Credentials;
 pub use failure::{ConnectFailure, FailureKind, is_tls_error};
 pub use principal::{Principal, Role};
+pub use resolver::connect_socket;
 
 /// The certificates of the trusted authorities. These three names are those of a Kubernetes secret.
 pub const CA_FILE: &str = "ca.crt";

@@ -40,7 +40,7 @@ pub struct ByteStream {
 
 impl ByteStream {
     pub async fn connect(address: &str, credentials: Option<&Credentials>) -> io::Result<Self> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = torpor_tls::connect_socket(address).await?;
         // A frozen process completes TCP handshakes but never closes them. Closing with a reset
         // frees the local port of each abandoned attempt at once.
         socket.set_zero_linger()?;
