@@ -29,6 +29,7 @@ mod http;
 mod inbox;
 mod latency;
 mod listeners;
+mod log_output;
 mod log_writer;
 mod metrics;
 mod node;
@@ -47,6 +48,7 @@ mod transport;
 
 pub use bootstrap::disaster::{MajorityLoss, PlacementRecovery, PlacementRecoveryOptions};
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
+pub use log_output::start_log_output;
 pub use options::{Advertise, DiskLimit, NodeOptions, StoreOptions};
 pub use placement::run_placement;
 pub use store::run_store;

@@ -124,6 +124,7 @@ pub fn run_node(
         .into_iter()
         .chain(feed_runtime)
         .for_each(Runtime::shutdown_background);
+    fatal::schedule_exit(1);
     result
 }
 

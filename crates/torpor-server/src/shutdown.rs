@@ -109,6 +109,7 @@ impl Process {
     /// It must run on the main thread, which alone has the parent's death signal.
     pub async fn restart_when_retired(&self, binary: &Path) -> Result<Infallible> {
         self.identity_retired.notified().await;
+        crate::log_output::finish_log_output();
         let error = Command::new(binary).args(std::env::args_os().skip(1)).exec();
         Err(error).with_context(|| format!("cannot run {}; start the node again", binary.display()))
     }

@@ -343,7 +343,7 @@ pub fn start_logging(settings: &NodeSettings) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
-        .with_writer(std::io::stderr)
+        .with_writer(torpor_server::start_log_output())
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         .log_internal_errors(false);
