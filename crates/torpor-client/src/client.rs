@@ -159,7 +159,7 @@ impl Client {
         mutations: Vec<Mutation>,
     ) -> Result<Outcome, Error> {
         let request = CommitRequest { conditions, mutations, ..CommitRequest::default() };
-        self.commit_txn(&self.prepare_txn(request)?).await
+        self.router.commit_txn(&self.prepare_txn(request)?, self.timeout).await
     }
 
     /// Checks `request` against the limits, and gives it an ID for [`commit_txn`](Self::commit_txn).
@@ -173,7 +173,7 @@ impl Client {
     /// Commits `txn`. After an error, call this again with the same `txn`: for 10 minutes, every
     /// call returns the outcome of the first.
     pub async fn commit_txn(&self, txn: &Txn) -> Result<Outcome, Error> {
-        self.router.commit_txn(txn, self.timeout).await
+        self.router.resend_txn(txn, self.timeout).await
     }
 
     /// Runs `body` in a strictly serializable transaction, again after each conflict, and returns

@@ -77,7 +77,7 @@ pub fn estimate_coordination_cost(txn: &Txn, part_count: usize) -> Cost {
     Cost(estimate_txn_cost(txn) + PART_COST * part_count as u64)
 }
 
-/// Returns `None` for an operation that completes admitted work, and so is never held back.
+/// Returns `None` for an operation that completes admitted or refused work, and so is never held back.
 pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cost)> {
     let estimate_get_cost = |key_count: usize| REQUEST_COST + KEY_COST * key_count as u64;
     let (class, cost) = match operation {
@@ -100,6 +100,7 @@ pub fn classify_operation(operation: &RegionOperation) -> Option<(WorkClass, Cos
         RegionOperation::Lock(lock) => (WorkClass::Lock, estimate_txn_cost(&lock.part)),
         RegionOperation::Resolve { .. }
         | RegionOperation::RecordOutcome(_)
+        | RegionOperation::FindOutcome(_)
         | RegionOperation::Release(_) => return None,
     };
     let class = match class {

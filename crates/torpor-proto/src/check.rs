@@ -41,8 +41,24 @@ pub struct CheckMessage {
     pub is_needed: bool,
     pub status: StoreStatus,
     pub probe: Probe,
-    pub is_disk_full: bool,
+    pub disk_state: DiskState,
     pub congestion: Congestion,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskState {
+    #[default]
+    Normal,
+    /// The store's regions take no new data, but still take deletions.
+    Full,
+    /// A deletion takes space before it frees any, and the rest is needed for a checkpoint.
+    Exhausted,
+}
+
+impl DiskState {
+    pub fn is_full(self) -> bool {
+        self >= Self::Full
+    }
 }
 
 /// What a store cannot do at the rate at which it receives writes.

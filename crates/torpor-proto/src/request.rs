@@ -13,7 +13,8 @@ use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
 use crate::txn::{
-    AttemptId, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest, Txn,
+    AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
+    RetryKey, Txn,
 };
 use crate::{Epoch, Error, NodeId, RegionId, Timestamp, TxnId};
 
@@ -144,6 +145,9 @@ pub enum RegionOperation {
     DescribeSurvivor,
     /// At any voter, without waking it. Gives `Response::Checksum`.
     Checksum(Box<ChecksumRequest>),
+    /// At the leader of the anchor key. Gives `Response::Outcome` if the transaction has one, `Busy`
+    /// while a try of it is in progress there, and otherwise `Response::Done`. It executes nothing.
+    FindOutcome(Box<(RetryKey, ContentHash)>),
 }
 
 impl RegionOperation {

@@ -1,5 +1,7 @@
 //! Transactions: what a client commits, what a coordinator sends to regions, and what is stored.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,11 @@ impl Mutation {
             Self::Put { value, .. } => Some(value),
             Self::Delete { .. } => None,
         }
+    }
+
+    pub fn validate(&self) -> Result<(), Error> {
+        check_key(self.key())?;
+        check_limit("value size in bytes", self.value().map_or(0, Bytes::len), MAX_VALUE_BYTES)
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -133,6 +140,12 @@ impl Txn {
             .or(self.conditions.first().map(|first| &first.key))
     }
 
+    /// The transaction must be whole and valid.
+    pub fn get_retry_key(&self) -> RetryKey {
+        let anchor_key = self.get_anchor_key().expect("the transaction is valid").clone();
+        RetryKey { anchor_key, id: self.header.id, first_try_ms: self.first_try_ms }
+    }
+
     pub fn is_within(&self, range: &KeyRange) -> bool {
         self.mutations.iter().all(|mutation| range.contains(mutation.key()))
             && self.conditions.iter().all(|condition| range.contains(&condition.key))
@@ -144,7 +157,10 @@ impl Txn {
             Expected::Value(value) => condition.key.len() + value.len(),
             Expected::Absent | Expected::CommitTs(_) => condition.key.len(),
         });
-        let span_bytes = self.read_set.spans.iter().map(|span| span.start.len() + span.end.len());
+        let span_bytes =
+            self.read_set.spans.iter().map(|span| {
+                span.as_single_key().map_or(span.start.len() + span.end.len(), Bytes::len)
+            });
         self.mutations
             .iter()
             .map(Mutation::count_bytes)
@@ -187,11 +203,7 @@ impl Txn {
             let message = "the transaction has no mutation and no condition";
             return Err(Error::InvalidArgument(message.into()));
         }
-        for mutation in &self.mutations {
-            check_key(mutation.key())?;
-            let value_bytes = mutation.value().map_or(0, Bytes::len);
-            check_limit("value size in bytes", value_bytes, MAX_VALUE_BYTES)?;
-        }
+        self.mutations.iter().try_for_each(Mutation::validate)?;
         if !self.mutations.is_sorted_by(|left, right| left.key() < right.key()) {
             let message = "mutations are not strictly ascending by key";
             return Err(Error::InvalidArgument(message.into()));
@@ -290,6 +302,8 @@ pub struct LockRequest {
     /// The transaction may hold keys in other regions, so the request joins no queue. Otherwise it
     /// waits for its turn and only reserves the part, which gives `LockResponse::Reserved`.
     pub holds_other_keys: bool,
+    /// The time that an attempt in very many regions gets in addition, to lock them all.
+    pub extra_duration: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

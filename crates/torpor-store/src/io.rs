@@ -3,7 +3,7 @@
 //! A store is one [`Control`](crate::Control) and a few [`Worker`](crate::Worker)s. The driver must
 //! deliver what one of them sends to another in order and without loss.
 
-use torpor_proto::check::CheckMessage;
+use torpor_proto::check::{CheckMessage, DiskState};
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
@@ -122,7 +122,7 @@ pub enum ControlInput {
     /// The placement members have changed. The nearest comes first.
     SetPlacementMembers(Vec<NodeId>),
     /// While the disk is full, the store's regions refuse new data.
-    SetDiskFull(bool),
+    SetDiskState(DiskState),
     /// Starts handing over leadership before a stop. [`ControlAction::HandedOver`] follows, unless a
     /// region has no other majority, so the driver needs a timeout.
     HandOver,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use torpor_proto::check::{Congestion, Health, LinkState, Probation, StoreStatus};
+use torpor_proto::check::{Congestion, DiskState, Health, LinkState, Probation, StoreStatus};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, NodeId};
 
@@ -10,7 +10,7 @@ use torpor_proto::{Error, NodeId};
 pub(crate) struct NeighborLiveness {
     /// `None` until a new neighbor has been heard.
     pub status: Option<StoreStatus>,
-    pub is_disk_full: bool,
+    pub disk_state: DiskState,
     pub congestion: Congestion,
     /// This store has received all of the neighbor's claims.
     pub is_synchronized: bool,
@@ -24,7 +24,7 @@ pub(crate) struct NeighborLiveness {
 pub(crate) struct Liveness {
     pub store: NodeId,
     pub status: StoreStatus,
-    pub is_disk_full: bool,
+    pub disk_state: DiskState,
     /// The named feed that keeps deletes from freeing a full disk.
     pub holding_feed: Option<Box<str>>,
     /// This store has had timestamps and log syncs throughout the last response timeout.
@@ -47,13 +47,20 @@ impl Liveness {
         self.status.find_link(store).is_some()
     }
 
-    pub fn has_full_disk(&self, store: NodeId) -> bool {
-        self.find_answering(store)
-            .map_or(store == self.store && self.is_disk_full, |it| it.is_disk_full)
-    }
-
-    pub fn build_disk_full_error(&self, store: NodeId) -> Error {
-        Error::DiskFull { store, holding_feed: self.holding_feed.clone() }
+    /// Fails if the disk of one of the region's voters is beyond `max_state`.
+    pub fn check_disks(
+        &self,
+        region: &RegionDescriptor,
+        max_state: DiskState,
+    ) -> Result<(), Error> {
+        let get_state = |store| match self.find_answering(store) {
+            None if store == self.store => self.disk_state,
+            neighbor => neighbor.map_or(DiskState::Normal, |it| it.disk_state),
+        };
+        match region.voters.iter().map(|it| it.store).find(|store| get_state(*store) > max_state) {
+            Some(store) => Err(Error::DiskFull { store, holding_feed: self.holding_feed.clone() }),
+            None => Ok(()),
+        }
     }
 
     pub fn get_neighbor_congestion(&self) -> Congestion {

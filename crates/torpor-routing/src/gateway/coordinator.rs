@@ -4,8 +4,9 @@
 //! has asked, and afterwards only by the decision. A coordinator may stop at any point: the leaders
 //! then finish or abort the attempt by themselves.
 //!
-//! The first attempt locks all parts in parallel. If an older transaction uses one of them, the attempt
-//! releases everything. The next one waits for that part alone, so it holds up no other key.
+//! The first attempt locks all parts in parallel. If an older transaction uses one of them, or its region
+//! is unavailable, the attempt releases everything. The next one waits for that part alone, so it holds
+//! up no other key and no other transaction.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -38,21 +39,31 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
 const MAX_PARALLEL_PARTS: usize = 256;
+/// How long an attempt keeps its locks and its permit while one of its regions has no leader.
+const STALL_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeouts suffice for this many parts. Each further one extends them by `DURATION_PER_PART`.
+const MAX_ORDINARY_PART_COUNT: usize = 1000;
+const DURATION_PER_PART: Duration = Duration::from_millis(1);
+
+fn compute_extra_duration(part_count: usize) -> Duration {
+    DURATION_PER_PART * part_count.saturating_sub(MAX_ORDINARY_PART_COUNT) as u32
+}
 
 impl<H: Host> Gateway<H> {
     /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
     pub(super) async fn coordinate_txn(&self, request: CoordinateRequest) -> Reply {
         let CoordinateRequest { txn, timeout_ms, client } = request;
         txn.validate()?;
-        let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
-        let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
+        let key = txn.get_retry_key();
         let content_hash = txn.hash_content();
         let (result, is_new) =
             self.shared.registry.lock().register_caller((key.clone(), content_hash));
         if is_new {
             let gateway = self.clone();
-            let timeout = COORDINATION_TIMEOUT.min(Duration::from_millis(timeout_ms.into()));
-            let deadline = self.get_host().now() + timeout;
+            let (start_time, timeout) =
+                (self.get_host().now(), Duration::from_millis(timeout_ms.into()));
+            let deadline = start_time + COORDINATION_TIMEOUT.min(timeout);
             let coordination = async move {
                 let (contended_region, may_have_committed) = (None, false);
                 Coordinator {
@@ -61,7 +72,10 @@ impl<H: Host> Gateway<H> {
                     key,
                     content_hash,
                     client,
+                    start_time,
+                    caller_timeout: timeout,
                     deadline,
+                    stalled_region: None,
                     wait_deadline: deadline,
                     contended_region,
                     may_have_committed,
@@ -99,6 +113,8 @@ enum Verdict {
     Refused(Outcome),
     /// The attempt cannot commit any more. A new one starts if the error is retryable.
     Abandoned(Error),
+    /// Is `Abandoned`, because this region is unavailable.
+    Stalled(RegionId, Error),
     /// The attempt may have committed, or may still commit.
     Undecided,
 }
@@ -109,12 +125,16 @@ struct Coordinator<'a, H> {
     key: RetryKey,
     content_hash: ContentHash,
     client: ClientId,
+    start_time: MonotonicTime,
+    caller_timeout: Duration,
     deadline: MonotonicTime,
     /// All waits for keys end by then, so that their refusal arrives before `deadline`. After a
     /// timeout, the caller could not rule out a commit.
     wait_deadline: MonotonicTime,
     /// Where the previous attempt met an older transaction.
     contended_region: Option<RegionId>,
+    /// Where the previous attempt reached no leader.
+    stalled_region: Option<RegionId>,
     /// Whether an attempt expired after a request to commit it that had no answer.
     may_have_committed: bool,
 }
@@ -167,34 +187,40 @@ impl<'a, H: Host> Coordinator<'a, H> {
     async fn run_attempt(&mut self) -> Result<(), Error> {
         let host = self.gateway.get_host();
         let mut parts = split_txn(self.gateway.get_router(), &self.txn, self.deadline).await?;
-        let _permit = self.admit_attempt(parts.len()).await?;
+        let timeout = COORDINATION_TIMEOUT + compute_extra_duration(parts.len());
+        self.deadline = self.start_time + timeout.min(self.caller_timeout);
+        self.wait_for_stalled_region(&parts).await?;
+        let permit = self.admit_attempt(parts.len()).await?;
         let begin_ts = self.gateway.get_recent_timestamp().await?;
         let attempt = AttemptId { begin_ts, nonce: host.get_random() };
         let verdict =
             match join(self.lock_parts(attempt, &mut parts), self.check_read_ts(begin_ts)).await {
+                (None | Some(Verdict::Refused(_)), Err(error)) => Verdict::Abandoned(error),
                 (Some(verdict), _) => verdict,
-                (None, Err(error)) => Verdict::Abandoned(error),
                 (None, Ok(())) => self.decide_commit(attempt).await,
             };
-        let release = self.resolve_parts(attempt, None, &parts, RELEASE_TIMEOUT);
+        if let Verdict::Stalled(region, _) = verdict {
+            self.stalled_region = Some(region);
+        }
+        let resolve = |commit_ts| self.resolve_parts(attempt, commit_ts, &parts, permit);
         match verdict {
             Verdict::Committed(commit_ts) => {
                 self.publish_result(Ok(Outcome::Committed(commit_ts)));
-                if self.resolve_parts(attempt, Some(commit_ts), &parts, COMPLETION_TIMEOUT).await {
+                if resolve(Some(commit_ts)).await {
                     host.finalize(attempt);
                 }
             }
             Verdict::Finished(outcome) => {
                 self.publish_result(Ok(outcome));
-                release.await;
+                resolve(None).await;
             }
             Verdict::Refused(outcome) => {
                 // The anchor's leader holds the record back until the release has arrived there.
                 let record = self.record_outcome(outcome);
-                join(release, record.map(|result| self.publish_result(result))).await;
+                join(resolve(None), record.map(|result| self.publish_result(result))).await;
             }
-            Verdict::Abandoned(error) => {
-                release.await;
+            Verdict::Abandoned(error) | Verdict::Stalled(_, error) => {
+                resolve(None).await;
                 return Err(error);
             }
             Verdict::Undecided => {
@@ -202,6 +228,17 @@ impl<'a, H: Host> Coordinator<'a, H> {
                 self.publish_result(Err(Error::Unavailable(message.into())));
             }
         }
+        Ok(())
+    }
+
+    /// Waits, without any lock or permit, until that region has a leader again.
+    async fn wait_for_stalled_region(&mut self, parts: &[Part]) -> Result<(), Error> {
+        if let Some(part) = parts.iter().find(|it| Some(it.route.region) == self.stalled_region) {
+            // No attempt has this ID, so the release changes nothing but this transaction's reservation.
+            let attempt = AttemptId { begin_ts: Timestamp::ZERO, nonce: 0 };
+            self.resolve_part(attempt, None, part, Retry::new(self.deadline)).await?;
+        }
+        self.stalled_region = None;
         Ok(())
     }
 
@@ -227,11 +264,28 @@ impl<'a, H: Host> Coordinator<'a, H> {
             }
             parts.extend(other_parts);
         }
-        self.lock_in_parallel(attempt, parts, true).await
+        let needs_recheck = !self.txn.conditions.is_empty() && !self.txn.read_set.spans.is_empty();
+        let read_parts =
+            parts.iter().filter(|it| needs_recheck && !it.txn.read_set.spans.is_empty());
+        let mut read_parts = Vec::from_iter(read_parts.cloned());
+        let verdict = self.lock_in_parallel(attempt, parts, true).await;
+        if !matches!(verdict, Some(Verdict::Refused(Outcome::ConditionFailed { .. }))) {
+            return verdict;
+        }
+        // A condition counts as failed only if the read set was unchanged at that moment. A part that was
+        // validated earlier may have held no lock then, so the read set is validated again afterwards.
+        let second_verdict = self.lock_in_parallel(attempt, &mut read_parts, true).await;
+        let locked_regions = BTreeSet::from_iter(parts.iter().map(|part| part.route.region));
+        parts
+            .extend(read_parts.into_iter().filter(|it| !locked_regions.contains(&it.route.region)));
+        match second_verdict {
+            None | Some(Verdict::Refused(Outcome::ConditionFailed { .. })) => verdict,
+            second_verdict => second_verdict,
+        }
     }
 
     /// An error ends the attempt at once, because its other locks may be what blocks the region. A
-    /// failed condition waits for the other parts, one of which may fail one with a lower index.
+    /// failed condition waits for the other parts, one of which may conflict or fail an earlier one.
     async fn lock_in_parallel(
         &self,
         attempt: AttemptId,
@@ -240,7 +294,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
     ) -> Option<Verdict> {
         let mut results = stream::iter(0..parts.len())
             .map(|i| {
-                self.lock_part(attempt, &parts[i], holds_other_keys).map(move |result| (i, result))
+                self.lock_part(attempt, &parts[i], parts.len(), holds_other_keys)
+                    .map(move |result| (i, result))
             })
             .buffer_unordered(MAX_PARALLEL_PARTS);
         let (mut verdict, mut refusals) = (None, Vec::new());
@@ -259,6 +314,9 @@ impl<'a, H: Host> Coordinator<'a, H> {
                     unlocked_indexes.insert(index);
                     verdict = Some(Verdict::Finished(outcome));
                 }
+                Err(error @ Error::Unavailable(_)) => {
+                    verdict = Some(Verdict::Stalled(parts[index].route.region, error));
+                }
                 Err(error) => {
                     unlocked_indexes.extend(
                         matches!(error, Error::Busy(_) | Error::Contended(_)).then_some(index),
@@ -275,13 +333,16 @@ impl<'a, H: Host> Coordinator<'a, H> {
             std::mem::take(parts).into_iter().take(answer_count + MAX_PARALLEL_PARTS);
         let locked_parts = started_parts.enumerate().filter(|(i, _)| !unlocked_indexes.contains(i));
         parts.extend(locked_parts.map(|(_, part)| part));
+        // As in one region, a conflict precedes every failed condition. So it needs no other part's
+        // answer, while a failed condition needs them all.
         let refusal = refusals.into_iter().min_by_key(|outcome| match outcome {
-            Outcome::ConditionFailed { condition_index, .. } => *condition_index,
-            Outcome::Conflict | Outcome::Committed(_) => u32::MAX,
+            Outcome::ConditionFailed { condition_index, .. } => Some(*condition_index),
+            Outcome::Conflict | Outcome::Committed(_) => None,
         });
-        match verdict {
-            Some(Verdict::Finished(_)) => verdict,
-            _ => refusal.map(Verdict::Refused).or(verdict),
+        match (verdict, refusal) {
+            (verdict @ Some(Verdict::Finished(_)), _) => verdict,
+            (_, Some(Outcome::Conflict)) => Some(Verdict::Refused(Outcome::Conflict)),
+            (verdict, refusal) => verdict.or(refusal.map(Verdict::Refused)),
         }
     }
 
@@ -301,6 +362,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
         &self,
         attempt: AttemptId,
         part: &Part,
+        part_count: usize,
         holds_other_keys: bool,
     ) -> Result<LockResponse, Error> {
         let anchor_key = Some(&self.key.anchor_key).filter(|key| part.range.contains(key));
@@ -312,6 +374,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
                 content_hash: self.content_hash,
                 anchor_key: anchor_key.cloned(),
                 holds_other_keys,
+                extra_duration: compute_extra_duration(part_count),
             };
             let operation = RegionOperation::Lock(lock.into());
             let mut request = Request::Region(RegionRequest::new(part.route.region, operation));
@@ -323,6 +386,11 @@ impl<'a, H: Host> Coordinator<'a, H> {
         };
         let mut retry = Retry::new(self.deadline);
         retry.holds_keys = holds_other_keys;
+        // A large attempt is dear to repeat, and one of its regions often changes its leader.
+        let stall_timeout =
+            (STALL_TIMEOUT + DURATION_PER_PART * part_count as u32).min(MAX_STALL_TIMEOUT);
+        retry.stall_deadline =
+            holds_other_keys.then(|| self.gateway.get_host().now() + stall_timeout);
         let (router, key) = (self.gateway.get_router(), &part.range.start);
         match router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await {
             // An unanswered copy of the request can still take the lock, so the part needs a release.
@@ -372,14 +440,25 @@ impl<'a, H: Host> Coordinator<'a, H> {
         attempt: AttemptId,
         commit_ts: Option<Timestamp>,
         parts: &[Part],
-        timeout: Duration,
+        permit: Option<AsyncPermit<'_>>,
     ) -> bool {
-        let deadline = self.gateway.get_host().now() + timeout;
-        stream::iter(0..parts.len())
-            .map(|index| self.resolve_part(attempt, commit_ts, &parts[index], deadline))
-            .buffer_unordered(MAX_PARALLEL_PARTS)
-            .fold(true, |is_resolved, result| std::future::ready(is_resolved && result.is_ok()))
-            .await
+        let timeout = if commit_ts.is_some() { COMPLETION_TIMEOUT } else { RELEASE_TIMEOUT };
+        let now = self.gateway.get_host().now();
+        let deadline = now + timeout + compute_extra_duration(parts.len());
+        let list_unresolved = |indexes: Vec<usize>, stall_deadline| {
+            let resolve = move |index| {
+                let mut retry = Retry::new(deadline);
+                retry.stall_deadline = stall_deadline;
+                let result = self.resolve_part(attempt, commit_ts, &parts[index], retry);
+                result.map(move |result| result.is_err().then_some(index))
+            };
+            let results = stream::iter(indexes).map(resolve).buffer_unordered(MAX_PARALLEL_PARTS);
+            results.filter_map(std::future::ready).collect::<Vec<_>>()
+        };
+        let indexes = list_unresolved((0..parts.len()).collect(), Some(now)).await;
+        // The wait for an unavailable region must not keep other transactions out.
+        drop(permit);
+        list_unresolved(indexes, None).await.is_empty()
     }
 
     /// Resolves the lock in every region that holds a key of `part`, by the latest routes.
@@ -388,10 +467,9 @@ impl<'a, H: Host> Coordinator<'a, H> {
         attempt: AttemptId,
         commit_ts: Option<Timestamp>,
         part: &Part,
-        deadline: MonotonicTime,
+        mut retry: Retry,
     ) -> Result<(), Error> {
-        let mut retry = Retry::new(deadline);
-        let mut resolved_routes = BTreeSet::new();
+        let (deadline, mut resolved_routes) = (retry.deadline, BTreeSet::new());
         loop {
             let result = async {
                 for current in split_txn(self.gateway.get_router(), &part.txn, deadline).await? {

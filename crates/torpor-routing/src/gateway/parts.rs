@@ -17,6 +17,7 @@ const ROUTES_PER_PART: u32 = 4;
 const MAX_PART_COUNT: usize = 2 * MAX_TXN_KEYS;
 
 /// What a transaction reads and writes in one region.
+#[derive(Clone)]
 pub(super) struct Part {
     pub route: Route,
     pub range: KeyRange,

@@ -61,6 +61,10 @@ impl<N: Network> Router<N> {
         retry.is_write = matches!(target, Target::Leader | Target::Coordinator);
         loop {
             let Some((path, now)) = self.choose_replica(route, target, retry)? else {
+                if retry.stall_deadline.take_if(|it| *it <= self.get_network().now()).is_some() {
+                    let message = format!("region {} has no reachable leader", route.region);
+                    return Err(Error::Unavailable(message));
+                }
                 if retry.is_refusable
                     && !self
                         .shared

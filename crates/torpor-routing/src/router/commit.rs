@@ -5,12 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
 use torpor_proto::txn::{Condition, Mutation, Outcome, ReadSet, Txn, TxnHeader, TxnIdentity};
-use torpor_proto::{Error, Key, TxnId};
+use torpor_proto::{Error, ErrorCode, Key, MonotonicTime, TxnId};
 
 use super::{Retry, Router, Target};
-use crate::Network;
 use crate::network::expect_response;
 use crate::route_page::{Position, RoutePage};
+use crate::{AsyncPermit, Network};
+
+/// A refusal can arrive at the timeout. The lookup of its outcome then still gets this fraction of it.
+const LOOKUP_TIMEOUT_DIVISOR: u32 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CommitRequest {
@@ -48,6 +51,7 @@ impl<N: Network> Router<N> {
     pub fn prepare_txn(&self, request: CommitRequest) -> Result<Txn, Error> {
         let CommitRequest { mut mutations, conditions, read_set, origin, .. } = request;
         if !mutations.is_sorted_by(|left, right| left.key() < right.key()) {
+            mutations.iter().try_for_each(Mutation::validate)?;
             // The sort is stable and `dedup_by` keeps the first element, which was written last.
             mutations.reverse();
             mutations.sort_by(|left, right| left.key().cmp(right.key()));
@@ -64,14 +68,75 @@ impl<N: Network> Router<N> {
         Ok(txn)
     }
 
-    /// Sends `txn` unchanged until its outcome is known.
+    /// Sends `txn`, which has not been sent before, unchanged until its outcome is known.
     ///
-    /// `OutcomeUnknown` means that a try may have committed. Passing the same `txn` again within
-    /// the retry window returns the first outcome. After any other error, no try of this call has
-    /// had an effect.
+    /// `OutcomeUnknown` means that a try may have committed. [`Self::resend_txn`] returns the first
+    /// outcome within the retry window. After any other error, no try of this call has had an effect.
     pub async fn commit_txn(&self, txn: &Txn, timeout: Duration) -> Result<Outcome, Error> {
+        self.commit_admitted_txn(txn, timeout, None).await
+    }
+
+    /// Is [`Self::commit_txn`] for a transaction that an earlier call may have sent.
+    pub async fn resend_txn(&self, txn: &Txn, timeout: Duration) -> Result<Outcome, Error> {
+        self.confirm_refusal(txn, timeout, self.commit_txn(txn, timeout)).await
+    }
+
+    /// Runs `commit`. If that is refused before it has reached the retry record of `txn`, the refusal
+    /// says nothing about an earlier call. It stands only if the record's leader knows of no other try.
+    pub async fn confirm_refusal(
+        &self,
+        txn: &Txn,
+        timeout: Duration,
+        commit: impl Future<Output = Result<Outcome, Error>>,
+    ) -> Result<Outcome, Error> {
+        use ErrorCode::{DiskFull, Overloaded, TooLarge};
+        let deadline = self.compute_deadline(timeout);
+        let refusal = match commit.await {
+            Err(error) if matches!(error.get_code(), Overloaded | DiskFull | TooLarge) => error,
+            result => return result,
+        };
+        let deadline = deadline.max(self.compute_deadline(timeout / LOOKUP_TIMEOUT_DIVISOR));
+        match Box::pin(self.find_outcome(txn, deadline)).await {
+            Ok(outcome) => outcome.ok_or(refusal),
+            Err(error) if error.is_retryable() => Err(Error::OutcomeUnknown(format!(
+                "this try of transaction {} was refused, but an earlier one may have committed: \
+                 {refusal}; {error}",
+                txn.header.id
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn find_outcome(
+        &self,
+        txn: &Txn,
+        deadline: MonotonicTime,
+    ) -> Result<Option<Outcome>, Error> {
+        let (query, mut retry) = ((txn.get_retry_key(), txn.hash_content()), Retry::new(deadline));
+        let key = &query.0.anchor_key;
+        loop {
+            let (route, _) = self.locate_region(Position::At(key), deadline).await?;
+            let build_request = || {
+                let operation = RegionOperation::FindOutcome(query.clone().into());
+                Request::Region(RegionRequest::new(route.region, operation))
+            };
+            match self.call_region(key, route, Target::Leader, &mut retry, build_request).await {
+                Err(Error::StaleRoute(_)) => {}
+                Ok(Response::Done) => return Ok(None),
+                reply => return expect_response!(reply?, Response::Outcome).map(Some),
+            }
+        }
+    }
+
+    /// Is [`Self::commit_txn`], and holds `permit` except while it waits for an unavailable region.
+    pub async fn commit_admitted_txn(
+        &self,
+        txn: &Txn,
+        timeout: Duration,
+        permit: Option<AsyncPermit<'_>>,
+    ) -> Result<Outcome, Error> {
         let mut retry = Retry::new_refusable(self.compute_deadline(timeout));
-        match self.send_txn(txn, &mut retry).await {
+        match self.send_txn(txn, &mut retry, permit).await {
             Err(error) if retry.may_have_effect && !matches!(error, Error::OutcomeUnknown(_)) => {
                 Err(Error::OutcomeUnknown(format!(
                     "transaction {} may or may not have committed: {error}",
@@ -82,7 +147,13 @@ impl<N: Network> Router<N> {
         }
     }
 
-    async fn send_txn(&self, txn: &Txn, retry: &mut Retry) -> Result<Outcome, Error> {
+    async fn send_txn(
+        &self,
+        txn: &Txn,
+        retry: &mut Retry,
+        mut permit: Option<AsyncPermit<'_>>,
+    ) -> Result<Outcome, Error> {
+        retry.stall_deadline = permit.as_ref().map(|_| MonotonicTime::default());
         let Some(anchor_key) = txn.get_anchor_key() else {
             return Err(txn.validate().expect_err("a valid transaction has an anchor key"));
         };
@@ -105,6 +176,7 @@ impl<N: Network> Router<N> {
             let target = if is_one_region { Target::Leader } else { Target::Coordinator };
             match self.call_region(anchor_key, route, target, retry, build_request).await {
                 Err(Error::StaleRoute(_)) => {}
+                Err(Error::Unavailable(_)) if permit.is_some() => permit = None,
                 reply => return expect_response!(reply?, Response::Outcome),
             }
         }

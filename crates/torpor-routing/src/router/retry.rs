@@ -23,6 +23,9 @@ pub(crate) struct Retry {
     pub deadline: MonotonicTime,
     /// Whether a try has ended in a way that does not rule out an effect.
     pub may_have_effect: bool,
+    /// From then on, a pass in which no replica serves the request returns `Unavailable` to the caller,
+    /// which releases what other requests need before it waits for the region.
+    pub stall_deadline: Option<MonotonicTime>,
     /// Returns `Overloaded` and `Busy` to the caller, which releases its keys before it waits.
     pub holds_keys: bool,
     /// Returns `Busy` to the caller, which resends the reservation without a backoff.
@@ -56,6 +59,7 @@ impl Retry {
         Self {
             deadline,
             may_have_effect: false,
+            stall_deadline: None,
             holds_keys: false,
             is_reservation: false,
             is_refusable: false,

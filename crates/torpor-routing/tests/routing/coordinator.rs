@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{join, join_all};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request};
-use torpor_proto::txn::{AttemptId, Condition, Expected, Outcome};
-use torpor_proto::{Error, NodeId, RegionId, Timestamp};
+use torpor_proto::txn::{AttemptId, Condition, Expected, Outcome, ReadSet};
+use torpor_proto::{Error, KeyRange, NodeId, RegionId, Timestamp};
 use torpor_routing::CommitRequest;
 
 use crate::mock::{Cluster, DecisionFault, TIMEOUT, make_commit, make_key, run_test};
@@ -154,5 +154,62 @@ fn client_cannot_send_an_internal_operation_or_a_nested_forward() {
             let reply = cluster.get_gateway(NodeId(2)).handle_client_request(request).await;
             assert!(matches!(reply, Err(Error::InvalidArgument(_))), "{reply:?}");
         }
+    });
+}
+
+#[test]
+fn resend_to_an_overloaded_store_returns_the_first_outcome_and_a_new_transaction_is_refused() {
+    run_test(0, 4, async |cluster| {
+        let router = cluster.create_router("a");
+        for key_indexes in [&KEY_INDEXES[..1], &KEY_INDEXES] {
+            let [sent, new] =
+                [(); 2].map(|()| router.prepare_txn(make_commit(key_indexes, "v")).unwrap());
+            cluster.lock().model.overloaded_store = None;
+            cluster.sleep(TIMEOUT).await;
+            let outcome = router.commit_txn(&sent, TIMEOUT).await.unwrap();
+            cluster.lock().model.overloaded_store = Some(NodeId(1));
+            assert_eq!(router.resend_txn(&sent, TIMEOUT).await, Ok(outcome));
+            let result = router.resend_txn(&new, TIMEOUT).await;
+            assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+        }
+    });
+}
+
+#[test]
+fn failed_condition_is_not_final_while_the_read_set_cannot_be_validated() {
+    run_test(0, 4, async |cluster| {
+        let router = cluster.create_router("a");
+        let read_ts = router.get_timestamp(TIMEOUT).await.unwrap();
+        router.commit(make_commit(&[5, 35], "other"), TIMEOUT).await.unwrap();
+        cluster.sleep(TIMEOUT).await;
+        let request = CommitRequest {
+            conditions: vec![Condition { key: make_key(5), expected: Expected::Absent }],
+            read_set: ReadSet { read_ts, spans: vec![KeyRange::from_key(&make_key(35))] },
+            ..make_commit(&[5], "v")
+        };
+        cluster.lock().model.overloaded_store = Some(NodeId(4));
+        cluster.lock().faults.link_delays.insert(NodeId(4), Duration::from_millis(20));
+        let result = router.commit(request, TIMEOUT).await;
+        assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn transactions_on_a_lost_region_hold_no_lock_and_keep_no_other_transaction_out() {
+    run_test(0, 4, async |cluster| {
+        cluster.lock().faults.killed.extend([NodeId(4), NodeId(5)]);
+        let router = cluster.create_router("a");
+        // Together they cost about twice the coordinator's window.
+        let lost_commits = join_all((0..2000).map(async |index| {
+            cluster.sleep(Duration::from_millis(index)).await;
+            assert!(router.commit(make_commit(&[5, 35], "lost"), TIMEOUT).await.is_err());
+        }));
+        let healthy_commit = async {
+            cluster.sleep(Duration::from_millis(2500)).await;
+            assert_eq!(cluster.lock().model.locks.len(), 0);
+            let commit = make_commit(&[6, 15], "healthy");
+            cluster.create_router("a").commit(commit, Duration::from_millis(200)).await.unwrap();
+        };
+        join(lost_commits, healthy_commit).await;
     });
 }

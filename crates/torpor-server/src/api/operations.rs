@@ -10,6 +10,7 @@ use torpor_api::v1::operation_result::Response;
 use torpor_api::write::parse_identity;
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::Error;
+use torpor_proto::txn::{Outcome, Txn};
 use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
@@ -77,18 +78,30 @@ impl<N: Network> Operations<N> {
     pub async fn commit(&self, request: v1::CommitRequest) -> Result<v1::CommitResponse, Error> {
         let request = CommitRequest::try_from(request)?;
         self.caller.check_commit(&request.mutations, &request.conditions, &request.read_set)?;
-        let (txn, network) = (self.router.prepare_txn(request)?, self.router.get_network());
-        let (cost, mut timeout) = (estimate_coordination_cost(&txn, 0), self.timeout);
-        let mut _permit = None;
+        let may_be_resent = request.id.is_some();
+        let txn = self.router.prepare_txn(request)?;
+        let commit = self.admit_and_commit(&txn);
+        let outcome = match may_be_resent {
+            true => self.router.confirm_refusal(&txn, self.timeout, commit).await,
+            false => commit.await,
+        };
+        outcome?.try_into()
+    }
+
+    async fn admit_and_commit(&self, txn: &Txn) -> Result<Outcome, Error> {
+        let (cost, mut timeout) = (estimate_coordination_cost(txn, 0), self.timeout);
+        let (network, mut permit) = (self.router.get_network(), None);
         if cost.is_bulk() {
             let (window, deadline) = (&self.client.limits.bulk_writes, network.now() + timeout);
-            let permit =
-                Box::pin(window.acquire_permit(network, self.client.id, cost, deadline)).await;
-            let message = "the store has too many large writes in progress; lower the request rate";
-            _permit = Some(permit.ok_or_else(|| Error::Overloaded(message.into()))?);
+            permit = Box::pin(window.acquire_permit(network, self.client.id, cost, deadline)).await;
+            if permit.is_none() {
+                let message =
+                    "the store has too many large writes in progress; lower the request rate";
+                return Err(Error::Overloaded(message.into()));
+            }
             timeout = deadline - network.now();
         }
-        self.router.commit_txn(&txn, timeout).await?.try_into()
+        self.router.commit_admitted_txn(txn, timeout, permit).await
     }
 
     pub async fn get_region(

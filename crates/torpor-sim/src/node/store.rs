@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
+use torpor_proto::check::DiskState;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::Decision;
 use torpor_proto::request::{ClientId, RegionOperation, Reply, Request};
@@ -137,7 +138,8 @@ impl StoreDriver {
     pub fn handle_conditions(&mut self, context: &mut Context<'_>, previous: Conditions) {
         let Conditions { is_disk_full, is_handing_over, .. } = context.machine.conditions;
         if is_disk_full != previous.is_disk_full {
-            self.control_thread.push_input(context, ControlInput::SetDiskFull(is_disk_full));
+            let state = if is_disk_full { DiskState::Full } else { DiskState::Normal };
+            self.control_thread.push_input(context, ControlInput::SetDiskState(state));
         }
         if is_handing_over && !previous.is_handing_over {
             self.control_thread.push_input(context, ControlInput::HandOver);

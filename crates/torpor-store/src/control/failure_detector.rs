@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_flow::SlownessDetector;
-use torpor_proto::check::{CheckMessage, Health, LinkState, Probation, Probe, StoreStatus};
+use torpor_proto::check::{
+    CheckMessage, DiskState, Health, LinkState, Probation, Probe, StoreStatus,
+};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::liveness::{Liveness, NeighborLiveness};
@@ -72,7 +74,7 @@ pub(super) struct FailureDetector {
     stable_since: Duration,
     probation: Option<Probation>,
     probation_end: Duration,
-    pub is_disk_full: bool,
+    pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub is_stopping: bool,
 }
@@ -94,7 +96,7 @@ impl FailureDetector {
             stable_since: Duration::ZERO,
             probation: None,
             probation_end: Duration::ZERO,
-            is_disk_full: false,
+            disk_state: DiskState::Normal,
             holding_feed: None,
             is_stopping: false,
         }
@@ -186,7 +188,7 @@ impl FailureDetector {
         let is_changed = neighbor.liveness.status.as_ref() != Some(&message.status)
             || was_answering != (now < neighbor.get_deadline(tuning));
         neighbor.liveness.status = Some(message.status);
-        neighbor.liveness.is_disk_full = message.is_disk_full;
+        neighbor.liveness.disk_state = message.disk_state;
         neighbor.liveness.congestion = message.congestion;
         is_changed
     }
@@ -312,7 +314,7 @@ impl FailureDetector {
         Liveness {
             store: self.store,
             status: self.get_status(),
-            is_disk_full: self.is_disk_full,
+            disk_state: self.disk_state,
             holding_feed: self.holding_feed.clone(),
             is_stable: self.running_time - self.stable_since >= timeout,
             neighbors: neighbors.collect(),

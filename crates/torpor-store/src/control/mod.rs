@@ -227,7 +227,7 @@ impl Control {
             }
             ControlInput::Finalize(attempt) => self.placement.finalize(attempt),
             ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
-            ControlInput::SetDiskFull(is_full) => self.detector.is_disk_full = is_full,
+            ControlInput::SetDiskState(state) => self.detector.disk_state = state,
             // The store then suspects itself, so its followers campaign by the ordinary rules.
             ControlInput::HandOver => {
                 self.detector.is_stopping = true;
@@ -474,7 +474,7 @@ impl Control {
             sync_wait: Duration::ZERO,
             congestion: Congestion::None,
             counts: StoreReport {
-                is_disk_full: self.liveness.is_disk_full,
+                is_disk_full: self.liveness.disk_state.is_full(),
                 ..StoreReport::default()
             },
             slowest: None,
@@ -544,7 +544,7 @@ impl Control {
 
     fn send_checks(&mut self, now: MonotonicTime) {
         self.summary.status = self.detector.get_status();
-        self.summary.is_disk_full = self.detector.is_disk_full;
+        self.summary.disk_state = self.detector.disk_state;
         // The workers learn first, or they could refuse a candidate that acts on this status.
         if self.summary.status != self.liveness.status {
             self.send_liveness();

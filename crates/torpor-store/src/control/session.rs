@@ -7,7 +7,7 @@
 use std::mem;
 
 use torpor_proto::check::{
-    CheckMessage, Congestion, Probe, RoundAcknowledgement, SessionNonce, StoreStatus,
+    CheckMessage, Congestion, DiskState, Probe, RoundAcknowledgement, SessionNonce, StoreStatus,
 };
 use torpor_proto::{NodeId, Timestamp};
 
@@ -24,7 +24,7 @@ pub(super) struct RoundSummary {
     pub round_ts: Timestamp,
     pub is_urgent: bool,
     pub status: StoreStatus,
-    pub is_disk_full: bool,
+    pub disk_state: DiskState,
     pub congestion: Congestion,
 }
 
@@ -207,7 +207,7 @@ impl Session {
             is_needed: self.is_needed_locally,
             status: summary.status.clone(),
             probe,
-            is_disk_full: summary.is_disk_full,
+            disk_state: summary.disk_state,
             congestion: summary.congestion,
         }
     }

@@ -263,7 +263,7 @@ mod tests {
         let liveness = Liveness {
             store: local,
             status: get_status(local),
-            is_disk_full: false,
+            disk_state: Default::default(),
             holding_feed: None,
             is_stable: get_health(local) == Health::Healthy && !has_fact("unstable", local),
             neighbors: others

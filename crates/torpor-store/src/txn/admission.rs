@@ -11,6 +11,8 @@ use super::proposer::Proposer;
 use super::{Proposal, Submission};
 use crate::Counter;
 
+const MIN_WAITERS_PER_KEY: usize = 4;
+
 impl Proposal {
     fn get_hold(&self) -> Hold {
         match self {
@@ -61,17 +63,22 @@ impl Proposer<'_> {
         // Validation will refuse the attempt whatever the holders do, so it does not wait for them.
         if let Proposal::Lock(request) = proposal
             && !is_table_empty
-            && self.has_conflict(&request.part)
+            && self.has_conflict(&request.part, request.attempt)
         {
             self.context.output.counters.increment(Counter::Conflicts);
             self.release_reservation(owner.id);
             return self.refuse_lock(submission.token, Outcome::Conflict);
         }
         let (token, is_commit) = (submission.token, matches!(proposal, Proposal::Commit(_)));
-        let may_wait = !is_commit || self.context.output.admission.may_wait_for_lock(token);
+        let footprint = proposal.get_footprint();
+        // The waiters of one key can fill the worker's window, which must not fail those of other keys.
+        let may_wait = !is_commit
+            || self.context.output.admission.may_wait_for_lock(token)
+            || self.pipeline.table.count_waiters(owner.id, &footprint) < MIN_WAITERS_PER_KEY;
+        self.pipeline.add_waiting_try(proposal);
         let request = Request {
             owner,
-            footprint: proposal.get_footprint(),
+            footprint,
             hold,
             holds_other_keys: proposal.holds_other_keys(),
             reserving_client: matches!(proposal, Proposal::Reserve(_)).then_some(submission.client),
@@ -90,6 +97,12 @@ impl Proposer<'_> {
         }
     }
 
+    /// Runs once a round, so it also ends the reservations that would expire before the next one.
+    pub fn expire_waits(&mut self) {
+        let (now, round_interval) = (self.context.env.now, self.context.env.get_rounds(1));
+        self.pipeline.table.expire(now, round_interval);
+    }
+
     pub fn release_reservation(&mut self, owner: TxnId) {
         self.pipeline.table.release(owner, Hold::Reservation, self.context.env.now);
     }
@@ -104,6 +117,7 @@ impl Proposer<'_> {
 
     pub fn handle_table_answers(&mut self) {
         while let Some(((submission, hold), answer)) = self.pipeline.table.poll_answer() {
+            self.pipeline.remove_waiting_try(&submission.proposal);
             let (counter, error) = match answer {
                 Ok(()) => {
                     self.handle_grant(submission, hold);

@@ -17,10 +17,12 @@ mod validation_budget;
 
 use std::time::Duration;
 
-use torpor_proto::check::Health;
+use torpor_proto::check::{DiskState, Health};
 use torpor_proto::read::{ReadTarget, ReserveRequest};
 use torpor_proto::request::{ClientId, Response};
-use torpor_proto::txn::{AttemptId, LockRequest, OutcomeRequest, Txn, TxnIdentity};
+use torpor_proto::txn::{
+    AttemptId, ContentHash, LockRequest, OutcomeRequest, RetryKey, Txn, TxnIdentity,
+};
 use torpor_proto::{Epoch, Error, MonotonicTime, Timestamp, TxnId};
 
 pub(crate) use self::contention::ContentionCounts;
@@ -84,8 +86,10 @@ impl Proposal {
         }
     }
 
-    fn has_puts(&self) -> bool {
-        self.get_txn().is_some_and(|txn| txn.mutations.iter().any(|it| it.value().is_some()))
+    /// Returns how full a voter's disk may be, or `None` if the proposal stores no row.
+    fn get_max_disk_state(&self) -> Option<DiskState> {
+        let has_puts = self.get_txn()?.mutations.iter().any(|it| it.value().is_some());
+        Some(if has_puts { DiskState::Normal } else { DiskState::Full })
     }
 }
 
@@ -148,14 +152,20 @@ impl Replica {
             Proposal::Reserve(request) => ReadTarget::Keys(request.keys.clone()).validate()?,
             Proposal::Lock(_) | Proposal::RecordOutcome(_) => {}
         }
-        if !self.state.descriptor.can_lead(self.id) || !proposal.is_routed_to(&self.state) {
-            return Err(Error::StaleRoute(self.get_region_id()));
+        let is_routed_here = proposal.is_routed_to(&self.state);
+        if is_routed_here && let Some(max_state) = proposal.get_max_disk_state() {
+            context.env.liveness.check_disks(&self.state.descriptor, max_state)?;
         }
-        let mut voters = self.state.descriptor.voters.iter().map(|voter| voter.store);
-        if let Some(store) = voters.find(|store| context.env.liveness.has_full_disk(*store))
-            && proposal.has_puts()
-        {
-            return Err(context.env.liveness.build_disk_full_error(store));
+        self.check_admission(is_routed_here, context)
+    }
+
+    fn check_admission(
+        &mut self,
+        is_routed_here: bool,
+        context: &mut Context,
+    ) -> Result<(), Error> {
+        if !self.state.descriptor.can_lead(self.id) || !is_routed_here {
+            return Err(Error::StaleRoute(self.get_region_id()));
         }
         // A leader that suspects itself stops appending, so that a follower can catch up and win.
         if self.is_leader() && context.env.is_self_suspected() {
@@ -178,6 +188,19 @@ impl Replica {
         match self.admit(&submission.proposal, context) {
             Ok(()) => self.with_proposer(context, |proposer| proposer.submit(submission)),
             Err(error) => context.output.reply(submission.token, Err(error)),
+        }
+    }
+
+    pub(crate) fn find_outcome(
+        &mut self,
+        token: Token,
+        key: &RetryKey,
+        content_hash: ContentHash,
+        context: &mut Context,
+    ) {
+        match self.check_admission(self.state.descriptor.range.contains(&key.anchor_key), context) {
+            Ok(()) => self.with_proposer(context, |it| it.report_outcome(token, key, content_hash)),
+            Err(error) => context.output.reply(token, Err(error)),
         }
     }
 
@@ -283,7 +306,7 @@ impl Replica {
         } else if context.env.liveness.status.health == Health::NoTimestamps {
             (pipeline.take_unappended_waiters(), "gets no timestamps")
         } else {
-            return self.with_proposer(context, |it| it.pipeline.table.expire(it.context.env.now));
+            return self.with_proposer(context, |it| it.expire_waits());
         };
         self.fail_waiters(waiters, cause, context);
     }

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
-use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, cpu_cache};
+use torpor_proto::{Key, LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
 use super::lock_table::{Hold, LockTable};
 use super::locks::LeaderLock;
@@ -97,6 +97,8 @@ pub(crate) struct Pipeline {
     pub(super) queue: VecDeque<Queued>,
     /// Each request comes back with what it asked to hold.
     pub(super) table: LockTable<(Submission, Hold)>,
+    /// The number of each transaction's commits and locks that `table` has not answered.
+    waiting_tries: FxHashMap<TxnId, u32>,
     pub(super) unapplied: VecDeque<Unapplied>,
     /// Ascending by index.
     pub(super) waiters: VecDeque<(LogIndex, Waiter)>,
@@ -119,6 +121,7 @@ impl Pipeline {
         let mut pipeline = Self {
             queue: VecDeque::new(),
             table: LockTable::default(),
+            waiting_tries: FxHashMap::default(),
             unapplied: VecDeque::new(),
             waiters: VecDeque::new(),
             keys: KeyCounts::default(),
@@ -151,6 +154,34 @@ impl Pipeline {
 
     pub fn count_queued_requests(&self) -> usize {
         self.table.count_queued_requests()
+    }
+
+    pub(super) fn add_waiting_try(&mut self, proposal: &Proposal) {
+        if let Some(txn) = proposal.get_txn() {
+            *self.waiting_tries.entry(txn.header.id).or_default() += 1;
+        }
+    }
+
+    pub(super) fn remove_waiting_try(&mut self, proposal: &Proposal) {
+        if let Some(txn) = proposal.get_txn()
+            && let Entry::Occupied(mut count) = self.waiting_tries.entry(txn.header.id)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    /// Returns whether a try of the transaction waits for a key or a timestamp, or holds a lock.
+    pub(super) fn has_try_in_progress(&self, id: TxnId) -> bool {
+        let is_try = |queued: &Queued| match queued {
+            Queued::Proposal { submission, .. } => submission.proposal.get_identity().id == id,
+            Queued::Read(_) => false,
+        };
+        self.waiting_tries.contains_key(&id)
+            || self.table.is_held_by_attempt(id)
+            || self.queue.iter().any(is_try)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -207,6 +238,7 @@ impl Pipeline {
     }
 
     pub(super) fn take_unappended_waiters(&mut self) -> Vec<Waiter> {
+        self.waiting_tries.clear();
         let submissions = self.table.take_unlogged().into_iter();
         let mut waiters = Vec::from_iter(submissions.map(|(it, _)| Waiter::for_failure(it.token)));
         for queued in self.queue.drain(..) {

@@ -1,6 +1,7 @@
 //! Loads the keys of a transaction's conditions into the engine's cache, on a thread that may block,
 //! so that validation does not make the worker wait for the disk.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use torpor_proto::{RegionId, Timestamp};
@@ -37,8 +38,9 @@ impl Prefetch {
     }
 
     pub fn run(&self, engine: &dyn Engine) {
-        for condition in self.submission.proposal.get_txn().iter().flat_map(|txn| &txn.conditions) {
-            engine.get(&condition.key, Timestamp::MAX);
+        let conditions = self.submission.proposal.get_txn().map_or(&[][..], |txn| &txn.conditions);
+        for key in BTreeSet::from_iter(conditions.iter().map(|condition| &condition.key)) {
+            engine.get(key, Timestamp::MAX);
         }
     }
 }

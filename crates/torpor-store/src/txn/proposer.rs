@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use torpor_proto::check::DiskState;
+use torpor_proto::limits::MAX_KEY_BYTES;
 use torpor_proto::read::ReadRequest;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::request::{Reply, Response};
@@ -21,6 +23,9 @@ use crate::feed::RecentWrites;
 use crate::io::Token;
 use crate::region::{Command, Effects};
 use crate::worker::{Context, Ticket, TicketHolder};
+
+/// A failed condition stores no more on a full disk than the deletion of one key could.
+const MAX_FULL_DISK_VALUE_BYTES: usize = MAX_KEY_BYTES;
 
 /// A leader that has applied an entry of its term, borrowed for one input.
 pub(super) struct Proposer<'a> {
@@ -137,9 +142,20 @@ impl Proposer<'_> {
         false
     }
 
+    /// Serves [`RegionOperation::FindOutcome`](torpor_proto::request::RegionOperation::FindOutcome).
+    pub fn report_outcome(&mut self, token: Token, key: &RetryKey, content_hash: ContentHash) {
+        let current_ts = self.context.env.newest_ts;
+        if !self.admit_first_try(token, key, content_hash, current_ts, Response::Outcome) {
+            return;
+        }
+        match self.pipeline.has_try_in_progress(key.id) {
+            true => self.context.output.reply(token, Err(Error::Busy(self.descriptor.id))),
+            false => self.append_empty_entry(token, Ok(Response::Done)),
+        }
+    }
+
     fn append_commit(&mut self, token: Token, txn: Txn, commit_ts: Timestamp) {
-        let anchor_key = txn.get_anchor_key().expect("the transaction is valid").clone();
-        let key = RetryKey { anchor_key, id: txn.header.id, first_try_ms: txn.first_try_ms };
+        let key = txn.get_retry_key();
         if let Err(error) = txn.read_set.check_issued(commit_ts) {
             return self.context.output.reply(token, Err(error));
         }
@@ -148,7 +164,7 @@ impl Proposer<'_> {
             return;
         }
         // A failure is recorded too: otherwise a delayed copy of this try could still commit.
-        let failure = match self.validate(&txn) {
+        let failure = match self.validate(&txn, None) {
             Ok(failure) => failure,
             Err(error) => return self.context.output.reply(token, Err(error)),
         };
@@ -178,6 +194,18 @@ impl Proposer<'_> {
 
     fn append_record(&mut self, token: Token, request: OutcomeRequest, recorded_ts: Timestamp) {
         let OutcomeRequest { key, content_hash, outcome } = request;
+        // The record keeps the value that failed a condition, so a small request can add much data.
+        let max_state = match &outcome {
+            Outcome::ConditionFailed { actual: Some((value, _)), .. }
+                if value.len() > MAX_FULL_DISK_VALUE_BYTES =>
+            {
+                DiskState::Normal
+            }
+            _ => DiskState::Full,
+        };
+        if let Err(error) = self.context.env.liveness.check_disks(self.descriptor, max_state) {
+            return self.context.output.reply(token, Err(error));
+        }
         let reply = Ok(Response::Outcome(outcome.clone()));
         let outcome = RecordedOutcome::new(outcome, Some(content_hash));
         let record = RetryRecord { key, recorded_ts, outcome };

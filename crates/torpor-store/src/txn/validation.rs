@@ -1,12 +1,13 @@
 //! Validation against the state at the end of the leader's log: the unapplied entries over the engine.
 
+use smallvec::SmallVec;
 use torpor_flow::Cost;
 use torpor_proto::feed::Shard;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::txn::{
-    Condition, Expected, Outcome, ReadSet, RecordedOutcome, RetryKey, Txn, find_mutation,
-    slice_mutations,
+    AttemptId, Condition, Expected, Outcome, ReadSet, RecordedOutcome, RetryKey, Txn,
+    find_mutation, slice_mutations,
 };
 use torpor_proto::{Error, KeyRange, Timestamp};
 
@@ -17,7 +18,7 @@ use crate::engine::Version;
 
 /// With more writes since a read, one engine lookup is cheaper than searching them for a key.
 const MAX_SEARCHED_WRITES: usize = 8;
-/// More ranges than this are merged first, so that together they cost about one scan of the region at most.
+/// More spans than this are merged first, so that together they cost about one scan of the region at most.
 const MAX_SEARCHED_RANGES: usize = 16;
 /// A scan passes one row in the time that the change index needs for this much history.
 const HISTORY_MS_PER_SCANNED_ROW: u64 = 100;
@@ -33,12 +34,22 @@ fn estimate_copy_cost(value_bytes: usize) -> Cost {
     Cost(value_bytes as u64 / 3000)
 }
 
-/// Returns `spans` without overlapping ranges, or `None` if they have few ranges.
+/// Returns `spans` without repeated keys and overlapping ranges, or `None` if they are few.
 fn merge_many_ranges(spans: &[KeyRange]) -> Option<Vec<KeyRange>> {
-    let ranges = spans.iter().filter(|span| span.as_single_key().is_none());
-    ranges.clone().nth(MAX_SEARCHED_RANGES)?;
-    let keys = spans.iter().filter(|span| span.as_single_key().is_some());
-    Some(keys.cloned().chain(merge_ranges(ranges.cloned().collect())).collect())
+    spans.get(MAX_SEARCHED_RANGES)?;
+    let (mut keys, ranges): (Vec<_>, _) =
+        spans.iter().cloned().partition(|span| span.as_single_key().is_some());
+    keys.sort_unstable_by(|left, right| left.start.cmp(&right.start));
+    keys.dedup();
+    keys.extend(merge_ranges(ranges));
+    Some(keys)
+}
+
+/// Returns the conditions with their indexes, so that those of one key are adjacent and in order.
+fn sort_conditions(conditions: &[Condition]) -> SmallVec<[(&Condition, u32); 2]> {
+    let mut sorted = SmallVec::from_iter(conditions.iter().zip(0..));
+    sorted.sort_unstable_by_key(|&(condition, index): &(&Condition, u32)| (&condition.key, index));
+    sorted
 }
 
 impl Proposer<'_> {
@@ -58,8 +69,12 @@ impl Proposer<'_> {
     /// No lock may conflict with `txn`. A conflict takes precedence over a failed condition, since
     /// the application may have chosen the condition from what it read.
     /// Returns the failure, if any. An error means that nothing was decided.
-    pub fn validate(&mut self, txn: &Txn) -> Result<Option<Outcome>, Error> {
-        let mut meter = self.context.validation_budget.create_meter(txn.header.id);
+    pub fn validate(
+        &mut self,
+        txn: &Txn,
+        attempt: Option<AttemptId>,
+    ) -> Result<Option<Outcome>, Error> {
+        let mut meter = self.context.validation_budget.create_meter(attempt);
         let result = self.find_failure(txn, &mut meter);
         self.context.validation_budget.charge_meter(meter);
         result
@@ -73,23 +88,33 @@ impl Proposer<'_> {
             self.context.output.counters.increment(Counter::Conflicts);
             return Ok(Some(Outcome::Conflict));
         }
-        for (condition_index, Condition { key, expected }) in (0..).zip(&txn.conditions) {
-            let version = self.find_newest_version(key);
+        let mut failure = None;
+        // Each key is read once, however many conditions name it.
+        for group in
+            sort_conditions(&txn.conditions).chunk_by(|left, right| left.0.key == right.0.key)
+        {
+            let failed_index = failure.as_ref().map_or(u32::MAX, |(index, _)| *index);
+            if group[0].1 > failed_index {
+                continue;
+            }
+            let version = self.find_newest_version(&group[0].0.key);
             let actual = version.and_then(|version| Some((version.value?, version.commit_ts)));
             meter.add_cost(estimate_copy_cost(actual.as_ref().map_or(0, |it| it.0.len())))?;
-            let is_met = match (expected, &actual) {
+            let is_met = |expected: &Expected| match (expected, &actual) {
                 (Expected::Absent, None) => true,
                 (Expected::Value(expected), Some((value, _))) => expected == value,
                 (Expected::CommitTs(expected), Some((_, commit_ts))) => expected == commit_ts,
                 _ => false,
             };
-            if !is_met {
-                // The outcome is replicated and stored with the value, and then sent to the client.
-                meter.add_cost(Cost::of_bytes(2 * actual.as_ref().map_or(0, |it| it.0.len())))?;
-                return Ok(Some(Outcome::ConditionFailed { condition_index, actual }));
+            let failed = group.iter().find(|(condition, _)| !is_met(&condition.expected));
+            if let Some(&(_, index)) = failed.filter(|(_, index)| *index < failed_index) {
+                failure = Some((index, actual));
             }
         }
-        Ok(None)
+        let Some((condition_index, actual)) = failure else { return Ok(None) };
+        // The outcome is replicated and stored with the value, and then sent to the client.
+        meter.add_cost(Cost::of_bytes(2 * actual.as_ref().map_or(0, |it| it.0.len())))?;
+        Ok(Some(Outcome::ConditionFailed { condition_index, actual }))
     }
 
     /// Lists the unapplied writes, the newest first.
@@ -113,8 +138,8 @@ impl Proposer<'_> {
     }
 
     /// Is false if the answer would cost too much now.
-    pub fn has_conflict(&mut self, txn: &Txn) -> bool {
-        let mut meter = self.context.validation_budget.create_meter(txn.header.id);
+    pub fn has_conflict(&mut self, txn: &Txn, attempt: AttemptId) -> bool {
+        let mut meter = self.context.validation_budget.create_meter(Some(attempt));
         let result = self.find_conflict(&txn.read_set, &mut meter);
         self.context.validation_budget.charge_meter(meter);
         matches!(result, Ok(Some(_)))

@@ -55,7 +55,7 @@ impl Worker {
             return;
         }
         let is_urgent = offer.is_needed_for_majority(&context.env.liveness);
-        if context.env.liveness.is_disk_full && !is_urgent {
+        if context.env.liveness.disk_state.is_full() && !is_urgent {
             return;
         }
         if context.ranges.coverage.try_add_exclusive(&descriptor.range) {

@@ -37,6 +37,8 @@ struct Entry<T> {
     footprint: Footprint,
     hold: Hold,
     reserving_client: Option<ClientId>,
+    /// When the reservation that this entry has taken over ends. Repeating it does not extend it.
+    inherited_expiry: Option<MonotonicTime>,
     state: State<T>,
     /// The entries that wait for this one.
     successors: SmallVec<[TxnId; 1]>,
@@ -157,8 +159,16 @@ impl<T> LockTable<T> {
         self.index.insert(owner.id, &footprint);
         let (hold, state, (successors, parked)) =
             (Hold::Lock(attempt), State::Logged, Default::default());
-        let entry =
-            Entry { owner, footprint, hold, reserving_client: None, state, successors, parked };
+        let entry = Entry {
+            owner,
+            footprint,
+            hold,
+            reserving_client: None,
+            inherited_expiry: None,
+            state,
+            successors,
+            parked,
+        };
         let previous = self.entries.insert(owner.id, entry);
         assert!(previous.is_none(), "transaction {} has two locks in one region", owner.id);
     }
@@ -168,6 +178,19 @@ impl<T> LockTable<T> {
         self.entries
             .get(&owner)
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
+    }
+
+    /// Returns whether a coordinator's attempt of `owner` has an entry.
+    pub fn is_held_by_attempt(&self, owner: TxnId) -> bool {
+        self.entries.get(&owner).is_some_and(|entry| entry.reserving_client.is_none())
+    }
+
+    /// Counts the requests that wait where one for `footprint` would.
+    pub fn count_waiters(&self, owner: TxnId, footprint: &Footprint) -> usize {
+        let count = |(id, key): &(TxnId, Key)| {
+            self.entries[id].parked.len() + self.queues.get(key).map_or(0, KeyQueue::count_requests)
+        };
+        self.list_conflicts(owner, footprint).iter().map(count).sum()
     }
 
     pub fn mark_logged(&mut self, owner: TxnId) {
@@ -190,8 +213,18 @@ impl<T> LockTable<T> {
         }
     }
 
-    /// Ends the reservations and the waits whose time has passed. Of a queue it examines the head.
-    pub fn expire(&mut self, now: MonotonicTime) {
+    /// Ends the waits whose time has passed, and the reservations that expire within `lead_time`. Of a
+    /// queue it examines the head.
+    pub fn expire(&mut self, now: MonotonicTime, lead_time: Duration) {
+        let parked = self.entries.values_mut().map(|entry| &mut entry.parked);
+        let expired = parked.flat_map(|it| it.extract_if(.., |request| request.deadline <= now));
+        for request in Vec::from_iter(expired) {
+            // Without a conflict it has waited for another try of its transaction, which may commit.
+            let conflict = self.list_conflicts(request.owner.id, &request.footprint).pop();
+            let conflict = conflict.filter(|_| !self.entries.contains_key(&request.owner.id));
+            let refusal = conflict.map_or(Refusal::Busy, |(_, key)| Refusal::Contended(key));
+            self.answers.push_back((request.payload, Err(refusal)));
+        }
         self.queues.retain(|key, queue| {
             while let Some(request) = queue.pop_expired_head(now) {
                 self.answers.push_back((request.payload, Err(Refusal::Contended(key.clone()))));
@@ -200,7 +233,7 @@ impl<T> LockTable<T> {
         });
         let is_expired = |entry: &Entry<T>| match &entry.state {
             State::Waiting(wait) => wait.deadline <= now,
-            State::Reserved { expiry } => *expiry <= now,
+            State::Reserved { expiry } => *expiry <= now + lead_time.min(RESERVATION_TIMEOUT / 2),
             State::Granted | State::Logged => false,
         };
         let expired = self.entries.values().filter(|entry| is_expired(entry));
@@ -329,6 +362,10 @@ impl<T> LockTable<T> {
         } = request;
         let reservation = self.entries.remove(&owner.id);
         let was_reserved = reservation.is_some();
+        let inherited_expiry = match reservation.as_ref().map(|entry| &entry.state) {
+            Some(State::Reserved { expiry }) if reserving_client.is_some() => Some(*expiry),
+            _ => None,
+        };
         if hold == Hold::Nothing && predecessors.is_empty() && !was_reserved {
             return self.answers.push_back((payload, Ok(())));
         }
@@ -346,12 +383,21 @@ impl<T> LockTable<T> {
         }
         let (holds_keys, is_free) = (holds_other_keys || was_reserved, predecessors.is_empty());
         if holds_keys {
-            deadline = deadline.min(now + RESERVATION_TIMEOUT);
+            deadline = deadline.min(inherited_expiry.unwrap_or(now + RESERVATION_TIMEOUT));
         }
         let wait = Wait { predecessors, oldest_owner, was_reserved, holds_keys, deadline, payload };
         self.index.insert(owner.id, &footprint);
         let state = State::Waiting(Box::new(wait));
-        let entry = Entry { owner, footprint, hold, reserving_client, state, successors, parked };
+        let entry = Entry {
+            owner,
+            footprint,
+            hold,
+            reserving_client,
+            inherited_expiry,
+            state,
+            successors,
+            parked,
+        };
         self.entries.insert(owner.id, entry);
         if is_free && self.grant_entry(owner.id, now) == Hold::Nothing {
             self.remove_entry(owner.id, now);
@@ -363,7 +409,8 @@ impl<T> LockTable<T> {
         let entry = self.get_entry(id);
         let (hold, state) = match entry.hold {
             Hold::Reservation => {
-                (entry.hold, State::Reserved { expiry: now + RESERVATION_TIMEOUT })
+                let expiry = entry.inherited_expiry.unwrap_or(now + RESERVATION_TIMEOUT);
+                (entry.hold, State::Reserved { expiry })
             }
             hold => (hold, State::Granted),
         };

@@ -75,7 +75,7 @@ impl Fixture {
 
     fn advance(&mut self, duration: Duration) -> Vec<u32> {
         self.now = self.now + duration;
-        self.table.expire(self.now);
+        self.table.expire(self.now, Duration::ZERO);
         self.take_grants()
     }
 
@@ -358,4 +358,28 @@ fn random_transactions_exclude_each_other_and_all_finish() {
         assert_eq!(finished_count, TXN_COUNT, "seed {seed}");
         assert!(regions.iter().all(|it| it.table.is_empty() && it.table.queues.is_empty()));
     }
+}
+
+#[test]
+fn repeated_reservation_ends_when_the_first_would() {
+    let mut fixture = Fixture::default();
+    assert_eq!(fixture.request(1, "A", Hold::Reservation), [1]);
+    assert_eq!(fixture.request(2, "A", Hold::Nothing), [0; 0]);
+    for footprint in ["A", "B"] {
+        assert_eq!(fixture.advance(RESERVATION_TIMEOUT * 2 / 5), [0; 0]);
+        assert_eq!(fixture.request(1, footprint, Hold::Reservation), [1]);
+    }
+    assert_eq!(fixture.advance(RESERVATION_TIMEOUT / 5), [2]);
+}
+
+#[test]
+fn parked_request_is_refused_at_its_deadline_and_never_runs_later() {
+    let mut fixture = Fixture::default();
+    assert_eq!(fixture.request(1, "A", LOCK), [1]);
+    for number in [2, 1] {
+        assert_eq!(fixture.request(number, "A", Hold::Nothing), [0; 0]);
+    }
+    fixture.advance(MAX_LOCK_WAIT);
+    assert_eq!(fixture.refusals, [(2, Refusal::Contended("A".into())), (1, Refusal::Busy)]);
+    assert_eq!(fixture.release(1, LOCK), [0; 0]);
 }
