@@ -53,10 +53,13 @@ impl<N: Network> Session<N> {
         };
         let txn: Txn = self.router.prepare_txn(request).expect("the transaction is valid");
         let tries = delays.iter().map(async |delay| {
-            if !delay.is_zero() {
-                self.sleep(*delay).await;
+            if delay.is_zero() {
+                return self
+                    .record_try(txn_index, self.router.commit_txn(&txn, self.timeout))
+                    .await;
             }
-            self.record_try(txn_index, self.router.commit_txn(&txn, self.timeout)).await
+            self.sleep(*delay).await;
+            self.record_try(txn_index, self.router.resend_txn(&txn, self.timeout)).await
         });
         join_all(tries).await
     }

@@ -2,6 +2,7 @@
 //! situation and its outcome, and then every checker judges its history.
 
 mod catch_up;
+mod commit_outcomes;
 mod counterexamples;
 mod failover;
 mod feed;

@@ -1,0 +1,127 @@
+//! A commit's answer is true, whatever regions it spans and whatever refuses it.
+
+use std::time::Duration;
+
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
+use torpor_proto::{Error, Key, KeyRange, RegionId};
+use torpor_sim::{Fault, Pending, TxnDraft, filters, get_key};
+
+use crate::fixture::*;
+
+fn start_draft(script: &mut Script, draft: TxnDraft) -> Pending<WriteResult> {
+    let client = script.get_clients()[1];
+    script.spawn(client, async |session| session.commit(draft).await)
+}
+
+/// Reads `read_key` now, and writes `absent_keys` on the condition that they are absent.
+fn create_claim(script: &mut Script, read_key: &Key, absent_keys: &[Key]) -> TxnDraft {
+    let read_set =
+        ReadSet { read_ts: script.fetch_timestamp(), spans: vec![KeyRange::from_key(read_key)] };
+    let require_absence = |key: &Key| Condition { key: key.clone(), expected: Expected::Absent };
+    let conditions = absent_keys.iter().map(require_absence).collect();
+    TxnDraft { conditions, read_set, ..create_draft(absent_keys, "claimed") }
+}
+
+#[test]
+fn conflict_precedes_a_failed_condition_in_any_region() {
+    run_script(|script| {
+        let regions = [(REGION, REGION), (REGION, NEXT_REGION), (NEXT_REGION, REGION)];
+        for (index, (read_region, condition_region)) in (2..).zip(regions) {
+            let keys = [get_key(read_region, 1), get_key(condition_region, index)];
+            let draft = create_claim(script, &keys[0], &keys[1..]);
+            keys.iter().for_each(|key| _ = script.put(key, "other").unwrap());
+            let commit = start_draft(script, draft);
+            assert_eq!(script.wait_for_task(commit), Some(Ok(Outcome::Conflict)));
+        }
+    });
+}
+
+#[test]
+fn read_set_that_changes_before_a_delayed_condition_fails_gives_a_conflict() {
+    run_script(|script| {
+        let (read_key, late_key) = (get_key(REGION, 1), get_key(NEXT_REGION, 1));
+        // The second condition fails at once, so `read_key` is validated but not locked.
+        let absent_keys = [late_key.clone(), script.key.clone()];
+        let mut draft = create_claim(script, &read_key, &absent_keys);
+        draft.mutations.reverse();
+        let locks = script.hold_all_messages(filters::LOCK_REQUESTS);
+        let commit = start_draft(script, draft);
+        script.expect_message(filters::LOCK_REQUESTS);
+        script.advance(50 * MILLISECOND);
+        for key in [read_key, late_key] {
+            script.put(&key, "other").unwrap();
+        }
+        script.repair(locks);
+        assert_eq!(script.wait_for_task(commit), Some(Ok(Outcome::Conflict)));
+    });
+}
+
+#[test]
+fn resend_to_a_full_disk_returns_the_first_outcome() {
+    run_script(|script| {
+        for key_count in [1, 2] {
+            let keys = [get_key(REGION, 5), get_key(NEXT_REGION, 5)];
+            let (client, draft) = (script.get_clients()[0], create_draft(&keys[..key_count], "v"));
+            let tries = script.spawn(client, async |session| {
+                session.commit_repeatedly(draft, &[Duration::ZERO, 2 * SECOND]).await
+            });
+            script.advance(SECOND / 2);
+            let follower = script.followers[0];
+            let full_disk = script.inject(Fault::FillDisk(follower));
+            script.advance(SECOND);
+            let other = script.start_put("refused");
+            assert!(matches!(script.wait_for_task(other), Some(Err(Error::DiskFull { .. }))));
+            let results = script.wait_for_task(tries).unwrap();
+            assert!(matches!(results[0], Ok(Outcome::Committed(_))));
+            assert_eq!(results[1], results[0]);
+            script.repair(full_disk);
+            script.advance(SECOND);
+        }
+    });
+}
+
+#[test]
+fn resend_to_a_full_disk_waits_for_a_first_try_that_waits_for_a_lock() {
+    run_script(|script| {
+        let decisions = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        script.start_cross_region_commit();
+        script.expect_message(filters::COMMIT_DECISION_REQUESTS);
+        let (client, draft) = (script.get_clients()[1], create_draft(&[get_key(REGION, 5)], "v"));
+        let tries = script.spawn(client, async |session| {
+            session.commit_repeatedly(draft, &[Duration::ZERO, 400 * MILLISECOND]).await
+        });
+        script.wait_for_count("lock_waits", SECOND);
+        let leader = script.leader;
+        script.inject(Fault::FillDisk(leader));
+        script.advance(550 * MILLISECOND);
+        script.repair(decisions);
+        let results = script.wait_for_task(tries).unwrap();
+        assert!(matches!(results[0], Ok(Outcome::Committed(_))));
+        assert_eq!(results[1], results[0]);
+    });
+}
+
+#[test]
+fn failed_condition_stores_no_large_value_on_a_full_disk() {
+    run_script(|script| {
+        let (small_key, large_key, leader) =
+            (script.key.clone(), get_key(REGION, 1), script.leader);
+        let put =
+            start_draft(script, create_draft(std::slice::from_ref(&large_key), vec![0; 50_000]));
+        script.wait_for_commit(put);
+        script.inject(Fault::FillDisk(leader));
+        script.advance(SECOND);
+        let mut delete_if_absent = |key: &Key, region: RegionId| {
+            let conditions = vec![Condition { key: key.clone(), expected: Expected::Absent }];
+            let mutations = vec![Mutation::Delete { key: get_key(region, 2) }];
+            let commit =
+                start_draft(script, TxnDraft { conditions, mutations, ..Default::default() });
+            script.wait_for_task(commit).unwrap()
+        };
+        for region in [REGION, NEXT_REGION] {
+            let result = delete_if_absent(&small_key, region);
+            assert!(matches!(result, Ok(Outcome::ConditionFailed { .. })), "{result:?}");
+            assert!(matches!(delete_if_absent(&large_key, region), Err(Error::DiskFull { .. })));
+        }
+    });
+}
