@@ -10,6 +10,8 @@ use crate::v1;
 pub const ERROR_CODE_TRAILER: &str = "torpor-error-code";
 /// Marks an `overloaded` that one key's queue caused. Sending the request again only adds to it.
 pub const CONTENDED_TRAILER: &str = "torpor-contended";
+/// In a placement member's refusal of a public call: some stores' addresses, separated by commas.
+pub const STORES_TRAILER: &str = "torpor-stores";
 
 pub fn to_status(error: Error) -> Status {
     let code = error.get_code();

@@ -7,6 +7,7 @@ use futures::{Stream, StreamExt};
 use prost::bytes::Bytes;
 use tokio::time::{Instant, MissedTickBehavior};
 use torpor_proto::limits::check_limit;
+use torpor_proto::named_feed::check_feed_end;
 use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp};
@@ -84,12 +85,7 @@ pub fn convert_feed<S: Stream<Item = Result<Vec<FeedEvent>, Error>>>(
     start: Checkpoint,
     format: FeedFormat,
 ) -> Result<impl Stream<Item = Result<Vec<Event>, Error>> + use<S>, Error> {
-    if format.until_ts < start.timestamp {
-        return Err(invalid_argument(format!(
-            "the feed would end at {}, before its start at {}; give an earlier start or a later end",
-            format.until_ts, start.timestamp
-        )));
-    }
+    check_feed_end(start.timestamp, format.until_ts)?;
     let converter =
         Converter { start, format, regions: RegionTable::default(), is_finished: false };
     let first_report = Instant::now() + FIRST_REGION_REPORT_DELAY;

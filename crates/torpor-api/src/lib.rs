@@ -9,6 +9,7 @@ pub mod error;
 pub mod feed;
 pub mod feed_delivery;
 pub mod named_feed;
+pub mod pause;
 pub mod read;
 mod request_codec;
 mod verify;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_proto::feed::ShardBy;
 use torpor_proto::named_feed::{ConsumerProgress, FeedDefinition, NamedFeed, ShardState};
 use torpor_proto::{Error, Timestamp};
-use torpor_routing::{CreateFeedOptions, FeedStart, FeedStatus, RegionInfo};
+use torpor_routing::{Checkpoint, CreateFeedOptions, FeedStart, FeedStatus, RegionInfo};
 
 use crate::error::invalid_argument;
 use crate::feed::join_ranges;
@@ -43,6 +43,16 @@ impl From<v1::ShardBy> for Option<ShardBy> {
 
 pub fn parse_request_ts(request_ts: u64) -> Option<Timestamp> {
     (request_ts != 0).then_some(Timestamp(request_ts))
+}
+
+pub fn parse_start_checkpoint(
+    request: &v1::CreateFeedRequest,
+) -> Result<Option<Checkpoint>, Error> {
+    match (&request.from_checkpoint, request.from_ts) {
+        (None, _) => Ok(None),
+        (Some(text), None) => text.parse().map(Some),
+        _ => Err(invalid_argument("from_ts and from_checkpoint exclude each other")),
+    }
 }
 
 pub fn parse_seek_target(target: Option<seek_feed_request::To>) -> Result<FeedStart, Error> {

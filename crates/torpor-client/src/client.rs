@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use torpor_proto::limits::MAX_READ_KEYS;
-use torpor_routing::Router;
+use torpor_routing::{DeletePrefixOptions, Router};
 
 use crate::{
     ClientConfig, ClusterStatus, CommitRequest, Condition, DirectNetwork, Error, Feed, FeedOptions,
@@ -135,12 +135,14 @@ impl Client {
     }
 
     /// Deletes the keys that begin with `prefix`, in many transactions, and yields the key count of
-    /// each. It advances only while the stream is polled. The timeout applies to each request.
+    /// each batch. It advances only while the stream is polled, and keeps the keys that are created
+    /// after the first poll. The timeout applies to each request.
     pub fn delete_prefix(
         &self,
         prefix: &[u8],
     ) -> Result<impl Stream<Item = Result<u64, Error>> + Send + use<>, Error> {
-        self.router.delete_prefix(prefix, self.origin.clone(), self.timeout)
+        let options = DeletePrefixOptions { origin: self.origin.clone(), request_ts: None };
+        self.router.delete_prefix(prefix, options, self.timeout)
     }
 
     /// Applies `mutations` atomically, and returns the commit timestamp.

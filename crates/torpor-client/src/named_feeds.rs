@@ -1,5 +1,7 @@
 //! The client's operations on named feeds. [`Client::subscribe`] consumes one.
 
+use std::time::{Duration, Instant};
+
 use crate::{Checkpoint, Client, CreateFeedOptions, Error, FeedStart, FeedStatus, NamedFeed};
 
 impl Client {
@@ -57,11 +59,30 @@ impl Client {
         shard_index: Option<u32>,
         target: FeedStart,
     ) -> Result<NamedFeed, Error> {
-        self.get_router().seek_feed(name, shard_index, target, None, self.get_timeout()).await
+        let router = self.get_router();
+        self.repeat_if_superseded(|timeout| {
+            router.seek_feed(name, shard_index, target.clone(), None, timeout)
+        })
+        .await
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.
     pub async fn drop_feed(&self, name: &str) -> Result<(), Error> {
-        self.get_router().drop_feed(name, None, self.get_timeout()).await
+        self.repeat_if_superseded(|timeout| self.get_router().drop_feed(name, None, timeout)).await
+    }
+
+    /// The cluster cannot tell a slow request from an abandoned one. This caller is still waiting,
+    /// so it sends a new one.
+    async fn repeat_if_superseded<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        send_request: impl Fn(Duration) -> F,
+    ) -> Result<T, Error> {
+        let (start_time, timeout) = (Instant::now(), self.get_timeout());
+        loop {
+            match send_request(timeout.saturating_sub(start_time.elapsed())).await {
+                Err(Error::Superseded(_)) if start_time.elapsed() < timeout => {}
+                result => return result,
+            }
+        }
     }
 }

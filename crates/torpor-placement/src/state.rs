@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
-use torpor_proto::named_feed::FeedUpdate;
+use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::AttemptId;
@@ -15,7 +15,7 @@ use torpor_proto::{Timestamp, codec};
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage, Page, PageId};
-use crate::feeds::{FeedTable, History};
+use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
 use crate::timelines::{Timeline, Timelines};
 
 /// Collection follows a step of the timestamps at once by at most this much.
@@ -35,6 +35,7 @@ pub(crate) enum Command {
     Directory(DirectoryCommand),
     /// Keeps the stored indexes of the later variants.
     Reserved(Uninhabited),
+    /// Only in logs of formats 2 and 3, whose late requests took effect and must do so again.
     UpdateFeed {
         name: String,
         update: FeedUpdate,
@@ -43,6 +44,11 @@ pub(crate) enum Command {
     CollectSpans(CollectionPoint),
     /// Precedes the `Advance` that lets the timeline issue its first timestamp.
     StartTimeline(Timeline),
+    UpdateFeedInOrder {
+        name: String,
+        update: FeedUpdate,
+        received_ts: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +77,8 @@ pub(crate) enum Chunk {
     Gap(Gap),
     SpanPoints(SpanPoints),
     Timelines(Timelines),
+    /// These follow `Feeds`, which holds the feeds themselves only in formats 2 and 3.
+    Feed(Arc<NamedFeed>, FeedUsage),
 }
 
 pub(crate) struct State {
@@ -79,7 +87,7 @@ pub(crate) struct State {
     pub decisions: DecisionTable,
     /// The history that stores may drop. `decisions` has a collection point of its own.
     pub store_collection_point: CollectionPoint,
-    pub span_points: SpanPoints,
+    pub span_points: LazySpanPoints,
     pub directory: Directory,
     pub feeds: FeedTable,
     pub timelines: Timelines,
@@ -91,7 +99,7 @@ impl Default for State {
             timestamp_bound: Timestamp::ZERO,
             decisions: DecisionTable::new(Timestamp::ZERO),
             store_collection_point: CollectionPoint::default(),
-            span_points: SpanPoints::default(),
+            span_points: LazySpanPoints::default(),
             directory: Directory::default(),
             feeds: FeedTable::default(),
             timelines: Timelines::default(),
@@ -114,8 +122,10 @@ impl State {
             Command::Directory(command) => self.directory.apply_command(command),
             Command::CollectSpans(point) => {
                 self.raise_store_point(point);
-                let span_points = self.feeds.limit_span_points(point.history_ts);
-                self.span_points = self.span_points.merge(&span_points);
+                self.span_points.apply_collection(self.feeds.limit_span_points(point.history_ts));
+            }
+            Command::UpdateFeedInOrder { name, update, received_ts } => {
+                self.feeds.apply_ordered_update(name, &update, received_ts, &self.get_history());
             }
             Command::UpdateFeed { name, update } => {
                 self.feeds.apply_update(name, &update, &self.get_history());
@@ -166,9 +176,11 @@ impl State {
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
-        chunks.push_back(Chunk::SpanPoints(self.span_points.clone()));
+        chunks.push_back(Chunk::SpanPoints(SpanPoints::clone(&self.span_points)));
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
-        chunks.push_back(Chunk::Feeds(self.feeds.clone()));
+        let (feed_table, feeds) = self.feeds.split_table();
+        chunks.push_back(Chunk::Feeds(feed_table));
+        chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
         Image(chunks)
     }
 
@@ -191,9 +203,10 @@ impl State {
             }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
-            Chunk::SpanPoints(points) => self.span_points = points,
+            Chunk::SpanPoints(points) => self.span_points = points.into(),
             Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::Feeds(feeds) => self.feeds = feeds,
+            Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),
             Chunk::Regions(pages) => {
                 for (id, page) in pages {

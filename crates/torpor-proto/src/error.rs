@@ -56,10 +56,13 @@ pub enum Error {
         abbreviate_key(.0)
     )]
     Contended(Key),
+    /// The request would undo a change that followed it. A new request can succeed.
+    #[error("{0}")]
+    Superseded(String),
 }
 
 /// A gRPC status travels in trailers, which clients limit to 8 KiB.
-fn abbreviate_key(key: &[u8]) -> String {
+pub fn abbreviate_key(key: &[u8]) -> String {
     match key.split_at_checked(256) {
         Some((prefix, [_, ..])) => escape_bytes(prefix) + "...",
         _ => escape_bytes(key),
@@ -86,7 +89,7 @@ pub enum ErrorCode {
 impl Error {
     pub fn get_code(&self) -> ErrorCode {
         match self {
-            Self::Conflict => ErrorCode::Conflict,
+            Self::Conflict | Self::Superseded(_) => ErrorCode::Conflict,
             Self::OutcomeUnknown(_) => ErrorCode::OutcomeUnknown,
             Self::Unavailable(_) | Self::NotLeader { .. } | Self::StaleRoute(_) | Self::Busy(_) => {
                 ErrorCode::Unavailable

@@ -12,6 +12,9 @@ use crate::{Error, Key, KeyRange, Timestamp};
 
 /// The feed with which a recovery of the placement service holds the history.
 pub const RECOVERY_FEED_NAME: &str = "placement-recovery";
+/// Begins the name of each feed with which a bulk command holds history.
+pub const HOLD_NAME_PREFIX: &str = "torpor-hold-";
+/// Applies to the holds of bulk commands, and separately to the other feeds.
 pub const MAX_FEEDS: usize = 64;
 pub const MAX_SHARDS: u32 = 256;
 const MAX_NAME_BYTES: usize = 64;
@@ -146,7 +149,7 @@ pub struct ConsumerProgress {
 /// [`ConsumeRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedRequest {
-    /// Gives `Feeds`.
+    /// Gives `Feeds`, in which each `scan_key` is empty, so that they fit in one message.
     List,
     /// Gives `Status`.
     GetStatus { name: String },
@@ -173,6 +176,8 @@ pub struct ConsumeRequest {
     pub is_resumed: bool,
     pub shard_index: Option<u32>,
     pub start: Option<FeedTarget>,
+    /// Where the consumer ends. One that would end before its start is refused.
+    pub until_ts: Option<Timestamp>,
     /// Set by the node that receives the request, for a caller that may not read every key.
     pub readable_ranges: Option<Vec<KeyRange>>,
 }
@@ -287,6 +292,20 @@ impl FeedDefinition {
         }
         Ok(())
     }
+}
+
+pub fn check_feed_end(start_ts: Timestamp, until_ts: Timestamp) -> Result<(), Error> {
+    if until_ts < start_ts {
+        return Err(Error::InvalidArgument(format!(
+            "the feed would end at {until_ts}, before its start at {start_ts}; give an earlier \
+             start or a later end"
+        )));
+    }
+    Ok(())
+}
+
+pub fn is_hold_name(name: &str) -> bool {
+    name.starts_with(HOLD_NAME_PREFIX)
 }
 
 pub fn check_feed_name(name: &str) -> Result<(), Error> {

@@ -23,48 +23,35 @@ pub struct SpanPoints {
 impl SpanPoints {
     /// Gives `inside_ts` to the keys of the sorted and disjoint `ranges`, and `outside_ts` to others.
     pub fn from_ranges(ranges: &[KeyRange], inside_ts: Timestamp, outside_ts: Timestamp) -> Self {
-        let mut steps = vec![(Key::new(), outside_ts)];
-        for range in ranges {
-            steps.push((range.start.clone(), inside_ts));
-            steps.extend((!range.end.is_empty()).then(|| (range.end.clone(), outside_ts)));
-        }
-        Self::from_steps(steps)
+        Self::from_steps(build_range_steps(ranges, inside_ts, outside_ts))
     }
 
-    /// Of several steps with one key, the last counts.
-    fn from_steps(ascending_steps: impl IntoIterator<Item = (Key, Timestamp)>) -> Self {
-        let mut steps: Vec<(Key, Timestamp)> = Vec::new();
-        for (key, timestamp) in ascending_steps {
-            steps.pop_if(|(last_key, _)| *last_key == key);
-            if steps.last().map_or(Timestamp::ZERO, |(_, last_ts)| *last_ts) != timestamp {
-                steps.push((key, timestamp));
-            }
-        }
-        Self { steps: steps.into() }
+    fn from_steps(steps: Vec<Step>) -> Self {
+        Self { steps: steps.into_iter().map(|(key, timestamp)| (key.clone(), timestamp)).collect() }
     }
 
-    fn combine(&self, other: &Self, choose: fn(Timestamp, Timestamp) -> Timestamp) -> Self {
-        let mut keys = Vec::from_iter(self.steps.iter().chain(&*other.steps).map(|(key, _)| key));
-        keys.sort();
-        let to_step =
-            |key: &Key| (key.clone(), choose(self.get_key_ts(key), other.get_key_ts(key)));
-        Self::from_steps(keys.into_iter().map(to_step))
+    fn borrow_steps(&self) -> impl Iterator<Item = Step<'_>> {
+        self.steps.iter().map(|(key, timestamp)| (key, *timestamp))
     }
 
     /// Returns the higher timestamp of each key.
     pub fn merge(&self, other: &Self) -> Self {
-        self.combine(other, Timestamp::max)
+        Self::from_steps(combine_steps(self.borrow_steps(), other.borrow_steps(), Timestamp::max))
     }
 
-    /// Lowers the keys of the sorted and disjoint `ranges` to `max_ts`.
-    pub fn limit_ranges(&self, ranges: &[KeyRange], max_ts: Timestamp) -> Self {
-        self.combine(&Self::from_ranges(ranges, max_ts, Timestamp::MAX), Timestamp::min)
+    /// Raises each key to the lowest timestamp of the `holds` that cover it, but at most to `max_ts`.
+    /// The ranges of one hold are sorted and disjoint.
+    pub fn raise_to_holds(&self, holds: &[(Vec<KeyRange>, Timestamp)], max_ts: Timestamp) -> Self {
+        let limits = build_hold_steps(holds, max_ts);
+        Self::from_steps(combine_steps(self.borrow_steps(), limits, Timestamp::max))
     }
 
     /// Sets the keys outside `range` to zero.
     pub fn restrict_to(&self, range: &KeyRange) -> Self {
-        let mask = Self::from_ranges(std::slice::from_ref(range), Timestamp::MAX, Timestamp::ZERO);
-        self.combine(&mask, Timestamp::min)
+        let mask = build_range_steps(std::slice::from_ref(range), Timestamp::MAX, Timestamp::ZERO);
+        let steps = self.steps[self.count_steps_through(&range.start).saturating_sub(1)..].iter();
+        let steps = steps.map(|(key, ts)| (key, *ts)).take_while(|(key, _)| range.ends_after(key));
+        Self::from_steps(combine_steps(steps, mask, Timestamp::min))
     }
 
     pub fn list_steps(&self) -> &[(Key, Timestamp)] {
@@ -95,6 +82,64 @@ impl SpanPoints {
     }
 }
 
+type Step<'a> = (&'a Key, Timestamp);
+
+static FIRST_KEY: Key = Key::new();
+
+/// Of several steps with one key, the last counts.
+fn push_step<'a>(steps: &mut Vec<Step<'a>>, key: &'a Key, timestamp: Timestamp) {
+    steps.pop_if(|(last_key, _)| *last_key == key);
+    if steps.last().map_or(Timestamp::ZERO, |(_, last_ts)| *last_ts) != timestamp {
+        steps.push((key, timestamp));
+    }
+}
+
+fn build_range_steps(
+    ranges: &[KeyRange],
+    inside_ts: Timestamp,
+    outside_ts: Timestamp,
+) -> Vec<Step<'_>> {
+    let mut steps = Vec::new();
+    push_step(&mut steps, &FIRST_KEY, outside_ts);
+    for range in ranges {
+        push_step(&mut steps, &range.start, inside_ts);
+        if !range.end.is_empty() {
+            push_step(&mut steps, &range.end, outside_ts);
+        }
+    }
+    steps
+}
+
+/// Halving `holds` visits each step once per level, instead of once per hold.
+fn build_hold_steps(holds: &[(Vec<KeyRange>, Timestamp)], max_ts: Timestamp) -> Vec<Step<'_>> {
+    match holds {
+        [] => build_range_steps(&[], max_ts, max_ts),
+        [(ranges, held_ts)] => build_range_steps(ranges, max_ts.min(*held_ts), max_ts),
+        _ => {
+            let (left, right) = holds.split_at(holds.len() / 2);
+            let [left, right] = [left, right].map(|half| build_hold_steps(half, max_ts));
+            combine_steps(left, right, Timestamp::min)
+        }
+    }
+}
+
+/// Applies `choose` to the two timestamps of each key, in one pass.
+fn combine_steps<'a>(
+    left: impl IntoIterator<Item = Step<'a>>,
+    right: impl IntoIterator<Item = Step<'a>>,
+    choose: impl Fn(Timestamp, Timestamp) -> Timestamp,
+) -> Vec<Step<'a>> {
+    let (mut left, mut right) = (left.into_iter().peekable(), right.into_iter().peekable());
+    let (mut left_ts, mut right_ts) = (Timestamp::ZERO, Timestamp::ZERO);
+    let mut steps = Vec::with_capacity(left.size_hint().0 + right.size_hint().0);
+    while let Some(key) = left.peek().into_iter().chain(right.peek()).map(|step| step.0).min() {
+        left_ts = left.next_if(|step| step.0 == key).map_or(left_ts, |step| step.1);
+        right_ts = right.next_if(|step| step.0 == key).map_or(right_ts, |step| step.1);
+        push_step(&mut steps, key, choose(left_ts, right_ts));
+    }
+    steps
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -105,9 +150,11 @@ mod tests {
 
     /// One feed holds `[b, d)` at 20, and another holds the keys from `c` on at 50.
     fn build_points() -> SpanPoints {
-        SpanPoints::from_ranges(&[], Timestamp::ZERO, Timestamp(90))
-            .limit_ranges(&[KeyRange::new("b", "d")], Timestamp(20))
-            .limit_ranges(&[KeyRange::new("c", "")], Timestamp(50))
+        let holds = [
+            (vec![KeyRange::new("b", "d")], Timestamp(20)),
+            (vec![KeyRange::new("c", "")], Timestamp(50)),
+        ];
+        SpanPoints::default().raise_to_holds(&holds, Timestamp(90))
     }
 
     #[test]

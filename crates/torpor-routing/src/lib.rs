@@ -19,9 +19,9 @@ pub use feed::{
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};
 pub use router::{
-    BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, Freshness,
-    GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem, ReadOptions, RecoveryReport,
-    RegionInfo, Router, Scan, ScanPage, ScanRow,
+    BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
+    Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem, ReadOptions,
+    RecoveryReport, RegionInfo, Router, Scan, ScanPage, ScanRow,
 };
 pub use transaction::Transaction;
 pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

@@ -16,16 +16,21 @@ use torpor_proto::keys::merge_ranges;
 use torpor_proto::limits::check_limit;
 use torpor_proto::named_feed::{
     ConsumeRequest, ConsumerId, FeedDefinition, FeedPosition, FeedTarget, FeedUpdate, MAX_FEEDS,
-    NamedFeed, RECOVERY_FEED_NAME, ShardState,
+    NamedFeed, RECOVERY_FEED_NAME, ShardState, check_feed_end, is_hold_name,
 };
 use torpor_proto::placement::CollectionPoint;
-use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
+pub(crate) use self::order::FeedUsage;
+pub(crate) use self::span_points::LazySpanPoints;
+use self::span_points::SpanCollection;
+
+mod order;
+mod span_points;
 #[cfg(test)]
 mod tests;
 
-/// Far longer than a copy of a request can be delayed.
+/// A create that has been delayed for longer is refused.
 const DROP_RECORD_RETENTION: Duration = Duration::from_secs(600);
 /// How long a recovery of the placement service holds the history, unless its feed is dropped.
 const RECOVERY_HOLD: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -33,7 +38,7 @@ const RECOVERY_HOLD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The timestamps that a feed can be positioned at.
 pub(crate) struct History {
     pub collection_point: CollectionPoint,
-    pub span_points: SpanPoints,
+    pub span_points: LazySpanPoints,
     /// At least every issued timestamp, and replicated.
     pub current_ts: Timestamp,
 }
@@ -43,6 +48,9 @@ pub(crate) struct FeedTable {
     feeds: BTreeMap<String, Arc<NamedFeed>>,
     /// The `request_ts` of recent drops. A retried drop succeeds, and a delayed create does not.
     drops: BTreeMap<String, Timestamp>,
+    /// By feed name. An image stores each beside its feed.
+    #[serde(skip)]
+    usage: BTreeMap<String, FeedUsage>,
 }
 
 pub(crate) enum Change {
@@ -55,6 +63,19 @@ pub(crate) enum Change {
 impl FeedTable {
     pub fn list_feeds(&self) -> impl Iterator<Item = &NamedFeed> {
         self.feeds.values().map(|feed| &**feed)
+    }
+
+    /// Returns the parts of an image: the table without its feeds, and each feed. Together the
+    /// checkpoints of unfinished scans can exceed the limit of a message.
+    pub fn split_table(&self) -> (Self, impl Iterator<Item = (Arc<NamedFeed>, FeedUsage)>) {
+        let feeds = (self.feeds.iter())
+            .map(|(name, feed)| (feed.clone(), self.usage.get(name).cloned().unwrap_or_default()));
+        (Self { drops: self.drops.clone(), ..Self::default() }, feeds)
+    }
+
+    pub fn load_feed(&mut self, feed: Arc<NamedFeed>, usage: FeedUsage) {
+        self.usage.insert(feed.name.clone(), usage);
+        self.feeds.insert(feed.name.clone(), feed);
     }
 
     pub fn get_feed(&self, name: &str) -> Result<&NamedFeed, Error> {
@@ -82,7 +103,7 @@ impl FeedTable {
     }
 
     /// Refuses a consumer before it fences another one. The attachment of a resumed session that
-    /// passes this check is a copy of the current consumer's, and changes nothing.
+    /// passes this check is the current consumer's, and can only hold more history.
     pub fn admit_consumer(
         &self,
         name: &str,
@@ -93,6 +114,12 @@ impl FeedTable {
         self.check_read_access(name, request.readable_ranges.as_deref())?;
         if request.is_resumed {
             check_consumer(feed, identify_consumer(feed, request.shard_index, request.session)?)?;
+        }
+        if let Some(until_ts) = request.until_ts {
+            let index = identify_consumer(feed, request.shard_index, request.session)?.shard.index;
+            let acknowledged = &feed.shards[index as usize].acknowledged;
+            let start = request.start.as_ref().map_or(acknowledged, |start| &start.position);
+            check_feed_end(start.timestamp, until_ts)?;
         }
         // A session in the future would fence every later consumer.
         history.check_issued(request.session)
@@ -113,7 +140,10 @@ impl FeedTable {
                 if *allows_existing && start_ts == request_ts {
                     self.check_not_recovering(name)?;
                 }
-                check_limit("named feed count", self.feeds.len() + 1, MAX_FEEDS)?;
+                // The holds of killed bulk commands must not keep a user from creating a feed.
+                let same_kind =
+                    self.feeds.keys().filter(|it| is_hold_name(it) == is_hold_name(name));
+                check_limit("named feed count", same_kind.count() + 1, MAX_FEEDS)?;
                 history.check_start(definition, *start_ts)?;
                 return Ok(Some(Change::Create(new_feed(
                     name,
@@ -153,6 +183,7 @@ impl FeedTable {
             Ok(Some(Change::Create(feed))) => drop(self.feeds.insert(name, Arc::new(feed))),
             Ok(Some(Change::Drop(request_ts))) => {
                 self.feeds.remove(&name);
+                self.usage.remove(&name);
                 self.drops.insert(name, request_ts);
             }
             Ok(Some(Change::SetShards(shards))) => {
@@ -185,15 +216,12 @@ impl FeedTable {
     }
 
     /// Returns `history_ts` for each key, lowered to what the feeds of that key hold.
-    pub fn limit_span_points(&self, history_ts: Timestamp) -> SpanPoints {
-        let mut points = SpanPoints::from_ranges(&[KeyRange::default()], history_ts, history_ts);
-        for feed in self.list_feeds() {
+    pub fn limit_span_points(&self, history_ts: Timestamp) -> SpanCollection {
+        let holds = self.list_feeds().filter_map(|feed| {
             let live_shards = feed.shards.iter().filter(|shard| shard.failed_ts.is_none());
-            if let Some(retained_ts) = live_shards.map(|shard| shard.retained_ts).min() {
-                points = points.limit_ranges(&list_held_ranges(&feed.definition), retained_ts);
-            }
-        }
-        points
+            Some((feed.definition.clone(), live_shards.map(|shard| shard.retained_ts).min()?))
+        });
+        SpanCollection { history_ts, holds: holds.collect() }
     }
 
     /// Fences every consumer, since a stale table may name one that has been replaced. Also holds the
@@ -397,8 +425,8 @@ fn plan_attachment(
     let index = consumer.shard.index as usize;
     start.map_or(Ok(()), |start| check_target_shard(feed, consumer.shard.index, start))?;
     if feed.shards[index].session >= consumer.session {
-        // This is a copy of the current consumer's request, or of a fenced one's.
-        return Ok((index, check_consumer(feed, consumer)?.clone()));
+        // Only the current consumer passes. It can resume below its first start.
+        check_consumer(feed, consumer)?;
     }
     check_not_failed(feed, consumer.shard.index)?;
     let mut shard = feed.shards[index].clone();
@@ -441,7 +469,6 @@ fn plan_seek(
             continue;
         }
         check_target_shard(feed, index, target)?;
-        history.check_start(&feed.definition, target_ts)?;
         // What a failed shard once held may be gone.
         let held_ts = if shard.failed_ts.is_some() { target_ts } else { shard.retained_ts };
         let new_state = ShardState {
@@ -453,6 +480,9 @@ fn plan_seek(
             failed_ts: None,
         };
         shards.push((index as usize, new_state));
+    }
+    if !shards.is_empty() {
+        history.check_start(&feed.definition, target_ts)?;
     }
     Ok(shards)
 }

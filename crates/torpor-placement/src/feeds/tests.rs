@@ -3,6 +3,9 @@ use torpor_proto::ErrorCode;
 use super::*;
 use crate::state::{Command, State};
 
+mod late_requests;
+mod limits;
+
 const NAME: &str = "billing";
 
 fn build_ts(seconds: u64) -> Timestamp {
@@ -28,9 +31,23 @@ impl Fixture {
 
     /// Applies `update` as a log entry, and returns what the leader then answers.
     fn apply_update(&mut self, update: &FeedUpdate) -> Result<(), ErrorCode> {
-        self.state.apply_command(Command::UpdateFeed { name: NAME.into(), update: update.clone() });
-        let plan = self.state.feeds.plan_update(NAME, update, &self.state.get_history());
-        plan.map(|change| assert!(change.is_none())).map_err(|error| error.get_code())
+        self.apply_named_update(NAME, update)
+    }
+
+    fn apply_named_update(&mut self, name: &str, update: &FeedUpdate) -> Result<(), ErrorCode> {
+        let received_ts = self.last_request_ts;
+        let command =
+            Command::UpdateFeedInOrder { name: name.into(), update: update.clone(), received_ts };
+        self.state.apply_command(command);
+        let result = self.state.feeds.is_update_pending(name, update, &self.state.get_history());
+        result.map(|is_pending| assert!(!is_pending)).map_err(|error| error.get_code())
+    }
+
+    /// Replaces the state by its image, and returns the size of the largest chunk.
+    fn reload_image(&mut self) -> usize {
+        let chunks = std::mem::take(&mut self.state).take_image(1024).encode_chunks();
+        let loaded_chunks = chunks.inspect(|chunk| self.state.load_chunk(chunk).unwrap());
+        loaded_chunks.map(|chunk| chunk.len()).max().unwrap()
     }
 
     fn build_create(&mut self, start_s: u64, definition: FeedDefinition) -> FeedUpdate {
@@ -182,10 +199,7 @@ fn shard_fails_in_the_step_that_releases_its_history_and_only_a_seek_restores_it
 fn image_keeps_the_feeds() {
     let mut fixture = Fixture::new();
     fixture.create_feed(100, FeedDefinition::default()).unwrap();
-    let mut image = std::mem::take(&mut fixture.state).take_image(1024);
-    while let Some(chunk) = image.encode_next_chunk() {
-        fixture.state.load_chunk(&chunk).unwrap();
-    }
+    fixture.reload_image();
     assert_eq!(fixture.collect_history(500), 100);
 }
 
@@ -214,7 +228,14 @@ fn admit_consumer(fixture: &Fixture, request: &ConsumeRequest) -> Result<(), Err
 }
 
 fn build_consume_request(session: Timestamp, is_resumed: bool) -> ConsumeRequest {
-    ConsumeRequest { session, is_resumed, shard_index: None, start: None, readable_ranges: None }
+    ConsumeRequest {
+        session,
+        is_resumed,
+        shard_index: None,
+        start: None,
+        until_ts: None,
+        readable_ranges: None,
+    }
 }
 
 #[test]

@@ -3,7 +3,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use torpor_proto::named_feed::{ConsumerProgress, FeedRequest, FeedResponse, FeedUpdate};
+use torpor_proto::named_feed::{
+    ConsumerProgress, FeedRequest, FeedResponse, FeedUpdate, NamedFeed,
+};
 use torpor_proto::placement::PlacementResponse;
 use torpor_proto::{Error, LogIndex, Timestamp};
 use torpor_raft::RaftGroup;
@@ -47,7 +49,13 @@ impl FeedPipeline {
                     FeedRequest::Consume { name, request } => (name, request.build_attachment()),
                     request => unreachable!("{request:?} needs no log entry"),
                 };
-                index = raft.propose(Command::UpdateFeed { name, update }.encode());
+                // A new leader may not have issued a timestamp yet.
+                let received_ts = match last_issued {
+                    Timestamp::ZERO => state.timestamp_bound,
+                    _ => last_issued,
+                };
+                index =
+                    raft.propose(Command::UpdateFeedInOrder { name, update, received_ts }.encode());
             }
             waiting.push_back((origin, (request, index)));
         }
@@ -63,7 +71,9 @@ impl FeedPipeline {
     ) -> Result<Option<FeedResponse>, Error> {
         let feeds = &state.feeds;
         Ok(Some(match request {
-            FeedRequest::List => FeedResponse::Feeds(feeds.list_feeds().cloned().collect()),
+            FeedRequest::List => {
+                FeedResponse::Feeds(feeds.list_feeds().map(omit_scan_keys).collect())
+            }
             FeedRequest::GetStatus { name } => {
                 let feed = feeds.get_feed(name)?.clone();
                 let progress = (0..).zip(&feed.shards).map(|(index, shard)| {
@@ -98,7 +108,7 @@ impl FeedPipeline {
         state: &State,
     ) -> Result<Option<FeedResponse>, Error> {
         let feeds = &state.feeds;
-        if feeds.plan_update(name, update, &state.get_history())?.is_some() {
+        if feeds.is_update_pending(name, update, &state.get_history())? {
             return Ok(None);
         }
         Ok(Some(match update {
@@ -122,4 +132,11 @@ impl FeedPipeline {
             FeedUpdate::Acknowledge { .. } => FeedResponse::Done,
         }))
     }
+}
+
+fn omit_scan_keys(feed: &NamedFeed) -> NamedFeed {
+    let mut feed = feed.clone();
+    let scan_keys = feed.shards.iter_mut().filter_map(|shard| shard.acknowledged.scan_key.as_mut());
+    scan_keys.for_each(|key| key.clear());
+    feed
 }

@@ -67,10 +67,12 @@ impl Member {
         }
         let point = self.state.store_collection_point;
         let reported = self.store_reports.record(self.clock.monotonic, store, report);
-        if std::mem::replace(&mut reported.sent_collection_point, point) != point {
-            let span_points = &self.state.span_points;
-            let span_message = (span_points.get_max_ts() > point.history_ts)
-                .then(|| FromPlacement::SpanPoints(span_points.clone()));
+        let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
+        if sent_point != point {
+            let node_count = self.state.directory.list_nodes(&self.config).count();
+            let span_message = (self.state.span_points)
+                .select_for_store(store, node_count, sent_point, point)
+                .map(FromPlacement::SpanPoints);
             let holding_feed =
                 FromPlacement::HoldingFeed(find_holding_feed(self.list_feeds(), point));
             let messages = [FromPlacement::CollectionPoint(point), holding_feed];

@@ -28,7 +28,7 @@ pub struct CreateFeedOptions {
 impl<N: Network> Router<N> {
     /// Returns the timestamp that identifies a request, and orders it among the others of its feed.
     /// A caller that retries at several routers passes the same `request_ts` to each.
-    async fn resolve_request_ts(
+    pub(crate) async fn resolve_request_ts(
         &self,
         request_ts: Option<Timestamp>,
         timeout: Duration,
@@ -40,6 +40,32 @@ impl<N: Network> Router<N> {
                 "request_ts {request_ts} is in the future; pass a timestamp from GetTimestamp"
             ))),
         }
+    }
+
+    /// Returns the start of a new feed that continues `checkpoint`. Refuses a checkpoint that does
+    /// not cover every change up to its timestamp, since the feed would skip the rest.
+    pub async fn resolve_feed_start(
+        &self,
+        checkpoint: &Checkpoint,
+        timeout: Duration,
+    ) -> Result<Timestamp, Error> {
+        let shard = checkpoint.validate_for_cluster(self.get_topology().cluster)?.shard;
+        let start_ts = checkpoint.timestamp;
+        if let Some(shard) = shard.filter(|shard| shard.count > 1) {
+            return Err(Error::InvalidArgument(format!(
+                "the checkpoint, at {start_ts}, covers only shard {} of {}; create the feed with --from \
+                 the lowest timestamp of all shards, and then run `torpor feed seek NAME --shard INDEX \
+                 --to CHECKPOINT` for each",
+                shard.index, shard.count
+            )));
+        }
+        if checkpoint.scan_key.is_some() {
+            return Err(Error::InvalidArgument(format!(
+                "the checkpoint is from an unfinished initial scan; create the feed with --initial-scan \
+                 --from {start_ts}, and then run `torpor feed seek NAME --to CHECKPOINT`"
+            )));
+        }
+        self.check_history(checkpoint.get_history_position(), timeout).await.map(|_| start_ts)
     }
 
     /// Once this returns, the cluster keeps every change that the feed has not acknowledged.

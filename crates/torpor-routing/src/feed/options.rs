@@ -179,6 +179,7 @@ impl<N: Network> Router<N> {
                 is_resumed: options.resumed_session.is_some(),
                 shard_index,
                 start: target,
+                until_ts: options.until_ts,
                 readable_ranges,
             };
             self.attach_consumer(name, request, &mut subscription, deadline).await?;

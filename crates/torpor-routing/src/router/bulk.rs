@@ -2,20 +2,16 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
-use torpor_proto::limits::{MAX_READ_KEYS, check_key};
-use torpor_proto::txn::{Mutation, Outcome};
-use torpor_proto::{Error, Key, KeyRange, NodeId};
+use torpor_proto::txn::Mutation;
+use torpor_proto::{Error, Key, KeyRange, NodeId, TxnId};
 
-use super::{CommitRequest, ReadOptions, Router, Scan};
+use super::Router;
 use crate::Network;
 use crate::route_page::Position;
 
 /// A worker handles a transaction in one step, so these bound how long a batch delays other requests.
 const MAX_BATCH_BYTES: usize = 256 << 10;
 const MAX_BATCH_KEYS: usize = 1000;
-const MAX_PARALLEL_DELETES: usize = 16;
 
 impl<N: Network> Router<N> {
     /// Returns the cached range of the region that holds `key`. The region may have changed since.
@@ -56,61 +52,11 @@ impl<N: Network> Router<N> {
         Ok(mutations.take(key_count).collect())
     }
 
-    /// Deletes the keys that begin with `prefix`, and yields the key count of each transaction.
-    ///
-    /// Every key that exists throughout the call is deleted. Each page of keys is read fresh, so the
-    /// call needs no history, however long it takes. `timeout` applies to each request.
-    pub fn delete_prefix(
-        &self,
-        prefix: &[u8],
-        origin: Bytes,
-        timeout: Duration,
-    ) -> Result<impl Stream<Item = Result<u64, Error>> + Send + use<N>, Error> {
-        if prefix.is_empty() {
-            return Err(Error::InvalidArgument("prefix is empty, which matches every key".into()));
-        }
-        check_key(prefix)?;
-        let router = self.with_overload_wait(timeout);
-        let cursor = DeleteCursor {
-            router: router.clone(),
-            timeout,
-            page: Default::default(),
-            remaining: Some(KeyRange::from_prefix(prefix)),
-        };
-        let commit_batch = move |mutations: Vec<Mutation>| {
-            let (router, key_count) = (router.clone(), mutations.len() as u64);
-            let request =
-                CommitRequest { mutations, origin: origin.clone(), ..CommitRequest::default() };
-            async move {
-                match router.commit(request, timeout).await? {
-                    Outcome::Committed(_) => Ok(key_count),
-                    Outcome::ConditionFailed { .. } | Outcome::Conflict => Err(Error::Conflict),
-                }
-            }
-        };
-        let batches = stream::try_unfold(cursor, DeleteCursor::read_batch);
-        Ok(batches.map_ok(commit_batch).try_buffer_unordered(MAX_PARALLEL_DELETES))
-    }
-}
-
-struct DeleteCursor<N> {
-    router: Router<N>,
-    timeout: Duration,
-    page: std::vec::IntoIter<Mutation>,
-    remaining: Option<KeyRange>,
-}
-
-impl<N: Network> DeleteCursor<N> {
-    async fn read_batch(mut self) -> Result<Option<(Vec<Mutation>, Self)>, Error> {
-        while self.page.len() == 0 {
-            let Some(range) = self.remaining.take() else { return Ok(None) };
-            let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
-            let page = self.router.scan(scan, ReadOptions::default(), self.timeout).await?;
-            let keys = page.rows.into_iter().map(|scanned| scanned.row.key);
-            self.page = Vec::from_iter(keys.map(|key: Key| Mutation::Delete { key })).into_iter();
-            self.remaining = page.remaining;
-        }
-        let batch = self.router.take_batch(&mut self.page, self.timeout).await?;
-        Ok(Some((batch, self)))
+    /// Makes the other writers of `key` wait for the transaction with the returned ID, so that it
+    /// does not conflict with them again. A failure costs only another conflict.
+    pub async fn try_reserve_key(&self, key: &Key, timeout: Duration) -> Option<TxnId> {
+        let owner = self.create_identity();
+        let result = self.reserve_and_get(owner, &[key.clone()].into(), &[], timeout).await;
+        result.ok().map(|_| owner.id)
     }
 }

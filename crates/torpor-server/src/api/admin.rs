@@ -1,5 +1,7 @@
 //! The public `torpor.v1.Admin` gRPC service.
 
+use std::time::Instant;
+
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
@@ -15,11 +17,12 @@ use super::{GrpcResult, PublicService, build_response};
 type ProgressStream = BoxStream<'static, Result<v1::Progress, Status>>;
 
 impl<N: Network> PublicService<N> {
-    fn follow_change(
+    async fn follow_change(
         &self,
         request: Request<impl Into<ClusterChange>>,
     ) -> GrpcResult<ProgressStream> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        self.clock.check_not_abandoned(Instant::now()).await.map_err(to_status)?;
         let progress = router.follow_change(request.into(), timeout);
         Ok(Response::new(progress.map_ok(Into::into).map_err(to_status).boxed()))
     }
@@ -53,7 +56,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::DrainNodeRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request)
+        self.follow_change(request).await
     }
 
     type RemoveNodeStream = ProgressStream;
@@ -62,7 +65,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::RemoveNodeRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request)
+        self.follow_change(request).await
     }
 
     type SplitRegionStream = ProgressStream;
@@ -71,7 +74,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::SplitRegionRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request)
+        self.follow_change(request).await
     }
 
     type MergeRegionStream = ProgressStream;
@@ -80,7 +83,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::MergeRegionRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request)
+        self.follow_change(request).await
     }
 
     type MoveReplicaStream = ProgressStream;
@@ -89,7 +92,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::MoveReplicaRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request)
+        self.follow_change(request).await
     }
 
     type TransferLeaderStream = ProgressStream;
@@ -98,7 +101,7 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::TransferLeaderRequest>,
     ) -> GrpcResult<ProgressStream> {
-        self.follow_change(request)
+        self.follow_change(request).await
     }
 
     async fn recover_regions(
@@ -106,6 +109,7 @@ impl<N: Network> Admin for PublicService<N> {
         request: Request<v1::RecoverRegionsRequest>,
     ) -> GrpcResult<v1::RecoverRegionsResponse> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        self.clock.check_not_abandoned(Instant::now()).await.map_err(to_status)?;
         let lost = Vec::from_iter(request.lost_store_ids.into_iter().map(NodeId));
         build_response(match request.confirm {
             true => router.recover_regions(&lost, timeout).await.map(Into::into),
@@ -126,6 +130,7 @@ impl<N: Network> Admin for PublicService<N> {
 
     async fn update_settings(&self, request: Request<v1::Settings>) -> GrpcResult<v1::Settings> {
         let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        self.clock.check_not_abandoned(Instant::now()).await.map_err(to_status)?;
         build_response(router.update_settings(request.into(), timeout).await.map(Into::into))
     }
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod batch;
 mod operations;
+mod request_clock;
 mod streams;
 
 use std::sync::Arc;
@@ -12,15 +13,16 @@ use futures::stream::BoxStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::to_status;
-use torpor_api::named_feed::{parse_request_ts, parse_seek_target};
+use torpor_api::named_feed::{parse_seek_target, parse_start_checkpoint};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
 use torpor_flow::MemoryCharge;
-use torpor_proto::Error;
+use torpor_proto::{Error, Timestamp};
 use torpor_routing::{Network, Router};
 
 use self::operations::Operations;
+use self::request_clock::RequestClock;
 use crate::access::Caller;
 use crate::grpc::ClientConnection;
 
@@ -29,13 +31,15 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
-    let routes = routes.add_service(AdminServer::new(PublicService { router: router.clone() }));
-    let service = TorporServer::new(PublicService { router });
+    let service = Arc::new(PublicService { router, clock: RequestClock::start() });
+    let routes = routes.add_service(AdminServer::from_arc(service.clone()));
+    let service = TorporServer::from_arc(service);
     routes.add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
 }
 
 struct PublicService<N: Network> {
     router: Router<N>,
+    clock: RequestClock,
 }
 
 impl<N: Network> PublicService<N> {
@@ -57,6 +61,14 @@ impl<N: Network> PublicService<N> {
         let (mut operations, message) = self.begin_call(request);
         operations.router = self.router.with_client(operations.client.id, memory);
         (operations, message)
+    }
+
+    async fn date_call(
+        &self,
+        operations: &Operations<N>,
+        request_ts: u64,
+    ) -> Result<Timestamp, Status> {
+        self.clock.resolve_request_ts(operations, request_ts).await.map_err(to_status)
     }
 }
 
@@ -120,7 +132,8 @@ impl<N: Network> Torpor for PublicService<N> {
         request: Request<v1::DeletePrefixRequest>,
     ) -> GrpcResult<Self::DeletePrefixStream> {
         let (operations, request) = self.begin_call(request);
-        build_response(streams::serve_delete_prefix(&operations, &request))
+        let request_ts = self.date_call(&operations, request.request_ts).await?;
+        build_response(streams::serve_delete_prefix(&operations, &request, request_ts))
     }
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
@@ -142,7 +155,10 @@ impl<N: Network> Torpor for PublicService<N> {
     type FeedStream = BoxStream<'static, Result<v1::FeedResponse, Status>>;
 
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
-        let (operations, request) = self.begin_call(request);
+        let (operations, mut request) = self.begin_call(request);
+        if !request.name.is_empty() && request.session == 0 {
+            request.request_ts = self.date_call(&operations, request.request_ts).await?.0;
+        }
         build_response(streams::serve_feed(operations, request).await)
     }
 
@@ -150,9 +166,13 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::CreateFeedRequest>,
     ) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        let name = request.name.clone();
-        let request_ts = parse_request_ts(request.request_ts);
+        let (operations, mut request) = self.begin_call(request);
+        let request_ts = Some(self.date_call(&operations, request.request_ts).await?);
+        let (Operations { router, timeout, .. }, name) = (operations, request.name.clone());
+        if let Some(checkpoint) = parse_start_checkpoint(&request).map_err(to_status)? {
+            let start_ts = router.resolve_feed_start(&checkpoint, timeout).await;
+            request.from_ts = Some(start_ts.map_err(to_status)?.0);
+        }
         let options = request.try_into().map_err(to_status)?;
         build_response(
             router.create_feed(&name, options, request_ts, timeout).await.map(Into::into),
@@ -192,9 +212,10 @@ impl<N: Network> Torpor for PublicService<N> {
     }
 
     async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
+        let (operations, request) = self.begin_call(request);
         let target = parse_seek_target(request.to).map_err(to_status)?;
-        let request_ts = parse_request_ts(request.request_ts);
+        let request_ts = Some(self.date_call(&operations, request.request_ts).await?);
+        let Operations { router, timeout, .. } = operations;
         let result =
             router.seek_feed(&request.name, request.shard, target, request_ts, timeout).await;
         build_response(result.map(Into::into))
@@ -204,8 +225,9 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DropFeedRequest>,
     ) -> GrpcResult<v1::DropFeedResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        let request_ts = parse_request_ts(request.request_ts);
+        let (operations, request) = self.begin_call(request);
+        let request_ts = Some(self.date_call(&operations, request.request_ts).await?);
+        let Operations { router, timeout, .. } = operations;
         let result = router.drop_feed(&request.name, request_ts, timeout).await;
         build_response(result.map(|()| v1::DropFeedResponse {}))
     }

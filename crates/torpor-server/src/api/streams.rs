@@ -9,8 +9,8 @@ use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::v1;
-use torpor_proto::{Error, KeyRange};
-use torpor_routing::{Feed, FeedEvent, Network};
+use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_routing::{DeletePrefixOptions, Feed, FeedEvent, Network};
 
 use super::operations::Operations;
 use crate::access::Role;
@@ -83,11 +83,12 @@ pub async fn serve_feed<N: Network>(
 pub fn serve_delete_prefix<N: Network>(
     operations: &Operations<N>,
     request: &v1::DeletePrefixRequest,
+    request_ts: Timestamp,
 ) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
     operations.caller.check_range(Role::ReadWrite, &KeyRange::from_prefix(&request.prefix))?;
     let key_counts = operations.router.delete_prefix(
         &request.prefix,
-        request.origin.clone(),
+        DeletePrefixOptions { origin: request.origin.clone(), request_ts: Some(request_ts) },
         operations.timeout,
     )?;
     let mut deleted_count = 0;

@@ -6,6 +6,7 @@ mod cluster_check;
 mod direct;
 mod http2;
 mod pacing;
+mod redirect;
 mod reply_queue;
 
 use std::sync::Arc;
@@ -103,7 +104,7 @@ async fn call_public_service(process: Arc<Process>, request: Request) -> Respons
     let status = match (process.public_routes.get(), process.get_core()) {
         (Some(routes), Ok(_)) => return admit_public_call(routes.clone(), request).await,
         _ if process.get_identity().role == NodeRole::Placement => {
-            Status::unimplemented("this node is a placement member; send the request to a store")
+            redirect::redirect_to_stores(&process)
         }
         _ => Status::unavailable(process.get_phase().to_string()),
     };

@@ -136,36 +136,13 @@ async fn create_feed(args: CreateArgs) -> Result<()> {
     let start_ts = match args.from {
         Some(FeedStart::After(start_ts)) => Some(start_ts),
         Some(FeedStart::Checkpoint(checkpoint)) => {
-            let start_ts = get_start_ts(&connection, &checkpoint)?;
-            connection.check_history(checkpoint.get_history_position()).await?;
-            Some(start_ts)
+            let (router, timeout) = (connection.get_router(), connection.get_timeout());
+            Some(router.resolve_feed_start(&checkpoint, timeout).await?)
         }
         _ => None,
     };
     let options = CreateFeedOptions { definition, start_ts, allows_existing: args.if_not_exists };
     print_feeds(vec![connection.create_feed(&name, options).await?], &client)
-}
-
-/// Refuses a `checkpoint` that does not cover every change up to its timestamp, since a feed that
-/// starts there would skip the rest.
-fn get_start_ts(client: &Client, checkpoint: &Checkpoint) -> Result<Timestamp, Error> {
-    let shard = checkpoint.validate_for_cluster(client.get_topology().cluster)?.shard;
-    let start_ts = checkpoint.timestamp;
-    if let Some(shard) = shard.filter(|shard| shard.count > 1) {
-        return Err(Error::InvalidArgument(format!(
-            "the checkpoint, at {start_ts}, covers only shard {} of {}; create the feed with --from \
-             the lowest timestamp of all shards, and then run `torpor feed seek NAME --shard INDEX \
-             --to CHECKPOINT` for each",
-            shard.index, shard.count
-        )));
-    }
-    if checkpoint.scan_key.is_some() {
-        return Err(Error::InvalidArgument(format!(
-            "the checkpoint is from an unfinished initial scan; create the feed with --initial-scan \
-             --from {start_ts}, and then run `torpor feed seek NAME --to CHECKPOINT`"
-        )));
-    }
-    Ok(start_ts)
 }
 
 /// The cluster reports a checkpoint of another feed as `fenced`. A different shard count tells the
