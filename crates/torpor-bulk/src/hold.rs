@@ -2,15 +2,16 @@
 //!
 //! A hold is a named feed without a consumer. Its `max_hold` makes it a lease, so a killed process
 //! holds history back only for a bounded time. A feed's definition cannot change, so a renewal
-//! creates the next feed and then drops the previous one.
+//! creates the next feed and then drops the earlier ones.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use torpor_client::{Client, CreateFeedOptions, Error, FeedDefinition, Timestamp};
+use torpor_client::{Client, CreateFeedOptions, Error, FeedDefinition, NamedFeed, Timestamp};
+use torpor_proto::named_feed::{HOLD_NAME_PREFIX, is_hold_name};
 
-const NAME_PREFIX: &str = "torpor-hold-";
-/// How long a hold outlasts its last renewal, unless the caller asks for more.
-pub(crate) const MIN_LEASE: Duration = Duration::from_secs(3600);
+/// How long the hold of a running backup or export outlasts its last renewal.
+pub(crate) const RUN_LEASE: Duration = Duration::from_secs(3600);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct HistoryHold {
@@ -18,23 +19,41 @@ pub(crate) struct HistoryHold {
     /// Begins the name of each feed of this hold.
     name_prefix: String,
     lease: Duration,
+    keeps_predecessor: bool,
+    /// The feeds that were created before it are those of earlier runs.
+    first_renewal_ts: OnceLock<Timestamp>,
 }
 
 impl HistoryHold {
     /// Holds with the same `owner` replace each other, also across processes.
     pub fn new(client: &Client, owner: &str, lease: Duration) -> Self {
-        Self { client: client.clone(), name_prefix: format!("{NAME_PREFIX}{owner}-"), lease }
+        Self {
+            client: client.clone(),
+            name_prefix: format!("{HOLD_NAME_PREFIX}{owner}-"),
+            lease,
+            keeps_predecessor: false,
+            first_renewal_ts: OnceLock::new(),
+        }
     }
 
-    /// Runs `operation`, and meanwhile holds the history at `held_ts`.
+    /// Makes renewals keep the last lease of an earlier run, for [`Self::undo_renewals`].
+    pub fn keep_predecessor(self) -> Self {
+        Self { keeps_predecessor: true, ..self }
+    }
+
+    /// Runs `operation`, and meanwhile holds the history at the timestamp of `get_held_ts`.
     ///
     /// A failed renewal is ignored: `operation` fails with `TooOld` if the history is collected.
-    pub async fn run_held<T>(&self, held_ts: Timestamp, operation: impl Future<Output = T>) -> T {
-        let _ = self.renew_lease(held_ts).await;
+    pub async fn run_held<T>(
+        &self,
+        get_held_ts: impl Fn() -> Timestamp,
+        operation: impl Future<Output = T>,
+    ) -> T {
+        let _ = self.renew_lease(get_held_ts()).await;
         let renewals = async {
             loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
-                let _ = self.renew_lease(held_ts).await;
+                let _ = self.renew_lease(get_held_ts()).await;
             }
         };
         tokio::select! {
@@ -46,32 +65,53 @@ impl HistoryHold {
     /// Holds the history at `held_ts` for one lease from now.
     pub async fn renew_lease(&self, held_ts: Timestamp) -> Result<(), Error> {
         let now_ts = self.client.get_timestamp().await?;
+        let first_ts = *self.first_renewal_ts.get_or_init(|| now_ts);
+        // Listing first keeps two concurrent renewals from dropping each other's new feed.
+        let mut earlier_feeds = self.list_feeds().await?;
+        if self.keeps_predecessor
+            && let Some(index) = earlier_feeds.iter().rposition(|feed| feed.created_ts < first_ts)
+        {
+            earlier_feeds.remove(index);
+        }
         let age = Duration::from_millis(now_ts.physical_ms().saturating_sub(held_ts.physical_ms()));
         let max_hold = Some(age.saturating_add(self.lease));
         let definition = FeedDefinition { max_hold, ..FeedDefinition::default() };
         let options =
             CreateFeedOptions { definition, start_ts: Some(held_ts), allows_existing: true };
-        let name = format!("{}{:x}", self.name_prefix, now_ts.0);
-        self.client.create_feed(&name, options).await?;
-        self.drop_feeds(Some(&name)).await
+        self.client.create_feed(&format!("{}{:x}", self.name_prefix, now_ts.0), options).await?;
+        self.drop_feeds(earlier_feeds).await;
+        Ok(())
     }
 
     /// Ends the hold. After a failure, its lease does.
     pub async fn release_history(&self) {
-        let _ = self.drop_feeds(None).await;
+        self.drop_feeds(self.list_feeds().await.unwrap_or_default()).await;
     }
 
-    /// Drops this hold's feeds except `kept_name`, and the expired feeds of every hold.
-    async fn drop_feeds(&self, kept_name: Option<&str>) -> Result<(), Error> {
-        for feed in self.client.list_feeds().await? {
-            let is_replaced =
-                feed.name.starts_with(&self.name_prefix) && Some(&*feed.name) != kept_name;
-            let is_expired = feed.name.starts_with(NAME_PREFIX)
-                && feed.shards.iter().all(|shard| shard.failed_ts.is_some());
-            if is_replaced || is_expired {
-                self.client.drop_feed(&feed.name).await?;
-            }
+    /// Leaves the hold as it was before this run.
+    pub async fn undo_renewals(&self) {
+        let Some(first_ts) = self.first_renewal_ts.get() else { return };
+        let mut feeds = self.list_feeds().await.unwrap_or_default();
+        feeds.retain(|feed| feed.created_ts > *first_ts);
+        self.drop_feeds(feeds).await;
+    }
+
+    /// Returns this hold's feeds, the oldest first. It drops the expired feeds of every hold, which
+    /// would otherwise count toward the limit for ever.
+    async fn list_feeds(&self) -> Result<Vec<NamedFeed>, Error> {
+        let (expired_feeds, mut feeds): (Vec<_>, Vec<_>) =
+            self.client.list_feeds().await?.into_iter().partition(|feed| {
+                is_hold_name(&feed.name) && feed.shards.iter().all(|it| it.failed_ts.is_some())
+            });
+        self.drop_feeds(expired_feeds).await;
+        feeds.retain(|feed| feed.name.starts_with(&self.name_prefix));
+        Ok(feeds)
+    }
+
+    /// Another process may have dropped a feed first, so a failure does not end the loop.
+    async fn drop_feeds(&self, feeds: Vec<NamedFeed>) {
+        for feed in feeds {
+            let _ = self.client.drop_feed(&feed.name).await;
         }
-        Ok(())
     }
 }

@@ -3,10 +3,15 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio_util::task::TaskTracker;
 
 /// Clones share one state.
 #[derive(Clone, Default)]
-pub struct Progress(Arc<Mutex<ProgressState>>);
+pub struct Progress {
+    state: Arc<Mutex<ProgressState>>,
+    /// These outlive an operation whose future is dropped.
+    pub(crate) cleanup_tasks: TaskTracker,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ProgressState {
@@ -21,15 +26,21 @@ pub struct ProgressState {
 
 impl Progress {
     pub fn get_state(&self) -> ProgressState {
-        *self.0.lock()
+        *self.state.lock()
+    }
+
+    /// Waits until an export whose future has been dropped has released its history.
+    pub async fn wait_for_cleanup(&self) {
+        self.cleanup_tasks.close();
+        self.cleanup_tasks.wait().await;
     }
 
     pub fn start_stage(&self, stage: &'static str, total_byte_count: Option<u64>) {
-        *self.0.lock() = ProgressState { stage, total_byte_count, ..ProgressState::default() };
+        *self.state.lock() = ProgressState { stage, total_byte_count, ..ProgressState::default() };
     }
 
     pub fn add_rows(&self, row_count: u64, byte_count: u64) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.row_count += row_count;
         state.byte_count += byte_count;
     }

@@ -4,17 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use bytes::Bytes;
-use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 use tokio::task::JoinSet;
-use torpor_client::{
-    Client, CommitRequest, Condition, Error, Expected, Key, Mutation, Outcome, ReadOptions, Row,
-    Timestamp,
-};
+use torpor_client::{Client, CommitRequest, Error, Key, KeyRange, Mutation, Outcome, Timestamp};
+use torpor_proto::keys::get_successor;
 
 use crate::Progress;
 use crate::backup::run::RestoreRun;
+use crate::import::run::ImportRun;
 use crate::pacer::ReplicaPacer;
 
 /// The memory of a window. A larger one gives each region larger batches if keys are scattered.
@@ -144,111 +140,45 @@ impl Writer {
     }
 }
 
+/// Each kind of run keeps its late batches from overwriting newer data.
+pub(crate) enum Run {
+    Import(Box<ImportRun>),
+    Restore(Arc<RestoreRun>),
+}
+
 /// Commits the batches of all writers of one operation.
 pub(crate) struct Committer {
     client: Client,
-    origin: Bytes,
-    restore_run: Option<Arc<RestoreRun>>,
+    run: Run,
     pacer: ReplicaPacer,
-    /// Set for `is_if_absent`. Each transaction has its own commit timestamp, so these identify the
-    /// values that an earlier mutation of the same sequence wrote.
-    own_commits: Option<Mutex<FxHashSet<Timestamp>>>,
 }
 
 impl Committer {
-    /// With `is_if_absent`, a key keeps any value that this committer did not write.
-    pub fn new(
-        client: &Client,
-        origin: &'static str,
-        restore_run: Option<Arc<RestoreRun>>,
-        is_if_absent: bool,
-    ) -> Arc<Self> {
-        let own_commits = is_if_absent.then(Mutex::default);
-        let pacer = ReplicaPacer::default();
-        Arc::new(Self {
-            client: client.clone(),
-            origin: origin.into(),
-            restore_run,
-            pacer,
-            own_commits,
-        })
+    pub fn new(client: &Client, run: Run) -> Arc<Self> {
+        Arc::new(Self { client: client.clone(), run, pacer: ReplicaPacer::default() })
     }
 
     /// Returns the number of mutations that were committed.
-    async fn commit_batch(&self, mut mutations: Vec<Mutation>) -> Result<usize, Error> {
-        let Some(own_commits) = &self.own_commits else {
-            while self.try_commit(Vec::new(), mutations.clone()).await?.is_none() {
-                let run = self.restore_run.as_ref().ok_or(Error::Conflict)?;
-                run.confirm_ownership(&self.client).await?;
-            }
-            return Ok(mutations.len());
-        };
-        // The first try assumes that every key is absent, which saves the read in a first import.
-        let mut rows: Vec<Option<Row>> = vec![None; mutations.len()];
-        loop {
-            let mut conditions = Vec::new();
-            let mut current_rows = rows.into_iter();
-            mutations.retain(|mutation| {
-                let expected = match current_rows.next().flatten() {
-                    None => Expected::Absent,
-                    Some(row) if own_commits.lock().contains(&row.commit_ts) => {
-                        Expected::CommitTs(row.commit_ts)
-                    }
-                    Some(_) => return false,
-                };
-                conditions.push(Condition { key: mutation.key().clone(), expected });
-                true
-            });
-            if mutations.is_empty() {
-                return Ok(0);
-            }
-            if let Some(commit_ts) = self.try_commit(conditions, mutations.clone()).await? {
-                own_commits.lock().insert(commit_ts);
-                return Ok(mutations.len());
-            }
-            rows = self.read_versions(&mutations).await?;
+    async fn commit_batch(&self, mutations: Vec<Mutation>) -> Result<usize, Error> {
+        match &self.run {
+            Run::Import(run) => run.commit_batch(mutations).await,
+            Run::Restore(run) => run.commit_batch(mutations).await,
         }
     }
+}
 
-    /// Returns `None` after a failed condition or a conflict.
-    async fn try_commit(
-        &self,
-        conditions: Vec<Condition>,
-        mutations: Vec<Mutation>,
-    ) -> Result<Option<Timestamp>, Error> {
-        let origin = self.origin.clone();
-        let mut request =
-            CommitRequest { conditions, mutations, origin, ..CommitRequest::default() };
-        if let Some(run) = &self.restore_run {
-            request.id = Some(run.generate_txn_id());
-            request.read_set = run.build_read_set(&request.mutations);
-        }
-        match self.client.commit_txn(&self.client.prepare_txn(request)?).await? {
-            Outcome::Committed(commit_ts) => Ok(Some(commit_ts)),
-            Outcome::ConditionFailed { .. } | Outcome::Conflict => Ok(None),
-        }
-    }
+/// `mutations` is ascending by key, and not empty.
+pub(crate) fn get_key_range(mutations: &[Mutation]) -> KeyRange {
+    KeyRange::new(mutations[0].key().clone(), get_successor(mutations[mutations.len() - 1].key()))
+}
 
-    /// Returns the current row of each mutation's key, without its value.
-    async fn read_versions(&self, mutations: &[Mutation]) -> Result<Vec<Option<Row>>, Error> {
-        let keys = Vec::from_iter(mutations.iter().map(|mutation| mutation.key().clone()));
-        let mut rows = Vec::new();
-        let mut keys_per_read = keys.len();
-        while rows.len() < keys.len() {
-            let part = &keys[rows.len()..keys.len().min(rows.len() + keys_per_read)];
-            match self.client.get_many(part, ReadOptions::default()).await {
-                // The stored values can be far larger than the ones in the batch.
-                Err(Error::TooLarge(_)) if keys_per_read > 1 => {
-                    keys_per_read = keys_per_read.div_ceil(8)
-                }
-                response => rows.extend(
-                    response?
-                        .results
-                        .into_iter()
-                        .map(|result| result.row.map(|row| Row { value: Bytes::new(), ..row })),
-                ),
-            }
-        }
-        Ok(rows)
+/// Returns `None` after a failed condition or a conflict.
+pub(crate) async fn try_commit(
+    client: &Client,
+    request: CommitRequest,
+) -> Result<Option<Timestamp>, Error> {
+    match client.commit_txn(&client.prepare_txn(request)?).await? {
+        Outcome::Committed(commit_ts) => Ok(Some(commit_ts)),
+        Outcome::ConditionFailed { .. } | Outcome::Conflict => Ok(None),
     }
 }

@@ -10,6 +10,8 @@ use torpor_bulk::{Format, Progress, ProgressState};
 use crate::signals::wait_for_termination;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// An unreachable cluster delays the exit after a signal by this much.
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum FormatName {
@@ -28,7 +30,7 @@ impl From<FormatName> for Format {
 }
 
 /// Runs `task`, and shows its progress on standard error if that is a terminal. A termination signal
-/// drops `task`, which deletes its temporary files.
+/// drops `task`, which deletes its temporary files and releases an export's history.
 pub async fn show_progress<T>(task: impl AsyncFnOnce(&Progress) -> Result<T>) -> Result<T> {
     let termination = wait_for_termination();
     let style = ProgressStyle::with_template("{spinner} {wide_msg}")?;
@@ -52,6 +54,7 @@ pub async fn show_progress<T>(task: impl AsyncFnOnce(&Progress) -> Result<T>) ->
         () = refresh_line => None,
     };
     spinner.finish_and_clear();
+    let _ = tokio::time::timeout(CLEANUP_TIMEOUT, progress.wait_for_cleanup()).await;
     result.unwrap_or_else(|| bail!("interrupted by a signal; run the command again to complete it"))
 }
 

@@ -13,6 +13,7 @@ use torpor_local::{
 
 use crate::output::print_notice;
 use crate::parse::{create_bytes_parser, parse_duration, parse_timestamp};
+use crate::signals::wait_for_termination;
 use crate::tls_args::TlsArgs;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -118,7 +119,15 @@ impl WriteArgs {
         let partition_key = self.partition_key.or(request.partition_key);
         let partition_key = partition_key.filter(|key| !key.is_empty());
         let request = CommitRequest { origin, partition_key, ..request };
-        client.commit_txn(&client.prepare_txn(request)?).await
+        let (txn, termination) = (client.prepare_txn(request)?, wait_for_termination());
+        tokio::select! {
+            biased;
+            outcome = client.commit_txn(&txn) => outcome,
+            () = termination => Err(Error::OutcomeUnknown(format!(
+                "transaction {} may or may not have committed: interrupted by a signal",
+                txn.header.id
+            ))),
+        }
     }
 
     pub async fn write(self, client: &Client, mutation: Mutation) -> Result<Timestamp, Error> {

@@ -59,7 +59,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
 
 fn get_remedy(code: ErrorCode) -> &'static str {
     match code {
-        ErrorCode::Conflict => "nothing was written; run the command again",
+        ErrorCode::Conflict => "the refused request wrote nothing; run the command again",
         ErrorCode::OutcomeUnknown => {
             "the write may have committed; read its keys before you repeat it"
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::fmt;
 use std::fs::{File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,10 +16,10 @@ use torpor_client::{
 };
 use torpor_proto::keys::get_successor;
 
-use super::chunk::{Chunk, ChunkEncoder, verify_chunks};
+use super::chunk::{Chunk, ChunkEncoder, compute_sha256, verify_chunks};
 use super::manifest::{Cursor, Layer, Manifest, TEMPORARY_FILE_NAME};
 use super::{RESTORE_MARKER_KEY, read_feed_events};
-use crate::hold::{HistoryHold, MIN_LEASE};
+use crate::hold::{HistoryHold, RUN_LEASE};
 use crate::snapshot::SnapshotReader;
 use crate::writer::Window;
 use crate::{Progress, invalid_argument};
@@ -33,7 +34,8 @@ const SAVE_INTERVAL_FACTOR: u32 = 10;
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
     /// Makes the cluster keep the changes after this backup for this long, so that the next
-    /// incremental backup can run later than the cluster's own history retention allows.
+    /// incremental backup can run later than the cluster's own history retention allows. `None`
+    /// leaves the hold of an earlier backup as it is, and zero ends it.
     pub keep_history: Option<Duration>,
 }
 
@@ -81,36 +83,78 @@ pub async fn create_backup(
     if client.get(RESTORE_MARKER_KEY).await?.is_some() {
         return Err(invalid_argument("a restore into this cluster is incomplete; finish it first"));
     }
-    let lock = lock_directory(directory)?;
+    // The lock also covers the holds, so that two runs change them in the order of their layers.
+    let lock = Arc::new(lock_directory(directory)?);
     let (manifest, is_resumed) = begin_layer(client, directory).await?;
-    let position = manifest.get_last_layer().get_position();
     let Layer { timestamp, cursor, .. } = manifest.get_last_layer().clone();
-    let lease = options.keep_history.unwrap_or_default().max(MIN_LEASE);
-    // After an error the hold stays until its lease ends, so that the backup can resume.
-    let hold = HistoryHold::new(client, &format!("backup-{}", manifest.id), lease);
-    let cursor = cursor.expect("the layer is incomplete");
-    let (kind, held_ts) = match cursor {
+    let (kind, held_ts) = match cursor.expect("the layer is incomplete") {
         Cursor::Key(_) => (BackupKind::Full, timestamp),
         Cursor::Timestamp(start_ts) => (BackupKind::Incremental, start_ts),
     };
-    let existing_chunks = Vec::from_iter(manifest.list_chunks().cloned());
-    if !existing_chunks.is_empty() {
-        let verification = verify_chunks(directory, existing_chunks, progress);
-        let failure = "this directory cannot be restored; repair it, or back up to a new directory";
-        hold.run_held(held_ts, verification).await.context(failure)?;
+    let directory_id = identify_directory(directory, &manifest)?;
+    let hold =
+        HistoryHold::new(client, &format!("backup-{directory_id}"), RUN_LEASE).keep_predecessor();
+    let old_chunk_count = count_saved_chunks(directory);
+    let write = write_layer(client, LayerWriter::new(directory, manifest, lock.clone()), progress);
+    let result = hold.run_held(|| held_ts, write).await;
+    // The hold stays so that the backup can resume. Without progress, a job that keeps failing would
+    // extend it for ever.
+    if result.is_err() && count_saved_chunks(directory) == old_chunk_count {
+        hold.undo_renewals().await;
     }
-    let mut writer = LayerWriter::new(directory, manifest, lock);
-    let result = match cursor {
+    let chunks = result?;
+    if let Some(lease) = options.keep_history {
+        let next_hold = HistoryHold::new(client, &format!("keep-{directory_id}"), lease);
+        let failure = "the backup is complete, but the cluster does not keep the later history";
+        match lease.as_secs() {
+            0 => next_hold.release_history().await,
+            _ => next_hold.renew_lease(timestamp).await.context(failure)?,
+        }
+    }
+    hold.release_history().await;
+    Ok(BackupSummary {
+        kind,
+        is_resumed,
+        timestamp,
+        row_count: chunks.iter().map(|chunk| chunk.row_count).sum(),
+        byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
+        file_bytes: chunks.iter().map(|chunk| chunk.file_bytes).sum(),
+    })
+}
+
+/// A copy of `directory` has the same manifest, but needs holds of its own.
+fn identify_directory(directory: &Path, manifest: &Manifest) -> Result<String> {
+    let (path, inode) = (directory.canonicalize()?, directory.metadata()?.ino());
+    let parts = [manifest.id.as_bytes(), &inode.to_le_bytes(), path.as_os_str().as_encoded_bytes()];
+    Ok(compute_sha256(&parts.concat())[..16].into())
+}
+
+fn count_saved_chunks(directory: &Path) -> Option<usize> {
+    Some(Manifest::load(directory).ok()??.list_chunks().count())
+}
+
+/// Verifies the existing files, completes the last layer, and returns its chunks.
+async fn write_layer(
+    client: &Client,
+    mut writer: LayerWriter,
+    progress: &Progress,
+) -> Result<Vec<Chunk>> {
+    let existing_chunks = Vec::from_iter(writer.manifest.list_chunks().cloned());
+    if !existing_chunks.is_empty() {
+        let failure = "this directory cannot be restored; repair it, or back up to a new directory";
+        verify_chunks(&writer.directory, existing_chunks, progress).await.context(failure)?;
+    }
+    let layer = writer.get_layer();
+    let (position, timestamp) = (layer.get_position(), layer.timestamp);
+    let result = match layer.cursor.clone().expect("the layer is incomplete") {
         Cursor::Key(start) => {
             progress.start_stage("Backing up", None);
             writer.save_manifest().await?;
-            let copy = copy_snapshot(client, start, timestamp, &mut writer, progress);
-            hold.run_held(held_ts, copy).await
+            copy_snapshot(client, start, timestamp, &mut writer, progress).await
         }
         Cursor::Timestamp(start_ts) => {
             progress.start_stage("Backing up changes", None);
-            let copy = copy_changes(client, start_ts, timestamp, &mut writer, progress);
-            hold.run_held(held_ts, copy).await
+            copy_changes(client, start_ts, timestamp, &mut writer, progress).await
         }
     };
     // A rollback during the copy would have mixed two histories.
@@ -118,7 +162,7 @@ pub async fn create_backup(
         Ok(()) => client.check_history(position).await.map(drop).map_err(Into::into),
         error => error,
     };
-    let chunks = writer.finish(result).await.map_err(|error| match error.downcast_ref() {
+    writer.finish(result).await.map_err(|error| match error.downcast_ref() {
         Some(Error::TooOld(_)) => error.context(
             "the history that this backup needs has been collected; back up to a new directory, \
              with --keep-history for the interval between backups",
@@ -130,20 +174,6 @@ pub async fn create_backup(
         .context(BackupGap),
         Some(Error::InvalidArgument(_)) => error.context(BackupGap),
         _ => error.context("the backup was interrupted; run it again to resume"),
-    })?;
-    if options.keep_history.is_some() {
-        let failure = "the backup is complete, but the cluster does not keep the later history";
-        hold.renew_lease(timestamp).await.context(failure)?;
-    } else {
-        hold.release_history().await;
-    }
-    Ok(BackupSummary {
-        kind,
-        is_resumed,
-        timestamp,
-        row_count: chunks.iter().map(|chunk| chunk.row_count).sum(),
-        byte_count: chunks.iter().map(|chunk| chunk.byte_count).sum(),
-        file_bytes: chunks.iter().map(|chunk| chunk.file_bytes).sum(),
     })
 }
 
@@ -279,10 +309,10 @@ struct LayerWriter {
 }
 
 impl LayerWriter {
-    fn new(directory: &Path, manifest: Manifest, lock: DirectoryLock) -> Self {
+    fn new(directory: &Path, manifest: Manifest, lock: Arc<DirectoryLock>) -> Self {
         Self {
             directory: directory.into(),
-            lock: Arc::new(lock),
+            lock,
             // This overwrites the files that an interrupted call wrote but did not list.
             next_number: manifest.list_chunks().count() as u64,
             manifest,

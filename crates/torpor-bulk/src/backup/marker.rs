@@ -7,23 +7,21 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use torpor_client::{
-    Client, CommitRequest, Condition, Error, Expected, Feed, FeedEvent, FeedOptions, FeedStart,
-    Key, KeyRange, Mutation, Outcome, ScanOptions, Timestamp,
+    Client, Condition, Error, Expected, Feed, FeedEvent, FeedOptions, FeedStart, Key, KeyRange,
+    Mutation, ScanOptions, Timestamp,
 };
 use torpor_proto::feed::TxnIdPrefix;
-use torpor_proto::txn::TxnHeader;
+use torpor_proto::txn::{ReadSet, TxnHeader};
 
 use super::manifest::Manifest;
-use super::run::{RestoreRun, create_replaced_error};
+use super::run::{
+    RESTORE_ORIGIN, RestoreRun, SHARED_ID_BYTES, create_replaced_error, is_from_same_restore,
+};
 use super::{RESTORE_MARKER_KEY, read_feed_events};
 use crate::invalid_argument;
-
-pub(super) const RESTORE_ORIGIN: &str = "restore";
-/// The ID prefixes of all runs of one restore share this many leading bytes.
-const SHARED_ID_BYTES: usize = 4;
+use crate::writer::try_commit;
 
 pub(super) struct Marker {
     client: Client,
@@ -31,8 +29,6 @@ pub(super) struct Marker {
     run: Arc<RestoreRun>,
     /// The version that this process last read or wrote.
     commit_ts: Option<Timestamp>,
-    /// The transactions of other writers above `state.checked_ts`.
-    foreign_writes: Feed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,8 +104,8 @@ impl Marker {
         }
         let foreign_writes = state.subscribe_to_foreign_writes(client, state.checked_ts).await?;
         let commit_ts = row.map(|row| row.commit_ts);
-        let run = Arc::new(RestoreRun::new(id_prefix));
-        Ok(Self { client: client.clone(), state, run, commit_ts, foreign_writes })
+        let run = Arc::new(RestoreRun::new(client, id_prefix, foreign_writes));
+        Ok(Self { client: client.clone(), state, run, commit_ts })
     }
 
     pub fn is_stored(&self) -> bool {
@@ -124,63 +120,34 @@ impl Marker {
         self.run.clone()
     }
 
-    /// Resuming needs the history above this timestamp.
-    pub fn get_checked_ts(&self) -> Timestamp {
-        self.state.checked_ts
-    }
-
     /// Records that the chunks below `chunk_count` are restored. It does not wait for the feed.
     pub async fn save_progress(&mut self, chunk_count: u64) -> Result<()> {
         self.state.chunk_count = chunk_count;
-        while let Some(events) = self.foreign_writes.read_events().now_or_never() {
-            self.check_events(events?)?;
-        }
+        self.state.checked_ts = self.run.check_foreign_writes(Timestamp::ZERO).await?;
         let value = serde_json::to_vec(&self.state)?.into();
-        self.commit_mutation(Mutation::Put { key: RESTORE_MARKER_KEY.into(), value }).await
+        let put = Mutation::Put { key: RESTORE_MARKER_KEY.into(), value };
+        let commit_ts = self.commit_mutation(put).await?;
+        self.commit_ts = Some(commit_ts);
+        self.run.record_marker(commit_ts, self.state.checked_ts);
+        Ok(())
     }
 
     /// Deletes the marker, once the feed has passed the last saved progress.
-    pub async fn complete_restore(mut self) -> Result<()> {
-        while Some(self.state.checked_ts) < self.commit_ts {
-            let events = read_feed_events(&self.client, &mut self.foreign_writes).await?;
-            self.check_events(events)?;
-        }
-        self.commit_mutation(Mutation::Delete { key: RESTORE_MARKER_KEY.into() }).await
+    pub async fn complete_restore(self) -> Result<()> {
+        self.run.check_foreign_writes(self.commit_ts.unwrap_or_default()).await?;
+        self.commit_mutation(Mutation::Delete { key: RESTORE_MARKER_KEY.into() }).await.map(drop)
     }
 
-    fn check_events(&mut self, events: Vec<FeedEvent>) -> Result<()> {
-        for event in events {
-            match event {
-                FeedEvent::Resolved(resolved_ts) => self.state.checked_ts = resolved_ts,
-                FeedEvent::Txn(txn) if self.state.is_from_same_restore(&txn.header) => {}
-                FeedEvent::Txn(txn) => {
-                    return Err(invalid_argument(format!(
-                        "another writer changed the key \"{}\" during the restore; stop that writer",
-                        txn.mutations[0].key().escape_ascii()
-                    )));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    async fn commit_mutation(&mut self, mutation: Mutation) -> Result<()> {
+    async fn commit_mutation(&self, mutation: Mutation) -> Result<Timestamp> {
+        let mut request = self.run.build_request(vec![mutation]);
         let expected = self.commit_ts.map_or(Expected::Absent, Expected::CommitTs);
-        let request = CommitRequest {
-            conditions: vec![Condition { key: mutation.key().clone(), expected }],
-            mutations: vec![mutation],
-            origin: RESTORE_ORIGIN.into(),
-            id: Some(self.run.generate_txn_id()),
-            ..CommitRequest::default()
-        };
-        let txn = self.client.prepare_txn(request)?;
-        let Outcome::Committed(commit_ts) = self.client.commit_txn(&txn).await? else {
-            return Err(create_replaced_error().into());
-        };
-        self.commit_ts = Some(commit_ts);
-        self.run.record_ownership(commit_ts);
-        Ok(())
+        request.conditions = vec![Condition { key: RESTORE_MARKER_KEY.into(), expected }];
+        if self.commit_ts.is_none() {
+            // The marker is absent again once another run has completed.
+            let spans = vec![KeyRange::from_key(RESTORE_MARKER_KEY)];
+            request.read_set = ReadSet { read_ts: self.state.checked_ts, spans };
+        }
+        Ok(try_commit(&self.client, request).await?.ok_or_else(create_replaced_error)?)
     }
 }
 
@@ -206,8 +173,7 @@ impl MarkerState {
 
     /// A late write of an earlier run is [harmless](super::run).
     fn is_from_same_restore(&self, header: &TxnHeader) -> bool {
-        header.origin == RESTORE_ORIGIN
-            && self.id_prefix.is_some_and(|it| header.id.0.starts_with(&it[..SHARED_ID_BYTES]))
+        self.id_prefix.is_some_and(|id_prefix| is_from_same_restore(id_prefix, header))
     }
 
     async fn subscribe_to_foreign_writes(

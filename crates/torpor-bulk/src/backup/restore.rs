@@ -13,10 +13,10 @@ use torpor_client::{Client, Timestamp};
 use super::RESTORE_MARKER_KEY;
 use super::chunk::{Chunk, verify_chunks};
 use super::manifest::Manifest;
-use super::marker::{Marker, RESTORE_ORIGIN};
+use super::marker::Marker;
 use crate::hold::HistoryHold;
 use crate::loader::split_before;
-use crate::writer::{Committer, Writer};
+use crate::writer::{Committer, Run, Writer};
 use crate::{Progress, invalid_argument};
 
 /// For this long after an interruption, the cluster keeps the history that resuming examines.
@@ -65,16 +65,33 @@ pub async fn restore_backup(
 ) -> Result<RestoreSummary> {
     let manifest = load_layers(directory, options.until_ts)?;
     let client = &client.with_overload_wait();
-    let marker = Marker::read(client, &manifest).await?;
-    let is_resumed = marker.is_stored();
-    verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;
     let hold = HistoryHold::new(client, &format!("restore-{}", manifest.id), RESUME_LEASE);
-    let held_ts = marker.get_checked_ts();
-    let result =
-        hold.run_held(held_ts, write_layers(client, directory, &manifest, marker, progress)).await;
-    result.context("the restore is incomplete; run it again to resume")?;
-    hold.release_history().await;
-    Ok(summarize_layers(&manifest, is_resumed))
+    let result = run_restore(client, directory, &manifest, &hold, progress).await;
+    // Without a marker there is nothing to resume, whichever run has left the hold.
+    if result.is_ok() || matches!(client.get(RESTORE_MARKER_KEY).await, Ok(None)) {
+        hold.release_history().await;
+    }
+    result
+}
+
+async fn run_restore(
+    client: &Client,
+    directory: &Path,
+    manifest: &Manifest,
+    hold: &HistoryHold,
+    progress: &Progress,
+) -> Result<RestoreSummary> {
+    const INTERRUPTION: &str = "the restore is incomplete; run it again to resume";
+    // This only refuses a wrong cluster early. The verification can outlast the history retention.
+    Marker::read(client, manifest).await?;
+    verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;
+    let mut marker = Marker::read(client, manifest).await?;
+    let (is_resumed, run) = (marker.is_stored(), marker.get_run());
+    // The hold follows the stored marker, which the next run starts from.
+    marker.save_progress(marker.get_chunk_count()).await.context(INTERRUPTION)?;
+    let write = write_layers(client, directory, manifest, marker, progress);
+    hold.run_held(|| run.get_saved_ts(), write).await.context(INTERRUPTION)?;
+    Ok(summarize_layers(manifest, is_resumed))
 }
 
 /// Returns the manifest with only the layers to restore, which are complete.
@@ -130,8 +147,7 @@ async fn write_layers(
     let remaining_bytes = manifest.list_chunks().filter(is_remaining).map(|chunk| chunk.byte_count);
     progress.start_stage("Restoring", Some(remaining_bytes.sum()));
     let mut chunk_count = first_number;
-    marker.save_progress(chunk_count).await?;
-    let committer = Committer::new(client, RESTORE_ORIGIN, Some(marker.get_run()), false);
+    let committer = Committer::new(client, Run::Restore(marker.get_run()));
     for (layer_index, layer) in manifest.layers.iter().enumerate() {
         // Only the chunks of the snapshot have disjoint keys, and so may be written in any order.
         let is_snapshot = layer_index == 0;

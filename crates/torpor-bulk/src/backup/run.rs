@@ -1,57 +1,145 @@
-//! Keeps a run of a restore from overwriting what was written after another run replaced it.
+//! Keeps a run of a restore from overwriting what anyone else has written.
 //!
 //! A suspended process or a paused store can delay a batch for any time. So each batch has its own
-//! key range as its read set, at a timestamp at which its run held the marker. It conflicts with
-//! every later write to those keys. If it commits before such a write, the successor has yet to
-//! repeat that chunk and all later ones, in order.
+//! key range as its read set, at a timestamp at which no later run had taken the marker, and up to
+//! which the feed shows no other writer. It conflicts with every later write to those keys. If it
+//! commits before a successor's write, that run has yet to repeat the chunk and all later ones, in
+//! order.
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use torpor_client::{Client, Error, KeyRange, Mutation, Timestamp};
+use torpor_client::{Client, CommitRequest, Error, Feed, FeedEvent, Mutation, Timestamp};
 use torpor_proto::TxnId;
 use torpor_proto::feed::TxnIdPrefix;
-use torpor_proto::keys::get_successor;
-use torpor_proto::txn::ReadSet;
+use torpor_proto::txn::{ReadSet, TxnHeader};
 
 use super::marker::read_marker_owner;
+use super::read_feed_events;
+use crate::writer::{get_key_range, try_commit};
+
+pub(super) const RESTORE_ORIGIN: &str = "restore";
+/// The ID prefixes of all runs of one restore share this many leading bytes.
+pub(super) const SHARED_ID_BYTES: usize = 4;
 
 pub(crate) struct RestoreRun {
+    client: Client,
     id_prefix: TxnIdPrefix,
-    /// This run held the marker at this timestamp.
-    owned_ts: Mutex<Timestamp>,
+    timestamps: Mutex<Timestamps>,
+    /// The transactions of other writers above `checked_ts`, until the first error.
+    foreign_writes: tokio::sync::Mutex<Result<Feed, Error>>,
+}
+
+#[derive(Clone, Copy)]
+struct Timestamps {
+    /// No later run had taken the marker at this timestamp.
+    owned_ts: Timestamp,
+    /// No other writer has changed a key up to this timestamp.
+    checked_ts: Timestamp,
+    /// At most the `checked_ts` of the marker that this run has stored.
+    saved_ts: Timestamp,
 }
 
 impl RestoreRun {
-    pub fn new(id_prefix: TxnIdPrefix) -> Self {
-        Self { id_prefix, owned_ts: Mutex::default() }
-    }
-
-    pub fn generate_txn_id(&self) -> TxnId {
-        let mut id = TxnId(rand::random());
-        id.0[..self.id_prefix.len()].copy_from_slice(&self.id_prefix);
-        id
+    pub(super) fn new(client: &Client, id_prefix: TxnIdPrefix, foreign_writes: Feed) -> Self {
+        let checked_ts = foreign_writes.get_start_ts();
+        Self {
+            client: client.clone(),
+            id_prefix,
+            timestamps: Timestamps { owned_ts: checked_ts, checked_ts, saved_ts: checked_ts }
+                .into(),
+            foreign_writes: Ok(foreign_writes).into(),
+        }
     }
 
     /// `mutations` is ascending by key, and not empty.
-    pub fn build_read_set(&self, mutations: &[Mutation]) -> ReadSet {
-        let end = get_successor(mutations[mutations.len() - 1].key());
-        let spans = vec![KeyRange::new(mutations[0].key().clone(), end)];
-        ReadSet { read_ts: *self.owned_ts.lock(), spans }
+    pub async fn commit_batch(&self, mutations: Vec<Mutation>) -> Result<usize, Error> {
+        loop {
+            let Timestamps { owned_ts, checked_ts, .. } = *self.timestamps.lock();
+            let spans = vec![get_key_range(&mutations)];
+            let read_set = ReadSet { read_ts: owned_ts.min(checked_ts), spans };
+            let request = CommitRequest { read_set, ..self.build_request(mutations.clone()) };
+            if try_commit(&self.client, request).await?.is_some() {
+                return Ok(mutations.len());
+            }
+            // The batch is repeated only if it has conflicted with this same restore.
+            let fresh_ts = self.confirm_ownership().await?;
+            self.check_foreign_writes(fresh_ts).await?;
+        }
     }
 
-    pub fn record_ownership(&self, timestamp: Timestamp) {
-        let mut owned_ts = self.owned_ts.lock();
-        *owned_ts = timestamp.max(*owned_ts);
+    pub(super) fn build_request(&self, mutations: Vec<Mutation>) -> CommitRequest {
+        let mut id = TxnId(rand::random());
+        id.0[..self.id_prefix.len()].copy_from_slice(&self.id_prefix);
+        CommitRequest {
+            mutations,
+            origin: RESTORE_ORIGIN.into(),
+            id: Some(id),
+            ..Default::default()
+        }
     }
 
-    /// Fails if another run has taken the marker. Otherwise a batch that conflicted can be retried.
-    pub async fn confirm_ownership(&self, client: &Client) -> Result<(), Error> {
-        let timestamp = client.get_timestamp().await?;
-        if read_marker_owner(client).await? != Some(self.id_prefix) {
+    /// Resuming needs the history above this timestamp.
+    pub(super) fn get_saved_ts(&self) -> Timestamp {
+        self.timestamps.lock().saved_ts
+    }
+
+    pub(super) fn record_marker(&self, commit_ts: Timestamp, saved_ts: Timestamp) {
+        self.record_ownership(commit_ts);
+        self.timestamps.lock().saved_ts = saved_ts;
+    }
+
+    fn record_ownership(&self, timestamp: Timestamp) {
+        let mut timestamps = self.timestamps.lock();
+        timestamps.owned_ts = timestamp.max(timestamps.owned_ts);
+    }
+
+    /// Returns a fresh timestamp, or fails if another run has taken the marker.
+    async fn confirm_ownership(&self) -> Result<Timestamp, Error> {
+        let timestamp = self.client.get_timestamp().await?;
+        if read_marker_owner(&self.client).await? != Some(self.id_prefix) {
             return Err(create_replaced_error());
         }
         self.record_ownership(timestamp);
+        Ok(timestamp)
+    }
+
+    /// Examines the events that have arrived, and waits for those up to `min_ts`. Returns the
+    /// timestamp up to which no other writer has changed a key.
+    pub(super) async fn check_foreign_writes(&self, min_ts: Timestamp) -> Result<Timestamp, Error> {
+        let mut foreign_writes = self.foreign_writes.lock().await;
+        loop {
+            let feed = foreign_writes.as_mut().map_err(|error| error.clone())?;
+            let checked_ts = self.timestamps.lock().checked_ts;
+            let events = match feed.read_events().now_or_never() {
+                Some(events) => events,
+                None if checked_ts >= min_ts => return Ok(checked_ts),
+                None => read_feed_events(&self.client, feed).await,
+            };
+            if let Err(error) = events.and_then(|events| self.check_events(events)) {
+                *foreign_writes = Err(error);
+            }
+        }
+    }
+
+    fn check_events(&self, events: Vec<FeedEvent>) -> Result<(), Error> {
+        for event in events {
+            match event {
+                FeedEvent::Resolved(resolved_ts) => self.timestamps.lock().checked_ts = resolved_ts,
+                FeedEvent::Txn(txn) if !is_from_same_restore(self.id_prefix, &txn.header) => {
+                    return Err(Error::InvalidArgument(format!(
+                        "another writer changed the key \"{}\" during the restore; stop that writer",
+                        txn.mutations[0].key().escape_ascii()
+                    )));
+                }
+                _ => {}
+            }
+        }
         Ok(())
     }
+}
+
+pub(super) fn is_from_same_restore(id_prefix: TxnIdPrefix, header: &TxnHeader) -> bool {
+    header.origin == RESTORE_ORIGIN && header.id.0.starts_with(&id_prefix[..SHARED_ID_BYTES])
 }
 
 pub(super) fn create_replaced_error() -> Error {

@@ -17,7 +17,7 @@ const MAX_HEADER_LINES: usize = 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct CsvOptions {
-    /// By default the one that the header uses, or a comma with `is_headerless`.
+    /// By default the one that the header uses, or with `is_headerless` the first row.
     pub delimiter: Option<u8>,
     /// The first row is data: the key, then the value.
     pub is_headerless: bool,
@@ -89,6 +89,31 @@ impl Layout {
         }
     }
 
+    /// Refuses a row that may have been cut off, or whose fields may have shifted.
+    fn check_complete(&self, cells: &[Cell]) -> Result<()> {
+        let expected_count =
+            self.names.iter().rposition(|it| !it.is_empty()).map_or(0, |it| it + 1);
+        if cells.len() < expected_count {
+            return Err(invalid_argument(format!(
+                "the row has no value for the column {:?}: it has {} of {expected_count} fields, \
+                 and may be truncated",
+                self.names[expected_count - 1],
+                cells.len()
+            )));
+        }
+        // An export ends with a line break, and any four characters are valid base64.
+        if let [_, Cell { text: "", .. }, _, Cell { text, ends_input: true, .. }] = cells
+            && !text.ends_with('=')
+            && HEADER.trim_end().split(',').eq(&self.names)
+        {
+            return Err(invalid_argument(
+                "the input ends inside value_base64, and may be truncated; if it is complete, add a \
+                 line break",
+            ));
+        }
+        Ok(())
+    }
+
     fn parse_row(&self, cells: &[Cell]) -> Result<Mutation> {
         let is_header = |(cell, name): (&Cell, &String)| {
             cell.text.trim_start_matches('\u{feff}').trim().eq_ignore_ascii_case(name)
@@ -98,6 +123,16 @@ impl Layout {
                 "the row repeats the header; delete it, or import it as data with --no-header",
             ));
         }
+        let is_padded_quote =
+            |cell: &Cell| !cell.is_quoted && cell.text.trim_start().starts_with('"');
+        if let Some(index) = cells.iter().position(is_padded_quote) {
+            return Err(invalid_argument(format!(
+                "field {} has a space before its opening quote; delete the space, or quote the \
+                 whole field",
+                index + 1
+            )));
+        }
+        self.check_complete(cells)?;
         let column_count = self.names.len().max(2);
         let is_unnamed = |index: usize| {
             index >= column_count || self.names.get(index).is_some_and(String::is_empty)
@@ -133,7 +168,14 @@ impl<R: BufRead> CsvReader<R> {
         if options.is_headerless {
             let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
             let layout = Layout { key, value, names: Vec::new(), is_padded: false };
-            let records = RecordReader::new(input, options.delimiter.unwrap_or(b','));
+            if preamble.iter().take(2).any(|byte| *byte == 0) {
+                return Err(invalid_argument(
+                    "line 1: the text has a zero byte; if it is UTF-16, pass --encoding utf-16le or \
+                     --encoding utf-16be",
+                ));
+            }
+            let delimiter = options.delimiter.map_or_else(|| find_delimiter(preamble), Ok)?;
+            let records = RecordReader::new(input, delimiter);
             return Ok(Self { records, layout });
         }
         let (header_end, delimiter, layout) = find_header(preamble, options, notices)?;
@@ -157,6 +199,36 @@ impl<R: BufRead> CsvReader<R> {
             }
         }
         Ok(None)
+    }
+}
+
+/// Returns the delimiter of an input without a header. If several divide the first row, only a comma
+/// that precedes the others is taken.
+fn find_delimiter(preamble: &[u8]) -> Result<u8> {
+    let mut line_number = 1;
+    let mut candidates = Vec::from_iter(DELIMITERS.into_iter().filter_map(|delimiter| {
+        let mut records = RecordReader::new(preamble, delimiter);
+        let is_data = |byte: u8| !byte.is_ascii_whitespace() && !DELIMITERS.contains(&byte);
+        let key_bytes = loop {
+            let cells = records.read_record().ok()??;
+            if cells.iter().any(|cell| cell.text.bytes().any(is_data)) {
+                // An unquoted key with a quote ends inside another delimiter's quoted field.
+                let is_key = cells[0].is_quoted || !cells[0].text.contains('"');
+                break (is_key && cells.len() > 1).then(|| cells[0].text.len())?;
+            }
+        };
+        line_number = records.get_line_number();
+        Some((key_bytes, delimiter))
+    }));
+    candidates.sort();
+    match candidates[..] {
+        [] | [(_, b','), ..] => Ok(b','),
+        [(_, delimiter)] => Ok(delimiter),
+        [(_, first), (_, second), ..] => Err(invalid_argument(format!(
+            "line {line_number}: the delimiter can be {:?} or {:?}; name it with --delimiter",
+            char::from(first),
+            char::from(second)
+        ))),
     }
 }
 

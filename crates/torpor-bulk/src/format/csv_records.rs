@@ -29,6 +29,8 @@ pub(super) struct RecordReader<R> {
 pub(super) struct Cell<'a> {
     pub text: &'a str,
     pub is_quoted: bool,
+    /// Neither a delimiter nor a line break follows.
+    pub ends_input: bool,
 }
 
 /// Counts LF, CRLF and CR as one line break each.
@@ -90,7 +92,7 @@ impl<R: BufRead> RecordReader<R> {
                 ))
             })?;
             source = rest.get(1..).unwrap_or_default();
-            cells.push(Cell { text: decode_utf8(field)?, is_quoted });
+            cells.push(Cell { text: decode_utf8(field)?, is_quoted, ends_input: rest.is_empty() });
             start = end;
         }
         Ok(Some(cells))

@@ -2,6 +2,7 @@
 
 mod csv;
 mod csv_records;
+mod decoder;
 mod json_lines;
 #[cfg(test)]
 mod tests;
@@ -14,12 +15,12 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use torpor_client::{Error, Mutation};
 use torpor_proto::limits::{MAX_VALUE_BYTES, check_key, check_limit};
 
 pub use self::csv::CsvOptions;
 use self::csv::CsvReader;
+use self::decoder::{MALFORMED_BYTE, decode_text};
 use self::json_lines::JsonLinesReader;
 use crate::invalid_argument;
 
@@ -89,13 +90,8 @@ impl<'a> RowReader<'a> {
                 ))
             })
         });
-        // UTF-8 is passed through, so that a malformed byte is an error, not a replacement character.
-        let mut text = DecodeReaderBytesBuilder::new()
-            .encoding(encoding.transpose()?.filter(|encoding| *encoding != encoding_rs::UTF_8))
-            .bom_override(true)
-            .strip_bom(true)
-            .utf8_passthru(true)
-            .build(input);
+        let encoding = encoding.transpose()?.unwrap_or(encoding_rs::UTF_8);
+        let mut text = decode_text(input, encoding).context("cannot read the input")?;
         let mut preamble = Vec::new();
         let mut preamble_reader = text.by_ref().take(PREAMBLE_BYTES as u64);
         preamble_reader.read_to_end(&mut preamble).context("cannot read the input")?;
@@ -156,10 +152,12 @@ fn build_put(key: Field, value: Field) -> Result<Mutation> {
 
 fn decode_utf8(bytes: &[u8]) -> Result<&str> {
     str::from_utf8(bytes).map_err(|error| {
+        let cause = match bytes[error.valid_up_to()] {
+            MALFORMED_BYTE => "the text is not valid in the expected encoding".into(),
+            byte => format!("byte {byte:#04x} is not valid UTF-8"),
+        };
         invalid_argument(format!(
-            "byte {:#04x} is not valid UTF-8; save the file as UTF-8, or name its encoding, as in \
-             --encoding windows-1252",
-            bytes[error.valid_up_to()]
+            "{cause}; save the file as UTF-8, or name its encoding, as in --encoding windows-1252"
         ))
     })
 }

@@ -93,6 +93,61 @@ fn malformed_row_is_refused_with_its_line_number() {
 }
 
 #[test]
+fn malformed_text_of_any_encoding_is_refused_with_its_line_number() {
+    let options = InputOptions { encoding: Some("shift_jis".into()), ..Default::default() };
+    let utf16 = Vec::from_iter("\u{feff}key,value\na,".encode_utf16().flat_map(u16::to_le_bytes));
+    for result in [
+        parse_with(b"key,value\na,Malm\xf6\n", &options),
+        parse([&utf16[..], b"\x00\xd8\n\x00"].concat()),
+        parse([&utf16[..], b"1"].concat()),
+    ] {
+        assert!(result.unwrap_err().starts_with("line 2: the text is not valid"));
+    }
+    let value = "\u{fffd}\u{1f69a}".repeat(PREAMBLE_BYTES);
+    let input = utf16.into_iter().chain(value.encode_utf16().flat_map(u16::to_le_bytes));
+    assert!(parse(Vec::from_iter(input)) == Ok(vec![("a".into(), value.into())]));
+}
+
+#[test]
+fn delimiter_without_a_header_is_recognized_or_requested() {
+    let csv = CsvOptions { is_headerless: true, ..Default::default() };
+    let options = InputOptions { csv, ..Default::default() };
+    for (input, value) in [("a\tx\n", "x"), (";\na;\"1,5\"\n", "1,5"), ("a,x|y\n", "x|y")] {
+        assert_eq!(parse_with(input.as_bytes(), &options), Ok(vec![("a".into(), value.into())]));
+    }
+    for (input, expected) in [
+        ("a\tOslo, Norway\n", "line 1: the delimiter can be '\\t' or ','"),
+        ("\na;1,5\n", "line 2: the delimiter can be ';' or ','"),
+        ("a\0,\0x\0", "line 1: the text has a zero byte"),
+    ] {
+        let error = parse_with(input.as_bytes(), &options).unwrap_err();
+        assert!(error.starts_with(expected), "{error:?} does not start with {expected:?}");
+    }
+}
+
+#[test]
+fn quote_after_a_space_is_refused() {
+    for input in ["key, value\na, \"Oslo\"\n", "key,value,note\na, \"Oslo, Norway\"\n"] {
+        assert!(parse(input).unwrap_err().starts_with("line 2: field 2 has a space before"));
+    }
+}
+
+#[test]
+fn truncated_export_gives_no_wrong_row() {
+    let rows: Rows = [("a", "x, \"y\""), ("b", "=1+1+1+1"), ("=c", "plain"), ("=d", "=2")]
+        .map(|(key, value)| (key.into(), value.into()))
+        .into();
+    for format in [Format::Csv, Format::JsonLines] {
+        let mut text = format.get_header().as_bytes().to_vec();
+        rows.iter().for_each(|(key, value)| format.append_row(&mut text, key, value));
+        for length in 0..text.len() {
+            let parsed_rows = parse(&text[..length]).unwrap_or_default();
+            assert!(rows.starts_with(&parsed_rows), "{}", text[..length].escape_ascii());
+        }
+    }
+}
+
+#[test]
 fn csv_export_holds_no_formula() {
     let mut output = Vec::new();
     Format::Csv.append_row(&mut output, b"=1+1", b"-2.5");

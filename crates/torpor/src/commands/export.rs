@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use torpor_api::read::build_scan_range;
 use torpor_bulk::{ExportOptions, ExportSummary, Format, Progress, export_rows};
 use torpor_client::{Client, Error, Key, Timestamp};
@@ -12,6 +12,9 @@ use crate::bulk::{FormatName, format_amount, show_progress};
 use crate::client_args::ClientArgs;
 use crate::output::{OutputClosed, print_json, print_line, print_notice};
 use crate::parse::{create_bytes_parser, create_path_parser, parse_timestamp};
+
+/// The kernel's own limit for one path.
+const MAX_LINK_COUNT: usize = 40;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,6 +44,8 @@ pub async fn run(args: Args) -> Result<()> {
     let path = args.output.as_deref().filter(|path| *path != Path::new("-"));
     let format =
         args.format.map(Format::from).or(path.and_then(Format::from_path)).unwrap_or_default();
+    let target = path.map(resolve_links).transpose()?;
+    let path = target.as_deref().filter(|path| !is_standard_output(path));
     if args.client.json && format == Format::Csv && path.is_none() {
         let message = "--json keeps standard output for JSON, so --format csv needs --output";
         return Err(Error::InvalidArgument(message.into()).into());
@@ -77,6 +82,35 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Follows symbolic links, but not that of a file descriptor, whose file the caller has not named.
+fn resolve_links(path: &Path) -> Result<PathBuf> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    let mut target = std::path::absolute(path).with_context(describe_failure)?;
+    for _ in 0..MAX_LINK_COUNT {
+        let Some((directory, name)) = target.parent().zip(target.file_name()) else { break };
+        let directory = directory.canonicalize().with_context(describe_failure)?;
+        target = directory.join(name);
+        match target.read_link() {
+            Ok(link) if !is_descriptor(&target) => target = directory.join(link),
+            _ => return Ok(target),
+        }
+    }
+    bail!("{}: it is a directory, or has too many symbolic links", describe_failure())
+}
+
+fn is_descriptor(path: &Path) -> bool {
+    path.starts_with("/proc")
+}
+
+fn is_standard_output(path: &Path) -> bool {
+    let files = rustix::fs::stat(path).ok().zip(rustix::fs::fstat(std::io::stdout()).ok());
+    is_descriptor(path)
+        && files.is_some_and(|(file, stdout)| {
+            (file.st_dev, file.st_ino) == (stdout.st_dev, stdout.st_ino)
+        })
+}
+
+/// `path` is a result of [`resolve_links`].
 async fn export_to_file(
     client: &Client,
     path: &Path,
@@ -85,14 +119,12 @@ async fn export_to_file(
 ) -> Result<ExportSummary> {
     let describe_failure = || format!("cannot write {}", path.display());
     let metadata = std::fs::metadata(path).ok();
-    // A device or a named pipe must not be replaced.
-    if metadata.as_ref().is_some_and(|metadata| !metadata.is_file()) {
-        let file = tokio::fs::File::create(path).await.with_context(describe_failure)?;
-        return export_rows(client, file, options, progress).await;
+    // A device, a named pipe or the file behind a descriptor must not be replaced.
+    if is_descriptor(path) || metadata.as_ref().is_some_and(|metadata| !metadata.is_file()) {
+        let file = tokio::fs::File::options().append(true).open(path).await;
+        return export_rows(client, file.with_context(describe_failure)?, options, progress).await;
     }
-    // The target of a symbolic link is replaced, and an existing file keeps its permissions.
-    let target = std::fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-    let directory = target.parent().with_context(describe_failure)?;
+    let directory = path.parent().with_context(describe_failure)?;
     let temporary_file = tempfile::Builder::new()
         .prefix(".torpor-export-")
         .tempfile_in(directory)
@@ -104,7 +136,7 @@ async fn export_to_file(
     let mut file = tokio::fs::File::from_std(file);
     let summary = export_rows(client, &mut file, options, progress).await?;
     file.sync_all().await.with_context(describe_failure)?;
-    temporary_path.persist(&target).with_context(describe_failure)?;
+    temporary_path.persist(path).with_context(describe_failure)?;
     torpor_files::sync_directory(directory).with_context(describe_failure)?;
     Ok(summary)
 }

@@ -31,7 +31,7 @@ pub struct Args {
     /// The text encoding of a file without a byte-order mark, such as windows-1252 [default: utf-8]
     #[arg(long, value_name = "LABEL")]
     encoding: Option<String>,
-    /// The CSV delimiter: one character, or `tab` [default: the one that the header uses]
+    /// The CSV delimiter: one character, or `tab` [default: that of the header or the first row]
     #[arg(long, value_parser = parse_delimiter, value_name = "CHARACTER")]
     delimiter: Option<u8>,
     /// The CSV file has no header, and two columns: the key and the value
@@ -67,6 +67,8 @@ fn open_input(path: &Path) -> Result<Box<dyn Read + Send>> {
 pub async fn run(args: Args) -> Result<()> {
     let file = open_input(&args.file)?;
     let Args { delimiter, key_column, value_column, encoding, .. } = args;
+    let is_tsv = args.file.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
+    let delimiter = delimiter.or((args.no_header && is_tsv).then_some(b'\t'));
     let input = InputOptions {
         format: args.format.map(Format::from).or(Format::from_path(&args.file)),
         encoding,

@@ -50,9 +50,10 @@ fn read_value(path: &Path) -> Result<Vec<u8>> {
 }
 
 pub(super) fn print_commit(commit_ts: Timestamp, is_json: bool) -> Result<()> {
-    if is_json {
+    let result = if is_json {
         print_json(&JsonObject::default().add_timestamp("commit_ts", commit_ts.0))
     } else {
         print_line(format_args!("committed at {}", describe_timestamp(commit_ts.0)))
-    }
+    };
+    result.with_context(|| format!("the write has committed at {commit_ts}"))
 }

@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Deserializer};
@@ -51,6 +51,10 @@ pub async fn run(args: Args) -> Result<()> {
                 .add_timestamp("commit_ts", failed.actual_commit_ts);
             result.add("failed_condition", failed.index).add_object("actual", actual)
         }
+    })
+    .with_context(|| match response.committed {
+        true => format!("the transaction has committed at {}", response.commit_ts),
+        false => "a condition has failed, and nothing was written".into(),
     })
 }
 

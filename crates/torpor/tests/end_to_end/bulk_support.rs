@@ -5,11 +5,16 @@ use std::future::poll_fn;
 use std::io::Cursor;
 use std::pin::Pin;
 use std::task::Poll;
+use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::AsyncWriteExt;
+use tokio::process::{Child, Command};
 use torpor_bulk::{ImportOptions, Progress, ProgressState, import_rows};
-use torpor_client::{Client, Key, KeyRange, ScanOptions, Value};
+use torpor_client::{Client, Key, KeyRange, ScanOptions, Setting, Value};
 
 use crate::harness::limit_time;
+use crate::named_feeds::wait_for_collection;
 
 pub type Rows = BTreeMap<Key, Value>;
 
@@ -62,4 +67,28 @@ pub async fn advance_until(
         if predicate(progress.get_state()) { Poll::Ready(()) } else { Poll::Pending }
     }))
     .await;
+}
+
+pub fn send_signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns an `import -` that has begun, and that writes the row `a,imported` once its input is closed.
+pub async fn spawn_waiting_import(command: &mut Command) -> Child {
+    let mut child = command.spawn().unwrap();
+    // The empty rows exceed the pipe's buffer.
+    let input = format!("key,value\na,imported{}", "\n".repeat(2 << 20));
+    limit_time(child.stdin.as_mut().unwrap().write_all(input.as_bytes())).await.unwrap();
+    child
+}
+
+/// Sets a short retention, and waits until every store has collected the current timestamp.
+pub async fn collect_current_history(client: &Client) {
+    let timestamp = client.get_timestamp().await.unwrap();
+    client.update_settings(vec![Setting::HistoryRetention(Duration::from_secs(5))]).await.unwrap();
+    wait_for_collection(client, timestamp.0).await;
+    client
+        .update_settings(vec![Setting::HistoryRetention(Duration::from_secs(3600))])
+        .await
+        .unwrap();
 }

@@ -18,7 +18,7 @@ fn list_values(lines: &[Value]) -> Value {
 }
 
 /// Waits until every store refuses to read at `timestamp`.
-async fn wait_for_collection(client: &Client, timestamp: u64) {
+pub async fn wait_for_collection(client: &Client, timestamp: u64) {
     for store in client.get_region("a").await.unwrap().descriptor.voters {
         let freshness = Freshness::At(Timestamp(timestamp));
         let options = ReadOptions { freshness, store: Some(store.store) };

@@ -1,14 +1,19 @@
 //! Loads CSV or JSON Lines as ordinary transactions.
 
+pub(crate) mod run;
+mod window_stack;
+
 use std::io::Read;
 
 use anyhow::{Context, Result};
 use tokio::sync::mpsc;
 use torpor_client::{Client, Mutation};
 
+use self::run::ImportRun;
+use self::window_stack::WindowStack;
 use crate::format::RowReader;
 use crate::loader::Loader;
-use crate::writer::{Committer, Window, Writer};
+use crate::writer::{Committer, Run, Window, Writer};
 use crate::{InputOptions, Progress};
 
 /// The origin of imported rows in the change feed.
@@ -17,7 +22,8 @@ pub const IMPORT_ORIGIN: &str = "import";
 #[derive(Clone, Debug, Default)]
 pub struct ImportOptions {
     pub input: InputOptions,
-    /// Leaves a key unchanged if it has a value that this call did not write.
+    /// Leaves a key unchanged if it has a value that this call did not write. The whole input is read
+    /// first, into a temporary file if it is large.
     pub is_if_absent: bool,
 }
 
@@ -45,31 +51,50 @@ pub async fn import_rows(
     const INTERRUPTION: &str = "the import stopped after some of its rows; it can be run again";
     let client = &client.with_overload_wait();
     progress.start_stage("Importing", None);
+    let run = ImportRun::start(client, options.is_if_absent).await?;
+    let committer = Committer::new(client, Run::Import(run.into()));
     let (sender, mut windows) = mpsc::channel(1);
-    let parser = tokio::task::spawn_blocking(move || {
-        let mut window = Window::default();
-        let send_window = |window: &mut Window| sender.blocking_send(window.take_sorted());
-        let result = read_rows(input, &options.input, |mutation| {
-            window.push(mutation);
-            if window.is_full() {
-                send_window(&mut window)?;
-            }
-            Ok(())
-        });
-        send_window(&mut window)?;
-        result
-    });
-    let committer = Committer::new(client, IMPORT_ORIGIN, None, options.is_if_absent);
+    let parser = tokio::task::spawn_blocking(move || send_windows(input, &options, &sender));
     let mut loader = Loader::new(client, || Writer::new(&committer, progress));
     while let Some(mutations) = windows.recv().await {
         loader.write_window(mutations).await.context(INTERRUPTION)?;
     }
     let written_count = loader.finish().await.context(INTERRUPTION)?;
-    match parser.await? {
+    match parser.await?.context(INTERRUPTION)? {
         Ok(summary) => Ok(ImportSummary { written_count, ..summary }),
         Err(error) if written_count == 0 => Err(error.context("no row was written")),
         Err(error) => Err(error.context("only the rows before this error were imported")),
     }
+}
+
+/// The inner error is that of a malformed row. The rows before it have been sent.
+///
+/// With `is_if_absent`, the last window comes first. So a repeated key only ever gets its last value,
+/// and a run after an interruption skips no key that has an earlier one.
+fn send_windows(
+    input: impl Read,
+    options: &ImportOptions,
+    sender: &mpsc::Sender<Vec<Mutation>>,
+) -> Result<Result<ImportSummary>> {
+    let (mut window, mut stack) = (Window::default(), WindowStack::default());
+    let mut has_lost_window = false;
+    let result = read_rows(input, &options.input, |mutation| {
+        window.push(mutation);
+        let result = match (window.is_full(), options.is_if_absent) {
+            (false, _) => Ok(()),
+            (true, true) => stack.push_window(&window.take_sorted()),
+            (true, false) => sender.blocking_send(window.take_sorted()).map_err(Into::into),
+        };
+        result.inspect_err(|_| has_lost_window = true)
+    });
+    if has_lost_window {
+        return result.map(Ok);
+    }
+    sender.blocking_send(window.take_sorted())?;
+    while let Some(mutations) = stack.pop_window()? {
+        sender.blocking_send(mutations)?;
+    }
+    Ok(result)
 }
 
 /// Parses every row of `input` as [`import_rows`] does, without a cluster. It blocks.

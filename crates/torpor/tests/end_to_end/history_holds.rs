@@ -1,0 +1,77 @@
+//! The history that backups, exports and restores hold, across failures and signals.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use torpor_bulk::{Progress, RestoreOptions, restore_backup};
+
+use crate::bulk_support::{
+    advance_until, collect_current_history, generate_rows, load_rows, send_signal,
+};
+use crate::harness::{RunningCommand, TestCluster, limit_time};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_successful_backup_with_keep_history_changes_the_hold_of_its_directory() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let [original, copy] = ["original", "copy"].map(|name| cluster.directory.path().join(name));
+    let back_up_original =
+        async |flags| cluster.run(&format!("backup {} {flags}", original.display())).await;
+    cluster.put("a", "1").await;
+    back_up_original("--keep-history 30m").await.assert_success();
+    let [hold] = client.list_feeds().await.unwrap().try_into().unwrap();
+    assert!(hold.definition.max_hold < Some(Duration::from_secs(3600)));
+
+    std::fs::create_dir(&copy).unwrap();
+    for entry in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+    }
+    for (duration, expected_count) in [("2days", 2), ("0s", 1)] {
+        cluster.run_json(&format!("backup {} --keep-history {duration}", copy.display())).await;
+        let feeds = client.list_feeds().await.unwrap();
+        assert!(feeds.len() == expected_count && feeds.contains(&hold), "{feeds:?}");
+    }
+    back_up_original("").await.assert_success();
+    std::fs::write(original.join("chunk-00000000.zst"), "damaged").unwrap();
+    back_up_original("--keep-history 30m").await.assert_error(&["damaged"]);
+    assert_eq!(client.list_feeds().await.unwrap(), [hold]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_export_releases_its_history() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    // The export blocks on its full pipe.
+    load_rows(&client, &generate_rows(20_000, "v")).await;
+    for signal in [Signal::INT, Signal::TERM] {
+        let mut export = RunningCommand::spawn(&mut cluster.build_command("export"));
+        export.read_until(|_| true).await;
+        assert_eq!(client.list_feeds().await.unwrap().len(), 1);
+        send_signal(&export.child, signal);
+        assert_eq!(limit_time(export.child.wait()).await.unwrap().code(), Some(1));
+        assert_eq!(client.list_feeds().await.unwrap(), []);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_holds_the_history_of_its_marker_after_a_slow_verification() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, directory) = (target.connect().await, source.directory.path().join("backup"));
+    source.put("a", "restored").await;
+    source.run_json(&format!("backup {}", directory.display())).await;
+    for is_first_run in [true, false] {
+        let progress = Progress::default();
+        let mut restore =
+            pin!(restore_backup(&client, &directory, RestoreOptions::default(), &progress));
+        if is_first_run {
+            advance_until(restore.as_mut(), &progress, |state| state.stage == "Verifying").await;
+            collect_current_history(&client).await;
+        }
+        advance_until(restore.as_mut(), &progress, |state| state.stage == "Restoring").await;
+        let [hold] = client.list_feeds().await.unwrap().try_into().unwrap();
+        let marker = client.get(&b"\xff\xfftorpor/restore"[..]).await.unwrap().unwrap();
+        let marker: serde_json::Value = serde_json::from_slice(&marker.value).unwrap();
+        assert!(hold.shards[0].retained_ts.0 <= marker["checked_ts"].as_u64().unwrap());
+    }
+}

@@ -1,0 +1,172 @@
+//! Work that continues after its caller has given up, or after another run has replaced it.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use rustix::process::Signal;
+use torpor_api::v1::{self, torpor_client::TorporClient};
+use torpor_bulk::{ImportOptions, Progress, RestoreOptions, import_rows, restore_backup};
+use torpor_client::{CommitRequest, Key, Mutation};
+
+use crate::bulk_support::{
+    Rows, advance_until, assert_rows, format_csv, generate_rows, load_rows, send_signal,
+    spawn_waiting_import,
+};
+use crate::grpc::open_channel;
+use crate::harness::{Output, RunningCommand, TEST_TIMEOUT, TestCluster, limit_time};
+
+/// Longer than the shortest pause that a process detects.
+const PAUSE_DURATION: Duration = Duration::from_secs(1);
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_prefix_call_keeps_what_is_written_after_its_request_ts() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let stub = TorporClient::new(open_channel(&cluster, 0).await);
+    let delete_prefix = async |request_ts| {
+        let request =
+            v1::DeletePrefixRequest { prefix: "a/".into(), request_ts, ..Default::default() };
+        stub.clone().delete_prefix(request).await?.into_inner().try_collect::<Vec<_>>().await
+    };
+    client.put("a/old", "1").await.unwrap();
+    let request_ts = client.get_timestamp().await.unwrap().0;
+    client.put("a/new", "1").await.unwrap();
+    assert_eq!(delete_prefix(request_ts).await.unwrap().last().unwrap().deleted_count, 1);
+
+    let request_ts = client.get_timestamp().await.unwrap().0;
+    client.put("a/new", "2").await.unwrap();
+    assert_eq!(delete_prefix(request_ts).await.unwrap_err().code(), tonic::Code::Aborted);
+    assert_rows(&client, &Rows::from([("a/new".into(), "2".into())])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_prefix_delete_keeps_recreated_keys_and_deletes_overwritten_ones() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    // The deletion reads its third page only after it has been suspended.
+    let keys = Vec::from_iter((0..30_000).map(|index| Key::from(format!("a/{index:05}"))));
+    load_rows(&client, &keys.iter().map(|key| (key.clone(), "old".into())).collect()).await;
+    let mut key_counts = pin!(client.delete_prefix(b"a/").unwrap());
+    key_counts.try_next().await.unwrap();
+    client.delete("a/29998").await.unwrap();
+    for key in ["a/29998", "a/29999", "a/new"].repeat(20) {
+        client.put(key, "new").await.unwrap();
+    }
+    key_counts.try_collect::<Vec<_>>().await.unwrap();
+    assert_rows(&client, &["a/29998", "a/new"].map(|key| (key.into(), "new".into())).into()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefix_delete_completes_beside_writers_of_its_keys() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    load_rows(&client, &generate_rows(400, "v")).await;
+    let writers = join_all((0..8).map(async |index| {
+        loop {
+            client.put(format!("a/{:08}", index % 2 * 200), "busy").await.unwrap();
+        }
+    }));
+    let deletion = limit_time(client.delete_prefix(b"a/").unwrap().try_collect::<Vec<_>>());
+    tokio::select! {
+        key_counts = deletion => assert_eq!(key_counts.unwrap().iter().sum::<u64>(), 100),
+        _ = writers => unreachable!("the writers never end"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_store_refuses_a_waiting_call_without_request_ts() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let mut stub = TorporClient::new(open_channel(&cluster, 0).await);
+    cluster.local.pause_node("store-1").unwrap();
+    let deletion = async {
+        tokio::time::sleep(PAUSE_DURATION / 2).await;
+        stub.delete_prefix(v1::DeletePrefixRequest { prefix: "a".into(), ..Default::default() })
+            .await
+    };
+    let later_write = async {
+        tokio::time::sleep(PAUSE_DURATION).await;
+        client.put("a", "later").await.unwrap();
+        cluster.local.resume_node("store-1").unwrap();
+    };
+    let status = tokio::join!(deletion, later_write).0.unwrap_err();
+    assert_eq!(status.code(), tonic::Code::Unavailable, "{status}");
+    assert!(client.get("a").await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_batch_overwrites_a_later_write_only_if_its_import_still_runs() {
+    let cluster = TestCluster::start().await;
+    let (client, import_client) = (cluster.connect().await, cluster.connect().await);
+    for (key, is_abandoned) in [(Key::from("a"), true), (Key::from("b"), false)] {
+        import_client.put(key.clone(), "old").await.unwrap();
+        // The batch waits at the leader until the owner of this reservation has committed.
+        let id = client.get_router().try_reserve_key(&key, TEST_TIMEOUT).await;
+        let (input, progress) = (format_csv([(&key, &"imported".into())]), Progress::default());
+        let mut import =
+            Box::pin(import_rows(&import_client, input, ImportOptions::default(), &progress));
+        let result = tokio::time::timeout(Duration::from_millis(100), &mut import).await;
+        let import = (result.is_err() && !is_abandoned).then_some(import);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let mutations = vec![Mutation::Put { key: key.clone(), value: "later".into() }];
+        let request = CommitRequest { mutations, id, ..CommitRequest::default() };
+        client.commit_txn(&client.prepare_txn(request).unwrap()).await.unwrap();
+        if let Some(import) = import {
+            assert_eq!(import.await.unwrap().written_count, 1);
+        }
+    }
+    assert_eq!(client.get("a").await.unwrap().unwrap().value, "later");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_import_fails_only_at_a_key_that_changed_meanwhile() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    for (line, expected_value) in [
+        ("put a later", Some("later")),
+        ("delete a", None),
+        ("put b other", Some("imported")),
+        ("put a imported", Some("imported")),
+    ] {
+        let child = spawn_waiting_import(&mut cluster.build_command("import -")).await;
+        send_signal(&child, Signal::STOP);
+        cluster.run(line).await.assert_success();
+        tokio::time::sleep(PAUSE_DURATION).await;
+        send_signal(&child, Signal::CONT);
+        let output = Output::collect(child).await;
+        assert_eq!(output.is_success, expected_value == Some("imported"), "{line}: {output:?}");
+        let value = client.get("a").await.unwrap().map(|row| row.value);
+        assert_eq!(value, expected_value.map(Into::into));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_is_replaced_during_its_verification_writes_nothing() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, directory) = (target.connect().await, source.directory.path().join("backup"));
+    source.put("a", "restored").await;
+    source.run_json(&format!("backup {}", directory.display())).await;
+    let progress = Progress::default();
+    let mut first_run =
+        pin!(restore_backup(&client, &directory, RestoreOptions::default(), &progress));
+    advance_until(first_run.as_mut(), &progress, |state| state.stage == "Verifying").await;
+    target.run_json(&format!("restore {}", directory.display())).await;
+    client.put("a", "later").await.unwrap();
+    first_run.await.unwrap_err();
+    assert_rows(&client, &Rows::from([("a".into(), "later".into())])).await;
+    assert_eq!(client.list_feeds().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn refused_consumer_fences_nobody() {
+    let cluster = TestCluster::start().await;
+    let past_ts = cluster.put("a", "1").await;
+    cluster.run_json("feed create billing").await;
+    let mut consumer = RunningCommand::spawn(&mut cluster.build_command("feed --name billing"));
+    let line = consumer.read_until(|line| line["type"] == "resolved").await;
+    let output = cluster.run(&format!("feed --name billing --until {past_ts}")).await;
+    output.assert_error(&["before its start"]);
+    cluster.run_json(&format!("feed ack billing {}", line["checkpoint"].as_str().unwrap())).await;
+}
