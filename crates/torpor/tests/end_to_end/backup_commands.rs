@@ -311,5 +311,7 @@ async fn held_history_outlasts_the_retention_and_collected_history_fails_loudly(
     let [feed] = client.list_feeds().await.unwrap().try_into().unwrap();
     assert!(feed.definition.max_hold >= Some(Duration::from_secs(48 * 3600)));
     assert_eq!(cluster.run_json_object(&format!("backup {held}")).await["rows"], 1);
+    assert_eq!(client.list_feeds().await.unwrap(), [feed]);
+    cluster.run_json_object(&format!("backup {held} --keep-history 0s")).await;
     assert_eq!(client.list_feeds().await.unwrap(), []);
 }
