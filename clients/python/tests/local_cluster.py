@@ -36,6 +36,7 @@ class LocalCluster:
         manifest = json.loads((self.directory / "cluster.json").read_text())
         self.id, nodes = manifest["cluster_id"], manifest["nodes"]
         self.stores = {node["name"]: node["address"] for node in nodes if node["role"] == "store"}
+        self.members = [node["address"] for node in nodes if node["role"] == "placement"]
         return self
 
     def __exit__(self, *exception_info: object) -> None:

@@ -25,3 +25,13 @@ def test_no_request_runs_in_another_cluster(cluster, client, prefix, tmp_path, m
             ambiguous_client.put(prefix + b"ambiguous", "")
         assert list(other_client.scan(prefix)) == []
     assert [row.key for row in client.scan(prefix)] == [prefix + b"majority", prefix + b"pinned"]
+
+
+def test_placement_members_serve_as_endpoints(cluster, prefix):
+    with torpor.Client(cluster.members, timeout=TIMEOUT_S) as client:
+        commit_ts = client.put(prefix, "1")
+    with (
+        torpor.Client(cluster.members[0], cluster_id=cluster.id, timeout=TIMEOUT_S) as client,
+        client.subscribe([prefix], after=commit_ts - 1, until_ts=commit_ts) as feed,
+    ):
+        assert sum(len(batch.transactions) for batch in feed) == 1

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import time
 
 import grpc
 import pytest
@@ -61,3 +62,31 @@ def test_future_request_ts_is_refused(client):
     request = torpor.v1.torpor_pb2.CreateFeedRequest(name="future", from_ts=1, request_ts=1 << 63)
     with pytest.raises(grpc.RpcError, match=r"request_ts \d+ is in the future"):
         client._connection.get_endpoint().stub.CreateFeed(request, timeout=TIMEOUT_S)
+
+
+def test_slow_seek_is_refused_after_an_acknowledgement_and_repeated(client, prefix):
+    start_ts = client.create_feed("slow-seek", [prefix]).created_ts
+    stub, request_timestamps = client._connection.get_endpoint().stub, set()
+    send_seek = stub.SeekFeed
+
+    def delay_first_seek(request, **options):
+        if not request_timestamps:
+            time.sleep(0.5)
+            consumer.acknowledge()
+        request_timestamps.add(request.request_ts)
+        return send_seek(request, **options)
+
+    stub.SeekFeed = delay_first_seek
+    with client.consume_feed("slow-seek") as consumer:
+        next(batch for batch in consumer if batch.resolved_ts > start_ts)
+        assert client.seek_feed("slow-seek", start_ts).shards[0].acknowledged_ts == start_ts
+    assert len(request_timestamps) == 2
+    client.drop_feed("slow-seek")
+
+
+def test_feed_is_created_at_a_checkpoint(client, prefix):
+    with client.subscribe([prefix]) as feed:
+        batch = next(feed)
+    created = client.create_feed("continued", [prefix], after=batch.checkpoint)
+    assert created.shards[0].acknowledged_ts == batch.resolved_ts
+    client.drop_feed("continued")

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
-from torpor._connection import Connection, build_outcome_unknown_error
-from torpor._errors import ConflictError, OutcomeUnknownError, TorporError
+from torpor._connection import Connection, raise_outcome_unknown
+from torpor._errors import ConflictError, OutcomeUnknownError
 from torpor._feed import Feed
 from torpor._messages import (
     CommitResult,
@@ -34,7 +34,7 @@ Key = TypeVar("Key", bound=Data)
 class Client:
     """A thread-safe client of one cluster. Durations are in seconds, and ranges are [start, end).
 
-    `endpoints` holds the HOST:PORT of some stores, as a list or separated by commas. `tls_dir`
+    `endpoints` holds the HOST:PORT of some nodes, as a list or separated by commas. `tls_dir`
     holds ca.crt, tls.crt and tls.key. `timeout` limits each request, with all of its resends.
     No request runs in a cluster other than `cluster_id`, which by default is that of the endpoints
     that answer at the first request or, if they disagree, that of their majority.
@@ -68,6 +68,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        """A write that another thread has already sent raises `OutcomeUnknownError`."""
         self._connection.close()
 
     def get(
@@ -152,8 +153,8 @@ class Client:
             return decode_commit_response(self._connection.send_commit(request))
         except (ConflictError, OutcomeUnknownError):
             raise
-        except TorporError as error:
-            raise build_outcome_unknown_error(request, error) from error
+        except BaseException as error:
+            raise_outcome_unknown(request, error)
 
     def run_transaction(
         self,
@@ -226,7 +227,7 @@ class Client:
         ranges: Iterable[tuple[Data, Data]] = (),
         shard_count: int = 1,
         shard_by: Literal["key", "transaction"] | None = None,
-        after: int | None = None,
+        after: int | str | None = None,
         initial_scan: bool = False,
         retain: float = 0,
         max_hold: float = 0,
@@ -244,7 +245,8 @@ class Client:
             ranges=encode_ranges(ranges),
             shard_count=shard_count,
             shard_by=torpor_pb2.ShardBy.Value(f"SHARD_BY_{shard_by or 'unspecified'}".upper()),
-            from_ts=after,
+            from_ts=None if isinstance(after, str) else after,
+            from_checkpoint=after if isinstance(after, str) else None,
             initial_scan=initial_scan,
             retain_ms=math.ceil(retain * 1000),
             max_hold_ms=math.ceil(max_hold * 1000),
@@ -267,13 +269,15 @@ class Client:
             request.to_checkpoint = after
         else:
             request.to_ts = after
-        request.request_ts = self._connection.fetch_timestamp().timestamp
-        return self._connection.send_request(lambda stub, t: stub.SeekFeed(request, timeout=t))
+        return self._connection.send_feed_update(
+            request, lambda stub, t: stub.SeekFeed(request, timeout=t)
+        )
 
     def drop_feed(self, name: str) -> None:
         request = torpor_pb2.DropFeedRequest(name=name)
-        request.request_ts = self._connection.fetch_timestamp().timestamp
-        self._connection.send_request(lambda stub, t: stub.DropFeed(request, timeout=t))
+        self._connection.send_feed_update(
+            request, lambda stub, t: stub.DropFeed(request, timeout=t)
+        )
 
 
 def build_feed_request(

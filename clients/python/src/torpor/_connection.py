@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 import grpc
 
@@ -17,6 +17,7 @@ from torpor._errors import (
     ConflictError,
     ContendedError,
     OutcomeUnknownError,
+    RedirectError,
     TorporError,
     TransportError,
     UnavailableError,
@@ -102,12 +103,11 @@ class Connection:
         cluster_id: str | None,
     ) -> None:
         self.timeout = timeout
-        self._addresses = addresses
         # Every stub sends this list. It is empty until the cluster is known, and then constant.
         self._metadata = [] if cluster_id is None else [(CLUSTER_HEADER, cluster_id)]
         self._tls_directory = tls_directory
         self._tls_files = self._read_tls_files()
-        self._endpoints = self._create_endpoints()
+        self._endpoints = [self._create_endpoint(address) for address in addresses]
         # Spreads many clients over the stores.
         self._index = random.randrange(len(addresses))
         self._lock = threading.Lock()
@@ -128,18 +128,20 @@ class Connection:
             self._discover_cluster(min(timeout, self.timeout))
         return self._endpoints[self._index]
 
-    def report_failure(self, endpoint: Endpoint) -> None:
+    def report_failure(self, endpoint: Endpoint, error: TorporError) -> None:
         """Moves to the next endpoint, unless another thread has already left `endpoint`."""
         with self._lock:
-            if endpoint is not self._endpoints[self._index]:
+            if self._is_closed or endpoint is not self._endpoints[self._index]:
                 return
             self._index = (self._index + 1) % len(self._endpoints)
+            if isinstance(error, RedirectError):
+                self._add_stores(error.store_addresses)
             # A store closes a connection when its certificate expires, so look for a renewed one.
             # The old channels finish their calls, and close when they are garbage-collected.
             with contextlib.suppress(OSError):
                 if (tls_files := self._read_tls_files()) != self._tls_files:
                     self._tls_files = tls_files
-                    self._endpoints = self._create_endpoints()
+                    self._endpoints = [self._create_endpoint(it.address) for it in self._endpoints]
 
     def send_request(
         self,
@@ -159,7 +161,7 @@ class Connection:
             except grpc.RpcError as rpc_error:
                 error = convert_rpc_error(rpc_error, endpoint.address)
                 if isinstance(error, RETRYABLE_ERRORS):
-                    self.report_failure(endpoint)
+                    self.report_failure(endpoint, error)
             except UnavailableError as discovery_error:
                 error = discovery_error
             if errors is not None:
@@ -175,17 +177,42 @@ class Connection:
         if not request.identity.first_try_ms:
             request.identity.first_try_ms = self.fetch_cluster_time_ms()
         errors: list[TorporError] = []
+        is_sent = False
+
+        def call_commit(stub: TorporStub, timeout: float) -> torpor_pb2.CommitResponse:
+            nonlocal is_sent
+            is_sent = True
+            return stub.Commit(request, timeout=timeout)
+
         try:
-            return self.send_request(
-                lambda stub, t: stub.Commit(request, timeout=t), errors, may_wait_for_keys=True
-            )
+            return self.send_request(call_commit, errors, may_wait_for_keys=True)
         except ConflictError:
             # A conflict is the identity's outcome. Any other error concerns only its own attempt.
             raise
-        except TorporError as error:
-            if any(isinstance(it, TransportError | OutcomeUnknownError) for it in errors):
-                raise build_outcome_unknown_error(request, error) from error
+        except BaseException as error:
+            # An exception of `close` or of a signal handler says nothing about the attempt.
+            is_interrupted = is_sent and error not in errors
+            is_ambiguous = any(
+                isinstance(it, TransportError | OutcomeUnknownError) for it in errors
+            )
+            if is_interrupted or is_ambiguous:
+                raise_outcome_unknown(request, error)
             raise
+
+    def send_feed_update(
+        self,
+        request: torpor_pb2.SeekFeedRequest | torpor_pb2.DropFeedRequest,
+        call: Callable[[TorporStub, float], Response],
+    ) -> Response:
+        """Dates `request`, and does so again if the cluster takes it for an abandoned one."""
+        backoff = Backoff(self.timeout)
+        while True:
+            request.request_ts = self.fetch_timestamp().timestamp
+            try:
+                return self.send_request(call)
+            except ConflictError:
+                if not backoff.wait_for_retry():
+                    raise
 
     def fetch_rows(self, request: torpor_pb2.MultiGetRequest) -> torpor_pb2.MultiGetResponse:
         return self.send_request(
@@ -225,8 +252,8 @@ class Connection:
         channels = {endpoint.address: endpoint.channel for endpoint in self._endpoints}
         try:
             cluster_id = discover_cluster_id(channels, timeout)
-        except UnavailableError:
-            self.report_failure(self._endpoints[self._index])
+        except UnavailableError as error:
+            self.report_failure(self._endpoints[self._index], error)
             raise
         with self._lock:
             if cluster_id is not None and not self._metadata:
@@ -238,27 +265,33 @@ class Connection:
         names = ("ca.crt", "tls.key", "tls.crt")
         return [(self._tls_directory / name).read_bytes() for name in names]
 
-    def _create_endpoints(self) -> list[Endpoint]:
-        endpoints = []
-        for address in self._addresses:
-            if self._tls_files:
-                credentials = grpc.ssl_channel_credentials(*self._tls_files)
-                channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
-            else:
-                channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
-            stub = TorporStub(channel)
-            for name, method in vars(stub).items():
-                setattr(stub, name, functools.partial(method, metadata=self._metadata))
-            endpoints.append(Endpoint(address, channel, stub))
-        return endpoints
+    def _add_stores(self, addresses: list[str]) -> None:
+        """Moves to a new store. The members stay, and name others once all have failed."""
+        new_addresses = set(addresses).difference(it.address for it in self._endpoints)
+        if new_addresses:
+            old_count = len(self._endpoints)
+            self._endpoints = [*self._endpoints, *map(self._create_endpoint, new_addresses)]
+            self._index = random.randrange(old_count, len(self._endpoints))
+
+    def _create_endpoint(self, address: str) -> Endpoint:
+        if self._tls_files:
+            credentials = grpc.ssl_channel_credentials(*self._tls_files)
+            channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+        else:
+            channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
+        stub = TorporStub(channel)
+        for name, method in vars(stub).items():
+            setattr(stub, name, functools.partial(method, metadata=self._metadata))
+        return Endpoint(address, channel, stub)
 
 
-def build_outcome_unknown_error(
-    request: torpor_pb2.CommitRequest, last_error: TorporError
-) -> OutcomeUnknownError:
+def raise_outcome_unknown(request: torpor_pb2.CommitRequest, cause: BaseException) -> NoReturn:
+    """`KeyboardInterrupt` and `SystemExit` must end the program, so they only get a `__cause__`."""
     error = OutcomeUnknownError(
         f"outcome_unknown: transaction {request.identity.id.hex()} may have committed; "
-        f"the last attempt failed with {last_error}"
+        f"the last attempt failed with {cause if isinstance(cause, TorporError) else repr(cause)}"
     )
     error.request = request
-    return error
+    if isinstance(cause, Exception):
+        raise error from cause
+    raise cause from error

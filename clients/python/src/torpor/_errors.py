@@ -89,6 +89,12 @@ class TransportError(UnavailableError):
     """The status came from gRPC itself, so the store may have executed the request."""
 
 
+class RedirectError(UnavailableError):
+    """The endpoint is a placement member, which has executed nothing and has named some stores."""
+
+    store_addresses: list[str]
+
+
 RETRYABLE_ERRORS = (UnavailableError, OverloadedError, OutcomeUnknownError)
 
 _CLASSES_BY_CODE = {error_class.code: error_class for error_class in TorporError.__subclasses__()}
@@ -104,6 +110,10 @@ def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
     """Returns the exception for a call that failed at the endpoint `address`."""
     trailers = dict(cast(Iterable[tuple[str, str]], rpc_error.trailing_metadata() or ()))
     message = f"{rpc_error.details()} (endpoint {address})"
+    if (addresses := trailers.get("torpor-stores")) is not None:
+        redirect = RedirectError(f"unavailable: {message}")
+        redirect.store_addresses = [address for address in addresses.split(",") if address]
+        return redirect
     if (code := trailers.get("torpor-error-code")) is None:
         error_class = _CLASSES_BY_STATUS.get(rpc_error.code(), TransportError)
         return error_class(f"{error_class.code}: {message}")

@@ -139,7 +139,7 @@ class Feed:
         if self._is_closed:
             return
         if isinstance(error, RETRYABLE_ERRORS):
-            self._connection.report_failure(endpoint)
+            self._connection.report_failure(endpoint, error)
         raise error
 
 
