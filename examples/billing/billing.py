@@ -7,13 +7,14 @@ corrected or deleted. The program uses only the generated gRPC stubs; see README
 import argparse
 import itertools
 import logging
+import re
 import sqlite3
 import sys
 import time
-import uuid
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 
 import grpc
 from torpor.v1 import torpor_pb2, torpor_pb2_grpc
@@ -21,6 +22,10 @@ from torpor.v1 import torpor_pb2, torpor_pb2_grpc
 CHARGE_PREFIX = b"charge/"
 CALL_TIMEOUT_S = 10.0
 RECONNECT_DELAY_S = 0.2
+# A process that no store has ever answered exits after this long. It outlasts any later outage.
+START_TIMEOUT_S = 30.0
+# The range of an SQLite integer.
+CENTS_RANGE = range(-(2**63), 2**63)
 # A larger transaction arrives as several events, each within gRPC's default limit of 4 MiB.
 MAX_TXN_BYTES = 3 << 20
 CHANNEL_OPTIONS = [
@@ -37,6 +42,7 @@ FINAL_STATUS_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED,
 }
+FENCED_MESSAGE = "fenced: a later process owns this shard in the database"
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS totals (
     customer BLOB PRIMARY KEY,
@@ -50,6 +56,12 @@ CREATE TABLE IF NOT EXISTS checkpoints (
     checkpoint TEXT,
     PRIMARY KEY (feed, shard)
 );
+CREATE TABLE IF NOT EXISTS processes (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    feed TEXT NOT NULL,
+    shard INTEGER NOT NULL,
+    session INTEGER
+);
 CREATE TABLE IF NOT EXISTS rebuilds (
     feed TEXT PRIMARY KEY,
     snapshot_ts INTEGER NOT NULL
@@ -62,7 +74,7 @@ class BillingError(Exception):
 
 
 class StalePositionError(Exception):
-    """The totals have been rebuilt, so the open feed no longer continues them."""
+    """A rebuild or a predecessor has moved the database away from the open feed's position."""
 
 
 @dataclass
@@ -80,6 +92,7 @@ class FeedShard:
 class Options:
     until_ts: int
     accepted_gaps: Sequence[int]
+    tls_directory: Path | None
 
 
 @dataclass(frozen=True)
@@ -110,38 +123,63 @@ class Batch:
 
 
 def parse_cents(key: bytes, value: bytes | None) -> int:
-    try:
-        return 0 if value is None else int(value)
-    except ValueError:
-        raise BillingError(f"the value of {key!r} is not a decimal number of cents") from None
+    if value is None:
+        return 0
+    if not re.fullmatch(rb"[+-]?[0-9]{1,100}", value.strip()) or int(value) not in CENTS_RANGE:
+        raise BillingError(f"the value of {key!r} is not a decimal number of cents within 64 bits")
+    return int(value)
 
 
 class Ledger:
     """The totals, and one shard's checkpoint. Both change in one SQLite transaction."""
 
     def __init__(self, database_path: str, shard: FeedShard) -> None:
-        """Takes over the shard, so that an earlier process can no longer write its changes."""
+        """Registers this process. The running one keeps the shard until `take_shard`."""
         self._shard_count = shard.count
-        self._row = {"feed": shard.name, "shard": shard.index, "owner": uuid.uuid4().hex}
+        self._row: dict[str, object] = {"feed": shard.name, "shard": shard.index}
         self._connection = sqlite3.connect(database_path, timeout=60, isolation_level="IMMEDIATE")
         # An acknowledgement lets Torpor collect history, so the commit before it must be durable.
         self._connection.execute("PRAGMA synchronous = EXTRA")
         self._connection.executescript(SCHEMA)
         with self._connection:
+            self._row["owner"] = self._connection.execute(
+                "INSERT INTO processes (feed, shard) VALUES (:feed, :shard)", self._row
+            ).lastrowid
             self._connection.execute(
-                "INSERT INTO checkpoints (feed, shard, owner) VALUES (:feed, :shard, :owner) "
-                "ON CONFLICT DO UPDATE SET owner = :owner",
+                "INSERT OR IGNORE INTO checkpoints (feed, shard, owner) VALUES (:feed, :shard, '')",
                 self._row,
             )
+
+    def check_no_successor(self) -> None:
+        """Stops a slow start, so that it does not fence a process that was started after it."""
+        if self._connection.execute(
+            "SELECT id FROM processes WHERE feed = :feed AND shard = :shard AND id > :owner "
+            "AND session IS NOT NULL",
+            self._row,
+        ).fetchall():
+            raise BillingError(FENCED_MESSAGE)
+
+    def take_shard(self, session: int) -> None:
+        """The highest session wins, as in the cluster, so two processes never fence each other."""
+        row = {**self._row, "session": session}
+        with self._connection:
+            self._connection.execute(
+                "UPDATE processes SET session = :session WHERE id = :owner", row
+            )
+            if not self._connection.execute(
+                "UPDATE checkpoints SET owner = :owner WHERE feed = :feed AND shard = :shard AND "
+                ":session = (SELECT MAX(session) FROM processes "
+                "WHERE feed = :feed AND shard = :shard)",
+                row,
+            ).rowcount:
+                raise BillingError(FENCED_MESSAGE)
 
     def read_position(self) -> Position:
         rows = self._connection.execute(
             "SELECT checkpoint, snapshot_ts FROM checkpoints LEFT JOIN rebuilds USING (feed) "
-            "WHERE feed = :feed AND shard = :shard AND owner = :owner",
+            "WHERE feed = :feed AND shard = :shard",
             self._row,
         ).fetchall()
-        if not rows:
-            raise BillingError("fenced: a later process owns this shard in the database")
         return Position(*rows[0])
 
     def commit_batch(self, start: Position, batch: Batch, checkpoint: str) -> None:
@@ -172,13 +210,24 @@ class Ledger:
 
     def _add_totals(self, start: Position, batch: Batch) -> None:
         """Runs in a write transaction, so the owner and the snapshot cannot change meanwhile."""
+        if not self._connection.execute(
+            "SELECT 1 FROM checkpoints WHERE feed = :feed AND shard = :shard AND owner = :owner",
+            self._row,
+        ).fetchall():
+            raise BillingError(FENCED_MESSAGE)
         if self.read_position().snapshot_ts != start.snapshot_ts:
             raise StalePositionError
-        self._connection.executemany(
-            "INSERT INTO totals VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET "
-            "cents = cents + excluded.cents, event_count = event_count + excluded.event_count",
-            [(name, batch.cents[name], count) for name, count in batch.event_counts.items()],
-        )
+        for name, event_count in batch.event_counts.items():
+            # SQLite's own addition would turn an overflow into a floating-point number.
+            rows = self._connection.execute("SELECT cents FROM totals WHERE customer = ?", [name])
+            cents = batch.cents[name] + sum(row[0] for row in rows)
+            if cents not in CENTS_RANGE:
+                raise BillingError(f"the total of customer {name!r} exceeds 64 bits: {cents}")
+            self._connection.execute(
+                "INSERT INTO totals VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET "
+                "cents = excluded.cents, event_count = event_count + excluded.event_count",
+                (name, cents, event_count),
+            )
 
 
 def scan_charges(stub: torpor_pb2_grpc.TorporStub, snapshot_ts: int) -> Batch:
@@ -212,6 +261,7 @@ def open_feed(
         name=shard.name,
         shard=shard.index,
         session=shard.session,
+        request_ts=shard.request_ts,
         old_values=True,
         until_ts=until_ts,
         max_txn_bytes=MAX_TXN_BYTES,
@@ -221,13 +271,18 @@ def open_feed(
         request.from_checkpoint = start.checkpoint
     elif start.snapshot_ts is not None:
         request.from_ts = start.snapshot_ts
-    else:
-        create_feed(stub, shard)
-    if not shard.request_ts:
-        response = stub.GetTimestamp(torpor_pb2.GetTimestampRequest(), timeout=CALL_TIMEOUT_S)
-        shard.request_ts = response.timestamp
-    request.request_ts = shard.request_ts
     return stub.Feed(request)
+
+
+def fetch_timestamp(stub: torpor_pb2_grpc.TorporStub) -> int:
+    return stub.GetTimestamp(torpor_pb2.GetTimestampRequest(), timeout=CALL_TIMEOUT_S).timestamp
+
+
+def describe_lost_database(shard: FeedShard) -> str:
+    return (
+        f"shard {shard.index} of feed {shard.name!r} is past its initial scan, but the database "
+        "has no checkpoint; restore the database, or start again with a new --feed and database"
+    )
 
 
 def create_feed(stub: torpor_pb2_grpc.TorporStub, shard: FeedShard) -> None:
@@ -239,12 +294,17 @@ def create_feed(stub: torpor_pb2_grpc.TorporStub, shard: FeedShard) -> None:
         shard_by=torpor_pb2.SHARD_BY_TRANSACTION,
         initial_scan=True,
         if_not_exists=True,
+        request_ts=fetch_timestamp(stub),
     )
-    if not stub.CreateFeed(definition, timeout=CALL_TIMEOUT_S).shards[shard.index].scanning:
-        raise BillingError(
-            f"shard {shard.index} of feed {shard.name!r} has been acknowledged, but the database "
-            "has no checkpoint; restore the database, or start again with a new --feed and database"
-        )
+    try:
+        feed = stub.CreateFeed(definition, timeout=CALL_TIMEOUT_S)
+    except grpc.RpcError as error:
+        # A certificate below `admin` consumes a feed that an administrator has created.
+        if error.code() == grpc.StatusCode.PERMISSION_DENIED:
+            return
+        raise
+    if not feed.shards[shard.index].scanning:
+        raise BillingError(describe_lost_database(shard))
 
 
 def consume_feed(
@@ -253,9 +313,23 @@ def consume_feed(
     """An error discards the events after the last checkpoint, and the next call gets them again."""
     batch = Batch()
     start = ledger.read_position()
+    needs_scan = start == Position(None, None)
+    if not shard.request_ts:
+        if needs_scan:
+            create_feed(stub, shard)
+        shard.request_ts = fetch_timestamp(stub)
+        ledger.check_no_successor()
     for response in open_feed(stub, shard, start, options.until_ts):
-        shard.session = response.session
+        if not shard.session:
+            # Only a process that the cluster has accepted fences its predecessor in the database.
+            ledger.take_shard(response.session)
+            shard.session = response.session
+            if ledger.read_position() != start:
+                raise StalePositionError
         for event in response.events:
+            if needs_scan and event.WhichOneof("event") in ("txn", "resolved"):
+                raise BillingError(describe_lost_database(shard))
+            needs_scan = False
             match event.WhichOneof("event"):
                 case "row":
                     batch.add_change(event.row.key, None, event.row.value)
@@ -284,18 +358,30 @@ def consume_feed(
                     raise BillingError(f"the feed has an event of the unexpected kind {kind}")
 
 
+def open_channel(endpoint: str, tls_directory: Path | None) -> grpc.Channel:
+    if tls_directory is None:
+        return grpc.insecure_channel(endpoint, CHANNEL_OPTIONS)
+    files = [(tls_directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+    return grpc.secure_channel(endpoint, grpc.ssl_channel_credentials(*files), CHANNEL_OPTIONS)
+
+
 def run_consumer(
     endpoints: Sequence[str], ledger: Ledger, shard: FeedShard, options: Options
 ) -> None:
-    for endpoint in itertools.cycle(endpoints):
+    start_deadline = time.monotonic() + START_TIMEOUT_S
+    for attempt_count, endpoint in enumerate(itertools.cycle(endpoints), 1):
         try:
-            with grpc.insecure_channel(endpoint, options=CHANNEL_OPTIONS) as channel:
+            with open_channel(endpoint, options.tls_directory) as channel:
                 return consume_feed(torpor_pb2_grpc.TorporStub(channel), ledger, shard, options)
         except StalePositionError:
-            logging.warning("the totals have been rebuilt, resuming after the gap")
+            logging.warning("the database has a new position, resuming from there")
         except grpc.RpcError as error:
             if error.code() in FINAL_STATUS_CODES:
                 raise BillingError(error.details()) from None
+            is_start_overdue = attempt_count >= len(endpoints) and time.monotonic() > start_deadline
+            if is_start_overdue and not shard.request_ts:
+                message = f"no store answers; check --endpoints and --tls-dir: {error.details()}"
+                raise BillingError(message) from None
             logging.warning("%s failed, trying the next store: %s", endpoint, error.details())
             time.sleep(RECONNECT_DELAY_S)
 
@@ -307,6 +393,7 @@ def parse_arguments() -> argparse.Namespace:
         default="127.0.0.1:7400,127.0.0.1:7403,127.0.0.1:7406",
         help="addresses of stores, separated by commas",
     )
+    parser.add_argument("--tls-dir", type=Path, help="the output of `torpor cert client`")
     parser.add_argument("--database", default="billing.sqlite", help="the SQLite file")
     parser.add_argument("--feed", default="billing", help="the named feed, created if absent")
     parser.add_argument("--shards", type=int, default=1, help="the feed's shard count")
@@ -330,10 +417,10 @@ def main() -> None:
     arguments = parse_arguments()
     shard = FeedShard(arguments.feed, arguments.shard, arguments.shards)
     endpoints = [endpoint.strip() for endpoint in arguments.endpoints.split(",")]
-    options = Options(arguments.until, arguments.accept_gap)
+    options = Options(arguments.until, arguments.accept_gap, arguments.tls_dir)
     try:
         run_consumer(endpoints, Ledger(arguments.database, shard), shard, options)
-    except (BillingError, sqlite3.Error) as error:
+    except (BillingError, OSError, sqlite3.Error) as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:
         sys.exit(130)

@@ -16,6 +16,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import billing
 import grpc
 import pytest
 from torpor.v1 import torpor_pb2, torpor_pb2_grpc
@@ -52,10 +53,10 @@ class Cluster:
             time.sleep(0.5)
         return json.loads(result.stdout.splitlines()[-1])
 
-    def start_nodes(self):
+    def start_nodes(self, *extra_options):
         split_keys_path = self.directory / "split-keys"
         split_keys_path.write_text("charge/03\ncharge/06\ncharge/09\n")
-        options = ["--base-port=0", "--memory=64MB", "--workers=2"]
+        options = ["--base-port=0", "--memory=64MB", "--workers=2", *extra_options]
         self.run_command("up", "--detach", "--split-keys", split_keys_path, *options)
         nodes = json.loads((self.directory / "cluster/cluster.json").read_text())["nodes"]
         self.node_ids = {node["name"]: node["id"] for node in nodes}
@@ -88,11 +89,11 @@ class Cluster:
 
 
 @pytest.fixture
-def cluster():
+def cluster(request):
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         cluster = Cluster(Path(directory))
         cleanup.callback(cluster.run_command, "down")
-        cluster.start_nodes()
+        cluster.start_nodes(*getattr(request, "param", ()))
         yield cluster
         for process in cluster.processes:
             process.kill()
@@ -268,3 +269,92 @@ def test_gap_stops_the_program_and_accepting_it_makes_the_totals_exact(cluster):
     consume_until(cluster, writer.last_commit_ts)
     totals = cluster.run_query("SELECT customer, cents, event_count FROM totals ORDER BY customer")
     assert totals == writer.get_expected_totals()
+
+
+def test_process_that_fails_to_start_fences_nobody(cluster):
+    first = cluster.start_billing(0)
+    cluster.wait_for_acknowledgement(0, 1)
+    second = cluster.start_billing(0, "--until=1")
+    assert second.wait(TIMEOUT_S) == 1
+    assert "before its start" in second.stderr.read()
+    cluster.wait_for_acknowledgement(0, billing.fetch_timestamp(cluster.stub))
+    assert first.poll() is None
+
+
+def test_process_that_starts_slowly_does_not_fence_its_successor(cluster):
+    cluster.start_billing(0)
+    cluster.wait_for_acknowledgement(0, 1)
+    shard = billing.FeedShard("billing", 0, SHARD_COUNT)
+    ledger = billing.Ledger(cluster.database_path, shard)
+    stub = torpor_pb2_grpc.TorporStub(grpc.insecure_channel(cluster.endpoints[0]))
+
+    def start_successor_first(request, timeout):
+        cluster.start_billing(0)
+        assert cluster.processes[0].wait(TIMEOUT_S) == 1
+        cluster.wait_for_acknowledgement(0, billing.fetch_timestamp(cluster.stub))
+        return cluster.stub.GetTimestamp(request, timeout=timeout)
+
+    stub.GetTimestamp = start_successor_first
+    with pytest.raises(billing.BillingError, match="fenced"):
+        billing.consume_feed(stub, ledger, shard, billing.Options(0, [], None))
+    cluster.wait_for_acknowledgement(0, billing.fetch_timestamp(cluster.stub))
+    assert cluster.processes[1].poll() is None
+
+
+def test_database_is_owned_by_the_highest_session(tmp_path):
+    shard = billing.FeedShard("billing", 0, 1)
+    first, second = (billing.Ledger(tmp_path / "billing.sqlite", shard) for _ in range(2))
+    first.take_shard(20)
+    with pytest.raises(billing.BillingError, match="fenced"):
+        second.take_shard(10)
+    first.commit_batch(first.read_position(), billing.Batch(), "checkpoint")
+    assert second.read_position().checkpoint == "checkpoint"
+
+
+@pytest.mark.parametrize("value", [b"1_000", b"1.5", b"", b"%d" % 2**63, b"9" * 5000])
+def test_value_that_is_no_decimal_number_of_64_bits_is_refused(value):
+    with pytest.raises(billing.BillingError, match="charge/acme/1"):
+        billing.parse_cents(b"charge/acme/1", value)
+
+
+def test_total_that_overflows_changes_nothing(tmp_path):
+    ledger = billing.Ledger(tmp_path / "billing.sqlite", billing.FeedShard("billing", 0, 1))
+    ledger.take_shard(1)
+    batch, start = billing.Batch(), ledger.read_position()
+    batch.add_change(b"charge/acme/1", None, b"%d" % 2**62)
+    ledger.commit_batch(start, batch, "first")
+    with pytest.raises(billing.BillingError, match="acme"):
+        ledger.commit_batch(start, batch, "second")
+    assert ledger.read_position().checkpoint == "first"
+
+
+@pytest.mark.parametrize("cluster", [["--tls"]], indirect=True)
+def test_read_only_certificate_consumes_a_feed_that_an_administrator_created(cluster):
+    tls_directory, certificate = cluster.directory / "cluster/tls", cluster.directory / "invoicing"
+    rights = ["--role=read-only", "--prefix=charge/", "--feed=billing"]
+    admin = ["--endpoints", cluster.endpoints[0], "--tls-dir", tls_directory / "admin"]
+    admin.append(f"--timeout={TIMEOUT_S}s")
+    for arguments in (
+        ["cert", "client", certificate, "--ca", tls_directory / "ca", *rights],
+        ["feed", "create", "billing", "--prefix=charge/", "--initial-scan", *admin],
+        ["put", "charge/acme/1", "1200", "--json", *admin],
+    ):
+        output = subprocess.check_output([BINARY, *arguments])
+    until_option = f"--until={json.loads(output)['commit_ts']}"
+    process = cluster.start_billing(0, "--shards=1", "--tls-dir", certificate, until_option)
+    assert process.wait(TIMEOUT_S) == 0, process.stderr.read()
+    assert cluster.run_query("SELECT customer, cents FROM totals") == [(b"acme", 1200)]
+
+    cluster.database_path = cluster.directory / "empty.sqlite"
+    process = cluster.start_billing(0, "--shards=1", "--tls-dir", certificate)
+    assert process.wait(TIMEOUT_S) == 1
+    assert "the database has no checkpoint" in process.stderr.read()
+
+
+@pytest.mark.parametrize("cluster", [["--tls"]], indirect=True)
+def test_start_without_a_certificate_ends(cluster, monkeypatch):
+    monkeypatch.setattr(billing, "START_TIMEOUT_S", 0)
+    shard = billing.FeedShard("billing", 0, 1)
+    ledger = billing.Ledger(cluster.database_path, shard)
+    with pytest.raises(billing.BillingError, match="--tls-dir"):
+        billing.run_consumer(cluster.endpoints, ledger, shard, billing.Options(0, [], None))
