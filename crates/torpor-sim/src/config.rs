@@ -33,6 +33,8 @@ pub struct ClusterConfig {
     pub settings: ClusterSettings,
     pub latencies: Latencies,
     pub checkpoint_interval: Duration,
+    /// Half of the workers begin their part of a checkpoint up to this much later than the others.
+    pub max_checkpoint_skew: Duration,
     pub cache_miss_percent: u32,
     pub trace_filter: Option<TraceFilter>,
 }
@@ -69,6 +71,7 @@ impl Default for ClusterConfig {
                 disk: Duration::from_millis(1),
             },
             checkpoint_interval: Duration::from_secs(10),
+            max_checkpoint_skew: Duration::ZERO,
             cache_miss_percent: 0,
             trace_filter: None,
         }
@@ -119,9 +122,27 @@ impl ClusterConfig {
             settings: draw_settings(random),
             latencies,
             checkpoint_interval: random.draw_log_uniform_ms(1000, 64_000),
+            max_checkpoint_skew: Duration::ZERO,
             cache_miss_percent: random.choose(&[0, 10, 50, 100]),
             trace_filter: None,
         }
+    }
+
+    /// Draws a cluster whose stores often restart with region records from different moments, and
+    /// with deletions in their logs that are already collected.
+    pub(crate) fn draw_for_restarts(random: &mut Random) -> Self {
+        /// About the most regions that the splits of such a run create.
+        const MAX_REGION_COUNT: usize = 24;
+        let mut config = Self::draw(random);
+        config.worker_counts.iter_mut().for_each(|count| *count = random.draw_usize(2, 3));
+        config.region_count = random.choose(&[2, 3, 4]);
+        config.store_tuning = draw_store_tuning(random, MAX_REGION_COUNT);
+        config.member_tuning = draw_member_tuning(random, config.store_tuning.split_bytes);
+        config.member_tuning.collection_interval = Duration::from_millis(500);
+        config.settings.history_retention = Duration::from_secs(1);
+        config.checkpoint_interval = random.draw_log_uniform_ms(500, 16_000);
+        config.max_checkpoint_skew = Duration::from_millis(random.choose(&[300, 3000, 6000]));
+        config
     }
 }
 

@@ -17,7 +17,7 @@ use crate::filters::find_region_request;
 use crate::history::{Recorder, TrafficKind, TrafficRecord};
 use crate::members::Members;
 use crate::network::{Packet, Payload, SimulatedNetwork, Transit};
-use crate::node::LocalEvent;
+use crate::node::{LocalEvent, StoreStep};
 use crate::node_set::{NODE_ID_LIMIT, NodeSet};
 use crate::random::Random;
 use crate::time::{EventQueue, VirtualTime};
@@ -62,6 +62,9 @@ pub(crate) struct Environment {
     pub cpu_slowdown: u32,
     pub awaited_filter: Option<MessageFilter>,
     pub awaited_message: Option<(SentMessage, NodeMessage)>,
+    pub awaited_step: Option<StoreStep>,
+    /// The store that has taken `awaited_step`.
+    pub awaited_step_store: Option<NodeId>,
 }
 
 impl Environment {
@@ -81,6 +84,8 @@ impl Environment {
             cpu_slowdown: 1,
             awaited_filter: None,
             awaited_message: None,
+            awaited_step: None,
+            awaited_step_store: None,
             config,
         }
     }

@@ -14,7 +14,7 @@ use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Term, Timestamp, Valu
 use crate::cluster::LoadKind;
 use crate::connectivity::Timeline;
 use crate::coverage::Coverage;
-use crate::node::AppliedWrites;
+use crate::node::{AppliedVersions, AppliedWrites};
 use crate::regions::RegionHistory;
 use crate::time::VirtualTime;
 
@@ -44,6 +44,7 @@ impl Recorder {
 pub(crate) struct History {
     pub regions: RegionHistory,
     pub applied_writes: AppliedWrites,
+    pub applied_versions: AppliedVersions,
     /// A transaction's origin tag is its index here.
     pub txns: Vec<TxnRecord>,
     /// Only the reads that succeeded.

@@ -33,7 +33,7 @@ pub use environment::SentMessage;
 pub use fault::{Fault, FaultId, Links, MessageFilter};
 pub use node::{Runtime, Storage};
 pub use node_set::NodeSet;
-pub use scenario::{RunOptions, RunReport, run_seed};
+pub use scenario::{Profile, RunOptions, RunReport, run_seed};
 pub use session::{ConsumerOptions, FeedProgress, Session, TxnDraft};
 pub use time::VirtualTime;
 pub use trace::{Trace, TraceFilter};

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use clap::{Args, Parser};
 use torpor_proto::{NodeId, RegionId};
 use torpor_sim::{
-    CoverageSummary, NodeSet, RunOptions, RunReport, TraceFilter, Violation, VirtualTime, run_seed,
+    CoverageSummary, NodeSet, Profile, RunOptions, RunReport, TraceFilter, Violation, VirtualTime,
+    run_seed,
 };
 
 #[global_allocator]
@@ -37,6 +38,9 @@ struct RunArgs {
     /// The seeds A to B - 1.
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
     seeds: Range<u64>,
+    /// Runs only those of the seeds that have this profile.
+    #[arg(long)]
+    profile: Option<Profile>,
     /// The number of threads [default: the number of cores].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -123,6 +127,7 @@ fn run_seeds(output: &mut impl Write, args: RunArgs) -> io::Result<bool> {
             let seeds = seeds.take_while(move |seed| *seed < args.seeds.end);
             scope.spawn(move || {
                 seeds
+                    .filter(|seed| args.profile.is_none_or(|it| it == Profile::from_seed(*seed)))
                     .map(|seed| (seed, run_seed(seed, options)))
                     .try_for_each(|item| sender.send(item).ok())
             });

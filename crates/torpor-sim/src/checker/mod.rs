@@ -8,6 +8,7 @@ pub(crate) mod overload;
 pub(crate) mod recovery;
 mod resolved_freshness;
 mod resolved_safety;
+pub(crate) mod restart;
 mod serializability;
 mod silence;
 mod spans;

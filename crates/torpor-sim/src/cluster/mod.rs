@@ -25,7 +25,7 @@ use crate::coverage::Coverage;
 use crate::environment::{Environment, Event, SentMessage};
 use crate::fault::{Fault, FaultId, MessageFilter};
 use crate::history::TrafficKind;
-use crate::node::Node;
+use crate::node::{Node, StoreStep};
 use crate::node_set::{FIRST_CLIENT_ID, NODE_ID_LIMIT, NodeSet};
 use crate::regions::get_voter_stores;
 use crate::time::VirtualTime;
@@ -123,6 +123,16 @@ impl Cluster {
         });
         self.environment.awaited_filter = None;
         self.environment.awaited_message.take()
+    }
+
+    /// Lets time pass until a store takes `step`, for at most `timeout`, and returns that store.
+    pub(crate) fn wait_for_step(&mut self, step: StoreStep, timeout: Duration) -> Option<NodeId> {
+        self.environment.awaited_step = Some(step);
+        self.run_until(self.get_time() + timeout, |cluster| {
+            cluster.environment.awaited_step_store.is_some()
+        });
+        self.environment.awaited_step = None;
+        self.environment.awaited_step_store.take()
     }
 
     fn dispatch_event(&mut self, event: Event) {

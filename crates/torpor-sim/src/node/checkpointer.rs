@@ -1,11 +1,13 @@
 //! Runs a store's checkpoints, one at a time.
 
+use std::time::Duration;
+
 use torpor_log::SegmentId;
 use torpor_store::WorkerInput;
 
-use super::LocalEvent;
 use super::context::Context;
 use super::log_writer::SyncedBatch;
+use super::{LocalEvent, StoreStep};
 
 pub(super) struct Checkpointer {
     /// For each worker, the sequence number of its last durable record.
@@ -52,7 +54,13 @@ impl Checkpointer {
         for (worker_index, synced_sequence) in self.synced_sequences.iter_mut().enumerate() {
             if batch.new_segment.is_some() {
                 let truncated_sequence = *synced_sequence;
-                inputs.push((worker_index, WorkerInput::Checkpoint { truncated_sequence }));
+                if let Some(delay) = draw_skew(context) {
+                    let event =
+                        LocalEvent::StartWorkerCheckpoint { worker_index, truncated_sequence };
+                    context.schedule_after(delay, event);
+                } else {
+                    inputs.push((worker_index, WorkerInput::Checkpoint { truncated_sequence }));
+                }
             }
             let last = batch.sequences.iter().rfind(|(index, _)| *index == worker_index);
             if let Some(&(_, sequence)) = last {
@@ -69,6 +77,7 @@ impl Checkpointer {
         }
         if batch.has_deleted_segments {
             context.environment.count_branch("store_checkpoints");
+            context.report_step(StoreStep::TruncatedLog);
             self.is_running = false;
             if self.is_requested {
                 self.request_checkpoint(context);
@@ -78,6 +87,7 @@ impl Checkpointer {
     }
 
     pub fn handle_ready_worker(&mut self, context: &mut Context<'_>) {
+        context.report_step(StoreStep::WroteRecords);
         self.unready_worker_count -= 1;
         if self.unready_worker_count == 0 {
             context.schedule_disk_operation(LocalEvent::FlushEngine);
@@ -85,6 +95,7 @@ impl Checkpointer {
     }
 
     pub fn handle_flushed_engine(&mut self, context: &mut Context<'_>) {
+        context.report_step(StoreStep::FlushedEngine);
         let segment = self.segment.take().expect("a checkpoint has started");
         context.get_server().log_writer.request_deletion(segment);
     }
@@ -94,4 +105,10 @@ fn schedule_periodic_checkpoint(context: &mut Context<'_>) {
     let interval = context.environment.config.checkpoint_interval;
     let delay = context.environment.random.draw_duration(2 * interval);
     context.schedule_after(delay, LocalEvent::CheckpointTimer);
+}
+
+fn draw_skew(context: &mut Context<'_>) -> Option<Duration> {
+    let max_skew = context.environment.config.max_checkpoint_skew;
+    let random = &mut context.environment.random;
+    (!max_skew.is_zero() && random.draw_bool(50)).then(|| random.draw_duration(max_skew))
 }

@@ -10,7 +10,7 @@ use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 use torpor_witness::Witness;
 
 use super::log_writer::LogWriter;
-use super::{Conditions, LocalEvent};
+use super::{Conditions, LocalEvent, StoreStep};
 use crate::environment::{Environment, Event};
 use crate::members::Members;
 use crate::network::Payload;
@@ -120,6 +120,12 @@ impl Context<'_> {
     /// The log reports `sequence` to the writer with this index once the record is durable.
     pub fn append_log(&mut self, writer_index: usize, sequence: u64, record: Vec<u8>) {
         self.get_server().log_writer.append(Stream::Data, record, Some((writer_index, sequence)));
+    }
+
+    pub fn report_step(&mut self, step: StoreStep) {
+        if self.environment.awaited_step == Some(step) {
+            self.environment.awaited_step_store = Some(self.machine.node);
+        }
     }
 
     pub fn record_trace(&mut self, create_topic: impl FnOnce() -> Topic, text: fmt::Arguments<'_>) {

@@ -3,7 +3,7 @@
 //! Only committed writes do. With a short retention the audit's feed lacks the old ones, so this
 //! tells the checkers which of the transactions without an outcome have committed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,10 +20,13 @@ use super::cpu::CpuTime;
 
 /// The commit timestamp and the origin tag of every write that any store has applied.
 pub(crate) type AppliedWrites = Arc<Mutex<BTreeSet<(Timestamp, Bytes)>>>;
+/// For each key, the commit timestamps that any store has applied, each with whether it is a deletion.
+pub(crate) type AppliedVersions = Arc<Mutex<BTreeMap<Key, BTreeMap<Timestamp, bool>>>>;
 
 pub(super) struct RecordingEngine {
     pub inner: Arc<MemoryEngine>,
     pub applied_writes: AppliedWrites,
+    pub applied_versions: AppliedVersions,
     pub cpu_time: Mutex<CpuTime>,
 }
 
@@ -37,7 +40,12 @@ impl RecordingEngine {
         let writes =
             batch.writes.iter().map(|write| (write.commit_ts, write.header.origin.clone()));
         self.applied_writes.lock().extend(writes);
+        let mut versions = self.applied_versions.lock();
         for write in &batch.writes {
+            for mutation in &write.mutations {
+                let history = versions.entry(mutation.key().clone()).or_default();
+                history.insert(write.commit_ts, mutation.value().is_none());
+            }
             self.cpu_time.lock().add_keys(write.mutations.len(), write.count_bytes());
         }
     }

@@ -27,7 +27,7 @@ use crate::environment::{Environment, Event};
 use crate::fault::Fault;
 use crate::network::Payload;
 use crate::node_set::NodeSet;
-pub(crate) use engine::AppliedWrites;
+pub(crate) use engine::{AppliedVersions, AppliedWrites};
 pub(crate) use process::{AnySession, Process};
 pub use runtime::Runtime;
 use thread::ThreadId;
@@ -47,7 +47,24 @@ pub(crate) enum LocalEvent {
     CheckpointTimer,
     /// A checkpoint that a script asks for.
     StartCheckpoint,
+    /// The start of a checkpoint reaches a worker late.
+    StartWorkerCheckpoint {
+        worker_index: usize,
+        truncated_sequence: u64,
+    },
     FlushEngine,
+}
+
+/// The steps of a store after which a crash leaves its recovery the most to do.
+#[derive(Clone, Copy, PartialEq, Eq, strum::VariantArray)]
+pub(crate) enum StoreStep {
+    Recovered,
+    AppliedSplit,
+    AppliedMerge,
+    /// One worker has written the region records of a checkpoint.
+    WroteRecords,
+    FlushedEngine,
+    TruncatedLog,
 }
 
 /// The data directory of a node.

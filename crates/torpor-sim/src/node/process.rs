@@ -341,10 +341,11 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     let mut recovery = if node.is_member {
         Recovery::Member(Box::default())
     } else {
-        let applied_writes = environment.recorder.history.borrow().applied_writes.clone();
+        let history = environment.recorder.history.borrow();
         let engine = Arc::new(RecordingEngine {
             inner: node.storage.engine.clone(),
-            applied_writes,
+            applied_writes: history.applied_writes.clone(),
+            applied_versions: history.applied_versions.clone(),
             cpu_time: Default::default(),
         });
         let recovery = torpor_store::Recovery::new(engine.clone()).expect("the engine recovers");

@@ -26,8 +26,9 @@ use super::inbox::WorkerInbox;
 use super::log_writer::SyncedBatch;
 use super::runtime::{Runtime, RuntimeDriver, StoreCommand};
 use super::thread::{Thread, ThreadId};
-use super::{Conditions, LocalEvent};
+use super::{Conditions, LocalEvent, StoreStep};
 
+use crate::checker::restart::check_restarted_replicas;
 use crate::coverage::Coverage;
 use crate::history::TrafficKind;
 use crate::node_set::is_client;
@@ -36,6 +37,9 @@ use crate::trace::Topic;
 /// The server's timing of its requests for the topology.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+const COUNTED_STEPS: [(Counter, StoreStep); 2] =
+    [(Counter::Splits, StoreStep::AppliedSplit), (Counter::Merges, StoreStep::AppliedMerge)];
 
 pub(super) struct StoreDriver {
     config: StoreConfig,
@@ -111,7 +115,11 @@ impl StoreDriver {
         };
         let recovered = recovery.finish(config.clone(), context.get_now(), is_first_start);
         let (control, workers) = recovered.expect("the store recovers");
-        workers.iter().for_each(|worker| record_descriptors(context, worker));
+        for worker in &workers {
+            record_descriptors(context, worker);
+            check_restarted_replicas(store, worker, &engine.inner, &engine.applied_versions);
+        }
+        context.report_step(StoreStep::Recovered);
         let runtime_driver = RuntimeDriver::new(context, Some(config.clone()));
         let topology = context.environment.topology.clone();
         let mut driver = Self {
@@ -240,6 +248,10 @@ impl StoreDriver {
             }
             LocalEvent::CheckpointTimer => self.checkpointer.handle_timer(context),
             LocalEvent::StartCheckpoint => self.checkpointer.request_checkpoint(context),
+            LocalEvent::StartWorkerCheckpoint { worker_index, truncated_sequence } => {
+                let input = WorkerInput::Checkpoint { truncated_sequence };
+                self.worker_threads[worker_index].push_input(context, input);
+            }
             LocalEvent::FlushEngine => {
                 self.engine.flush();
                 self.checkpointer.handle_flushed_engine(context);
@@ -293,6 +305,7 @@ impl StoreDriver {
         let (worker, inbox) =
             (&mut self.workers[worker_index], &mut self.worker_threads[worker_index]);
         let change_count = count_changes(worker);
+        let step_counts = COUNTED_STEPS.map(|(counter, _)| worker.get_counters().get(counter));
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
         for (input, message_bytes) in batch {
@@ -302,6 +315,11 @@ impl StoreDriver {
         worker.flush(now);
         if count_changes(worker) != change_count {
             record_descriptors(context, worker);
+        }
+        for ((counter, step), count) in COUNTED_STEPS.into_iter().zip(step_counts) {
+            if worker.get_counters().get(counter) != count {
+                context.report_step(step);
+            }
         }
         for action in worker.drain_actions() {
             cpu_time.add_worker_action(&action);

@@ -5,12 +5,13 @@ use std::time::Duration;
 use strum::VariantArray;
 use torpor_proto::{NodeId, RegionId};
 
+use super::Profile;
 use super::fault_kinds::{FaultKind, draw_faults};
 use crate::cluster::Cluster;
 use crate::fault::{Fault, FaultId, MessageFilter};
 use crate::filters;
 use crate::history::TrafficKind;
-use crate::node::Storage;
+use crate::node::{Storage, StoreStep};
 use crate::random::Random;
 use crate::time::VirtualTime;
 
@@ -34,14 +35,31 @@ const TRIGGERS: [MessageFilter; 17] = [
     filters::RESOLVE_REQUESTS,
     filters::OUTCOME_REPLIES,
 ];
+/// The faults of [`Profile::Restarts`], besides kills and power losses of one node.
+const RESTART_FAULT_KINDS: [FaultKind; 7] = [
+    FaultKind::ZonePowerLoss,
+    FaultKind::ClusterPowerLoss,
+    FaultKind::SlowDisk,
+    FaultKind::PauseWorker,
+    FaultKind::Isolate,
+    FaultKind::CutFromPeers,
+    FaultKind::HoldOneKind,
+];
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Witnesses detect a copy once they have been in contact with the node for about 2 s after it.
 const OLD_DISK_CONTACT: Duration = Duration::from_millis(2500);
 
+#[derive(Clone, Copy)]
+enum Trigger {
+    /// The fault hits its sender or its receiver.
+    Message(MessageFilter),
+    Step(StoreStep),
+}
+
 pub(super) struct FaultSchedule {
     random: Random,
     kinds: Vec<(FaultKind, u32)>,
-    triggers: Vec<(MessageFilter, u32)>,
+    triggers: Vec<(Trigger, u32)>,
     trigger_percent: u32,
     max_interval: Duration,
     max_duration_ms: u64,
@@ -49,8 +67,8 @@ pub(super) struct FaultSchedule {
     max_group_count: usize,
     groups: Vec<FaultGroup>,
     next_fault: VirtualTime,
-    /// The next fault comes after this message, or at `next_fault` if there is none by then.
-    trigger: Option<MessageFilter>,
+    /// The next fault comes after this event, or at `next_fault` if there is none by then.
+    trigger: Option<Trigger>,
     /// The target that the trigger has chosen.
     target: Option<NodeId>,
     old_disk: Option<OldDiskPlan>,
@@ -67,7 +85,7 @@ struct OldDiskPlan {
 }
 
 impl FaultSchedule {
-    pub fn draw(mut random: Random, cluster: &Cluster) -> Self {
+    pub fn draw(mut random: Random, cluster: &Cluster, profile: Profile) -> Self {
         let now = cluster.get_time();
         let servers = (cluster.get_stores() | cluster.get_members()).to_vec();
         let old_disk = random.draw_bool(15).then(|| OldDiskPlan {
@@ -75,9 +93,9 @@ impl FaultSchedule {
             copy_time: now + random.draw_duration(Duration::from_secs(40)),
             copy: None,
         });
-        Self {
+        let schedule = Self {
             kinds: random.draw_swarm(FaultKind::VARIANTS),
-            triggers: random.draw_swarm(&TRIGGERS),
+            triggers: random.draw_swarm(&TRIGGERS.map(Trigger::Message)),
             trigger_percent: random.choose(&[0, 30, 80]),
             max_interval: Duration::from_millis(random.choose(&[500, 2000, 5000, 15_000])),
             max_duration_ms: random.choose(&[1600, 6400, 12_800]),
@@ -88,7 +106,26 @@ impl FaultSchedule {
             target: None,
             old_disk,
             random,
+        };
+        match profile {
+            Profile::General => schedule,
+            Profile::Restarts => schedule.concentrate_on_restarts(),
         }
+    }
+
+    fn concentrate_on_restarts(mut self) -> Self {
+        let random = &mut self.random;
+        self.kinds = random.draw_swarm(&RESTART_FAULT_KINDS);
+        self.kinds.extend([(FaultKind::Kill, 12), (FaultKind::PowerLoss, 12)]);
+        let mut steps = random.draw_swarm(StoreStep::VARIANTS);
+        steps.extend([(StoreStep::AppliedSplit, 8), (StoreStep::WroteRecords, 8)]);
+        self.triggers =
+            steps.into_iter().map(|(step, weight)| (Trigger::Step(step), weight)).collect();
+        self.trigger_percent = random.choose(&[50, 90]);
+        self.max_interval = Duration::from_millis(random.choose(&[500, 2000, 4000]));
+        self.max_duration_ms = random.choose(&[400, 1600, 6400]);
+        self.old_disk = None;
+        self
     }
 
     /// Injects and repairs the faults that are due, and returns the time of the next step.
@@ -120,12 +157,17 @@ impl FaultSchedule {
         let Some(trigger) = self.trigger.filter(|_| is_armed) else {
             return cluster.advance(duration);
         };
-        if let Some(message) = cluster.wait_for_message(trigger, duration) {
+        let targets = match trigger {
+            Trigger::Message(filter) => {
+                cluster.wait_for_message(filter, duration).map(|it| vec![it.from, it.to])
+            }
+            Trigger::Step(step) => cluster.wait_for_step(step, duration).map(|store| vec![store]),
+        };
+        if let Some(targets) = targets {
             cluster.environment.count_branch("triggered_faults");
             let max_delay = Duration::from_millis(self.random.choose(&[0, 0, 3, 30, 150]));
             self.next_fault = cluster.get_time() + self.random.draw_duration(max_delay);
-            (self.trigger, self.target) =
-                (None, Some(self.random.choose(&[message.from, message.to])));
+            (self.trigger, self.target) = (None, Some(self.random.choose(&targets)));
         }
     }
 

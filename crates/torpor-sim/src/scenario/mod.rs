@@ -27,6 +27,21 @@ use operator::Operator;
 use overloads::Overloads;
 use workload::Workload;
 
+/// What the faults and operations of a run concentrate on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// Every kind of fault and operation.
+    General,
+    /// Dense splits, merges and deletes, with crashes that follow them and the steps of checkpoints.
+    Restarts,
+}
+
+impl Profile {
+    pub fn from_seed(seed: u64) -> Self {
+        if seed % 8 == 7 { Self::Restarts } else { Self::General }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct RunOptions {
     /// The virtual time of load and faults. Recovery and the audit follow it.
@@ -51,15 +66,19 @@ pub struct RunReport {
 }
 
 pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
-    let mut random = Random::new(seed);
+    let (mut random, profile) = (Random::new(seed), Profile::from_seed(seed));
     let config = ClusterConfig {
         trace_filter: options.trace_filter.clone(),
-        ..ClusterConfig::draw(&mut random)
+        ..match profile {
+            Profile::General => ClusterConfig::draw(&mut random),
+            Profile::Restarts => ClusterConfig::draw_for_restarts(&mut random),
+        }
     };
     let mut cluster = Cluster::create_stopped(config.clone());
     // After a panic the cluster is only read, for the report.
-    let result =
-        catch_unwind(AssertUnwindSafe(|| run_scenario(&mut cluster, random, options.duration)));
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        run_scenario(&mut cluster, random, profile, options.duration)
+    }));
     let violations = result.unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or("panic");
@@ -74,15 +93,20 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
     }
 }
 
-fn run_scenario(cluster: &mut Cluster, mut random: Random, duration: Duration) -> Vec<Violation> {
+fn run_scenario(
+    cluster: &mut Cluster,
+    mut random: Random,
+    profile: Profile,
+    duration: Duration,
+) -> Vec<Violation> {
     cluster.bootstrap();
     let mut contention = Contention::draw(random.fork(), cluster);
     contention.check_fault_free_burst(cluster);
     let end_time = cluster.get_time() + duration;
-    let mut workload = Workload::draw(random.fork(), cluster);
+    let mut workload = Workload::draw(random.fork(), cluster, profile);
     let mut consumers = Consumers::draw(random.fork(), cluster);
-    let mut faults = FaultSchedule::draw(random.fork(), cluster);
-    let mut operator = Operator::draw(random.fork(), cluster);
+    let mut faults = FaultSchedule::draw(random.fork(), cluster, profile);
+    let mut operator = Operator::draw(random.fork(), cluster, profile);
     let mut replacer = MemberReplacer::draw(random.fork(), cluster);
     let mut overloads = Overloads::draw(random.fork(), cluster);
     while cluster.get_time() < end_time {

@@ -7,6 +7,7 @@ use torpor_proto::txn::{Condition, Expected, Mutation, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 use torpor_routing::{Freshness, Network, ReadOptions, Scan};
 
+use super::Profile;
 use crate::cluster::Cluster;
 use crate::config::get_key;
 use crate::random::Random;
@@ -146,17 +147,24 @@ pub(super) struct OperationGenerator {
     random: Random,
     key_space: KeySpace,
     creation_ts: Timestamp,
+    profile: Profile,
     repeat_percent: u32,
     value_count: u64,
 }
 
 impl OperationGenerator {
-    pub fn new(mut random: Random, key_space: KeySpace, creation_ts: Timestamp) -> Self {
+    pub fn new(
+        mut random: Random,
+        key_space: KeySpace,
+        creation_ts: Timestamp,
+        profile: Profile,
+    ) -> Self {
         Self {
             repeat_percent: random.choose(&[0, 10, 50]),
             random,
             key_space,
             creation_ts,
+            profile,
             value_count: 0,
         }
     }
@@ -261,6 +269,7 @@ impl OperationGenerator {
             self.value_count += 1;
             match self.random.draw_usize(0, 19) {
                 0..3 => Mutation::Delete { key },
+                12.. if self.profile == Profile::Restarts => Mutation::Delete { key },
                 3 => Mutation::Put { key, value: "".into() },
                 4 => Mutation::Put { key, value: format!("v{:-<300}", self.value_count).into() },
                 _ => Mutation::Put { key, value: format!("v{}", self.value_count).into() },

@@ -6,6 +6,7 @@ use strum::VariantArray;
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::{Key, NodeId, RegionId};
 
+use super::Profile;
 use crate::cluster::{Cluster, Joining};
 use crate::config::get_key;
 use crate::random::Random;
@@ -36,15 +37,19 @@ pub(super) struct Operator {
 }
 
 impl Operator {
-    pub fn draw(mut random: Random, cluster: &Cluster) -> Self {
+    pub fn draw(mut random: Random, cluster: &Cluster, profile: Profile) -> Self {
         let mut actions = random.draw_swarm(Action::VARIANTS);
-        actions.extend([(Action::Split, 2), (Action::Merge, 2)]);
-        if random.draw_bool(30) {
+        let (change_weight, idle_percent, intervals_ms) = match profile {
+            Profile::General => (2, 30, [300, 1500, 6000]),
+            Profile::Restarts => (12, 0, [100, 300, 600]),
+        };
+        actions.extend([(Action::Split, change_weight), (Action::Merge, change_weight)]);
+        if random.draw_bool(idle_percent) {
             actions.clear();
         }
         Self {
             actions,
-            max_interval: Duration::from_millis(random.choose(&[300, 1500, 6000])),
+            max_interval: Duration::from_millis(random.choose(&intervals_ms)),
             next_action: cluster.get_time(),
             joining_stores: Vec::new(),
             added_store_count: 0,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use strum::VariantArray;
 use torpor_proto::NodeId;
 
+use super::Profile;
 use super::operations::{KeySpace, OperationGenerator, OperationKind};
 use crate::cluster::{Cluster, Pending};
 use crate::node::AnySession;
@@ -32,7 +33,7 @@ pub(super) struct Workload {
 }
 
 impl Workload {
-    pub fn draw(mut random: Random, cluster: &Cluster) -> Self {
+    pub fn draw(mut random: Random, cluster: &Cluster, profile: Profile) -> Self {
         let mut nodes = cluster.get_clients()[..OPERATION_CLIENT_COUNT].to_vec();
         if random.draw_bool(30) {
             nodes.extend(cluster.get_stores().iter());
@@ -41,7 +42,12 @@ impl Workload {
         kinds.extend([(OperationKind::Get, 2), (OperationKind::Put, 2)]);
         let key_space = KeySpace::draw(&mut random, cluster.get_regions());
         Self {
-            generator: OperationGenerator::new(random.fork(), key_space, cluster.creation_ts),
+            generator: OperationGenerator::new(
+                random.fork(),
+                key_space,
+                cluster.creation_ts,
+                profile,
+            ),
             kinds,
             nodes,
             mean_interval: Duration::from_millis(random.choose(&[30, 60, 120, 500])),

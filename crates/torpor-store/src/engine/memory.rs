@@ -81,12 +81,17 @@ impl MemoryEngine {
     }
 
     /// Returns the engine that a restart finds after a crash: everything flushed, and a prefix of
-    /// the later batches whose length `seed` determines.
+    /// the later batches, with all or some of its region records. `seed` determines both.
     pub fn simulate_crash(&self, seed: u64) -> Self {
-        let state = self.state.read();
-        let kept_count = SmallRng::seed_from_u64(seed).random_range(0..=state.unflushed.len());
+        let (state, mut rng) = (self.state.read(), SmallRng::seed_from_u64(seed));
+        let kept_count = rng.random_range(0..=state.unflushed.len());
         let mut durable = state.durable.clone();
         state.unflushed[..kept_count].iter().for_each(|update| durable.apply_update(update));
+        if rng.random() {
+            let flushed_records = state.durable.region_records.clone();
+            let records = std::mem::replace(&mut durable.region_records, flushed_records);
+            durable.region_records.extend(records.into_iter().filter(|_| rng.random()));
+        }
         self.copy_with_state(State { visible: durable.clone(), durable, unflushed: Vec::new() })
     }
 

@@ -74,7 +74,8 @@ pub type HistoryReader<'a> = Box<dyn FnMut(&[u8]) -> Option<Version> + 'a>;
 /// the process, with a message that names the file.
 pub trait Engine: Send + Sync {
     /// Makes `batch` visible to every later call. It is durable after the next [`Self::flush`]. A
-    /// crash keeps a region record only if it keeps everything written before or with it.
+    /// crash keeps a region record only if it keeps every version and retry record written before or
+    /// with it. It can keep any subset of the unflushed region records.
     fn write(&self, batch: WriteBatch);
 
     /// Is [`Self::write`] if the collection point is at most `history_ts`, and returns whether it wrote.

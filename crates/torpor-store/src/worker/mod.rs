@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
-use torpor_proto::{MonotonicTime, RegionId};
+use torpor_proto::{MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::admission::AdmittedWork;
 use self::admission::PendingRequest;
@@ -70,6 +70,12 @@ impl Worker {
     /// Lists the applied descriptor of every replica, at a cost that follows their number.
     pub fn list_descriptors(&self) -> impl Iterator<Item = &RegionDescriptor> {
         self.replicas.values().map(|replica| &replica.state.descriptor)
+    }
+
+    /// Lists every replica that has its data, with a timestamp up to which it holds every version.
+    pub fn list_complete_replicas(&self) -> impl Iterator<Item = (&RegionDescriptor, Timestamp)> {
+        let replicas = self.replicas.values().filter(|replica| !replica.is_log_only());
+        replicas.map(|replica| (&replica.state.descriptor, replica.state.get_complete_ts()))
     }
 
     pub fn get_counters(&self) -> &Counters {
