@@ -39,6 +39,22 @@ pub struct Log<D: Disk> {
     is_poisoned: bool,
 }
 
+/// Passes each record to `replay`, and returns the reader of the active segment.
+fn read_segments<D: Disk>(
+    disk: &D,
+    manifest: &Manifest,
+    replay: &mut impl FnMut(Stream, &[u8]) -> Result<(), ReplayError>,
+) -> Result<SegmentReader<D::File>, LogError> {
+    for closed in &manifest.closed {
+        let mut reader = SegmentReader::open(disk, closed.segment)?;
+        reader.replay_batches(replay)?;
+        reader.check_length(closed.length)?;
+    }
+    let mut reader = SegmentReader::open(disk, manifest.active)?;
+    reader.replay_batches(replay)?;
+    Ok(reader)
+}
+
 impl<D: Disk> Log<D> {
     /// Recovers the log on `disk`, or creates one, and passes each record to `replay` in order.
     ///
@@ -49,13 +65,7 @@ impl<D: Disk> Log<D> {
     ) -> Result<Self, LogError> {
         let manifest = Manifest::load_or_create(&disk)?;
         manifest.check_later_segments(&disk)?;
-        for closed in &manifest.closed {
-            let mut reader = SegmentReader::open(&disk, closed.segment)?;
-            reader.replay_batches(&mut replay)?;
-            reader.check_length(closed.length)?;
-        }
-        let mut reader = SegmentReader::open(&disk, manifest.active)?;
-        reader.replay_batches(&mut replay)?;
+        let mut reader = read_segments(&disk, &manifest, &mut replay)?;
         reader.check_tail()?;
         // The previous process may have stopped between renaming the manifest and syncing that.
         disk.sync_directory().map_err(|error| LogError::Io { path: disk.get_path(""), error })?;
@@ -72,6 +82,18 @@ impl<D: Disk> Log<D> {
             synced_position: reader.position,
             is_poisoned: false,
         })
+    }
+
+    /// Reads the written records of `stream` again, and passes each to `visit` in order.
+    pub fn read_records<E: Into<ReplayError>>(
+        &self,
+        stream: Stream,
+        mut visit: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), LogError> {
+        let mut replay = |owner, record: &[u8]| {
+            if owner == stream { visit(record).map_err(Into::into) } else { Ok(()) }
+        };
+        read_segments(&self.disk, &self.manifest, &mut replay)?.check_length(self.end.offset)
     }
 
     /// Adds a record to the next batch, in memory. A batch is recovered whole or not at all, and

@@ -102,6 +102,11 @@ impl RecoveredLog {
         Ok(Self { log, witness })
     }
 
+    /// Passes the core's records to `visit` again.
+    pub fn read_records(&self, visit: torpor_store::RecordVisitor<'_>) -> Result<()> {
+        Ok(self.log.read_records(Stream::Data, visit)?)
+    }
+
     pub fn get_stale_reason(&self) -> Option<StaleReason> {
         self.witness.get_stale_reason()
     }

@@ -1,6 +1,8 @@
 //! Everything outside the nodes: time, randomness, the network and the records of a run.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use torpor_proto::election::ElectionStep;
 use torpor_proto::message::{NodeMessage, RegionBody};
@@ -60,6 +62,8 @@ pub(crate) struct Environment {
     pub call_count: u64,
     /// Multiplies the CPU time of every store.
     pub cpu_slowdown: u32,
+    /// By store and worker index, how late a worker begins its part of the next checkpoint.
+    pub checkpoint_skews: BTreeMap<(NodeId, usize), Duration>,
     pub awaited_filter: Option<MessageFilter>,
     pub awaited_message: Option<(SentMessage, NodeMessage)>,
     pub awaited_step: Option<StoreStep>,
@@ -82,6 +86,7 @@ impl Environment {
             greeted_peers: Default::default(),
             call_count: 0,
             cpu_slowdown: 1,
+            checkpoint_skews: BTreeMap::new(),
             awaited_filter: None,
             awaited_message: None,
             awaited_step: None,

@@ -61,7 +61,9 @@ pub(crate) enum WorkerEvent {
 #[derive(Debug)]
 pub(crate) enum LocalMessage {
     Handoff(Box<Handoff>),
-    HandoffDurable,
+    HandoffDurable {
+        child: RegionId,
+    },
     MergeQuery(MergeQuery),
     /// Has the target send its query now instead of in the next round.
     SourceFrozen,

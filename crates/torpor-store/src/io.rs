@@ -74,7 +74,7 @@ pub enum WorkerAction {
     },
     ToControl(ToControl),
     /// Appends one record to the store's log, and syncs it. Recovery passes the records to
-    /// [`Recovery::replay`](crate::Recovery::replay), those of one worker in order.
+    /// [`Recovery::replay_log`](crate::Recovery::replay_log), in the order of their syncs.
     AppendLog {
         sequence: u64,
         record: Vec<u8>,

@@ -71,7 +71,8 @@ async fn start_store(
     let topology = process.data_directory.read_topology()?;
     let topology = topology.context("the data directory has no topology file")?;
     let mut recovery = Recovery::new(engine.clone())?;
-    let log = RecoveredLog::open(process, |record| Ok(recovery.replay(record)?))?;
+    let log = RecoveredLog::open(process, |_| Ok(()))?;
+    recovery.replay_log(|visit| log.read_records(visit))?;
     // Durable before the store sends anything, so that only one process has `is_first_start`.
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let placement_members = list_nearest_members(&topology, &options.node.zone);

@@ -1,5 +1,7 @@
 //! Injects and repairs faults.
 
+use std::time::Duration;
+
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{NodeId, Timestamp};
 use torpor_store::engine::{Engine, WriteBatch};
@@ -80,6 +82,12 @@ impl Cluster {
     pub fn start_checkpoint(&mut self, store: NodeId) {
         let node = &mut self.nodes[store.0 as usize];
         node.schedule_event(&mut self.environment, LocalEvent::StartCheckpoint);
+    }
+
+    /// Starts a checkpoint on `store`, in which one worker begins `skew` after the others.
+    pub fn start_skewed_checkpoint(&mut self, store: NodeId, worker_index: usize, skew: Duration) {
+        self.environment.checkpoint_skews.insert((store, worker_index), skew);
+        self.start_checkpoint(store);
     }
 
     /// Makes the engine's writes durable, as a full write buffer can at any time.

@@ -8,6 +8,7 @@ use torpor_store::WorkerInput;
 use super::context::Context;
 use super::log_writer::SyncedBatch;
 use super::{LocalEvent, StoreStep};
+use crate::environment::Environment;
 
 pub(super) struct Checkpointer {
     /// For each worker, the sequence number of its last durable record.
@@ -54,7 +55,7 @@ impl Checkpointer {
         for (worker_index, synced_sequence) in self.synced_sequences.iter_mut().enumerate() {
             if batch.new_segment.is_some() {
                 let truncated_sequence = *synced_sequence;
-                if let Some(delay) = draw_skew(context) {
+                if let Some(delay) = draw_skew(context, worker_index) {
                     let event =
                         LocalEvent::StartWorkerCheckpoint { worker_index, truncated_sequence };
                     context.schedule_after(delay, event);
@@ -107,8 +108,10 @@ fn schedule_periodic_checkpoint(context: &mut Context<'_>) {
     context.schedule_after(delay, LocalEvent::CheckpointTimer);
 }
 
-fn draw_skew(context: &mut Context<'_>) -> Option<Duration> {
-    let max_skew = context.environment.config.max_checkpoint_skew;
-    let random = &mut context.environment.random;
-    (!max_skew.is_zero() && random.draw_bool(50)).then(|| random.draw_duration(max_skew))
+fn draw_skew(context: &mut Context<'_>, worker_index: usize) -> Option<Duration> {
+    let Environment { config, random, checkpoint_skews, .. } = context.environment;
+    checkpoint_skews.remove(&(context.machine.node, worker_index)).or_else(|| {
+        let is_late = !config.max_checkpoint_skew.is_zero() && random.draw_bool(50);
+        is_late.then(|| random.draw_duration(config.max_checkpoint_skew))
+    })
 }

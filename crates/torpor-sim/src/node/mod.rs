@@ -92,11 +92,10 @@ impl Storage {
     /// Replays a copy of a store's disk, as the recovery of a restored cluster does.
     pub fn take_inventory(self) -> Inventory {
         let mut recovery = Recovery::new(self.engine).expect("the engine recovers");
-        let log = Log::open(self.log_disk, |stream, record| match stream {
-            Stream::Data => Ok(recovery.replay(record)?),
-            Stream::Witness => Ok(()),
-        });
-        log.expect("the log recovers");
+        let log = Log::open(self.log_disk, |_, _| Ok(())).expect("the log recovers");
+        recovery
+            .replay_log(|visit| log.read_records(Stream::Data, visit))
+            .expect("the log replays");
         recovery.take_inventory()
     }
 

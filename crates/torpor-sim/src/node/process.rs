@@ -359,12 +359,17 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     let log = Log::open(node.storage.log_disk.clone(), |stream, record| {
         match (stream, &mut recovery) {
             (Stream::Witness, _) => witness_recovery.replay(record)?,
-            (Stream::Data, Recovery::Store { recovery, .. }) => recovery.replay(record)?,
+            (Stream::Data, Recovery::Store { .. }) => {}
             (Stream::Data, Recovery::Member(recovery)) => recovery.replay(record)?,
         }
         Ok(())
     });
     let mut log = log.expect("the log recovers");
+    if let Recovery::Store { recovery, .. } = &mut recovery {
+        recovery
+            .replay_log(|visit| log.read_records(Stream::Data, visit))
+            .expect("the log replays");
+    }
     let members = environment.members;
     let own_member: NodeSet = node.is_member.then_some(node.id).into_iter().collect();
     let config = WitnessConfig {

@@ -21,6 +21,7 @@ mod reads;
 mod reconnected_feed;
 mod region_changes;
 mod resolved_timestamps;
+mod restarts;
 mod slow_nodes;
 mod timestamp_service;
 mod unapplied_splits;

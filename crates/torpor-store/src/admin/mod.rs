@@ -226,8 +226,8 @@ impl Replica {
     fn hand_off_child(&mut self, state: RegionState, is_leader: bool, context: &mut Context) {
         context.output.counters.increment(Counter::Splits);
         context.ranges.coverage.add(&state.descriptor.range);
-        context.regions.handoff_count += 1;
         let child = state.descriptor.id;
+        context.regions.pending_children.insert(child);
         // The parent's leader can be a replica that was added after this split. Its ID means nothing
         // in the child, and a message to it would remove the child's real replica on that store.
         let is_child_peer =

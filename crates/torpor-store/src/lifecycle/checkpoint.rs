@@ -1,5 +1,6 @@
 //! A worker's part in a checkpoint, and the deletion of released data after it.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +20,11 @@ const MAX_FAILOVER_WAIT: Duration = Duration::from_secs(3);
 enum Phase {
     #[default]
     Idle,
-    /// A parent's record forgets its split, so it waits until every child is durable by itself.
-    AwaitingHandoffs,
+    AwaitingFailover,
     AwaitingSync,
+    /// A parent's record forgets its split, so it waits until the child is durable by itself. Later
+    /// splits are not in the records, so they do not extend the wait.
+    AwaitingHandoffs(Vec<(RegionId, Vec<u8>)>),
     AwaitingTasks,
     AwaitingFinish,
 }
@@ -32,6 +35,8 @@ pub(crate) struct Checkpoints {
     started_at: MonotonicTime,
     /// The guard of the tasks that began before the current checkpoint.
     previous_task_guard: Arc<()>,
+    /// The children that the current checkpoint's records have split off, and that are not yet durable.
+    pending_children: BTreeSet<RegionId>,
     /// The ranges that the current checkpoint makes safe to delete.
     deletable: Vec<KeyRange>,
 }
@@ -41,7 +46,7 @@ impl Worker {
         let checkpoints = &mut self.checkpoints;
         assert!(checkpoints.phase == Phase::Idle, "a checkpoint is already running");
         (checkpoints.phase, checkpoints.started_at) =
-            (Phase::AwaitingHandoffs, self.context.env.now);
+            (Phase::AwaitingFailover, self.context.env.now);
         checkpoints.previous_task_guard = mem::take(&mut self.context.output.task_guard);
         checkpoints.deletable =
             self.context.ranges.take_released(truncated_sequence, self.context.env.now);
@@ -51,16 +56,23 @@ impl Worker {
     pub(crate) fn advance_checkpoint(&mut self) {
         let context = &mut self.context;
         let checkpoints = &mut self.checkpoints;
-        match checkpoints.phase {
+        match &mut checkpoints.phase {
             Phase::Idle => {
                 context.ranges.request_due_checkpoint(context.env.now, &mut context.output)
             }
-            Phase::AwaitingHandoffs
+            Phase::AwaitingFailover
                 if context.elections.timers.has_large_backlog()
                     && context.env.now < checkpoints.started_at + MAX_FAILOVER_WAIT => {}
-            Phase::AwaitingHandoffs if context.regions.handoff_count == 0 => {
+            Phase::AwaitingFailover => {
                 checkpoints.phase = Phase::AwaitingSync;
+                checkpoints.pending_children = context.regions.pending_children.clone();
                 self.context.output.log.after_sync.checkpoint = Some(self.collect_dirty_records());
+            }
+            Phase::AwaitingHandoffs(records) if checkpoints.pending_children.is_empty() => {
+                context.output.engine_batch.region_records = mem::take(records);
+                context.output.flush_engine_batch(&*context.env.engine);
+                checkpoints.phase = Phase::AwaitingTasks;
+                self.advance_checkpoint();
             }
             Phase::AwaitingTasks if Arc::strong_count(&checkpoints.previous_task_guard) == 1 => {
                 checkpoints.phase = Phase::AwaitingFinish;
@@ -93,10 +105,14 @@ impl Worker {
         regions.into_iter().map(encode_record).collect()
     }
 
-    pub(crate) fn write_checkpoint_records(&mut self, records: Vec<(RegionId, Vec<u8>)>) {
-        self.context.output.engine_batch.region_records = records;
-        self.context.output.flush_engine_batch(&*self.context.env.engine);
-        self.checkpoints.phase = Phase::AwaitingTasks;
+    /// The log now holds every entry that `records` have applied.
+    pub(crate) fn handle_synced_records(&mut self, records: Vec<(RegionId, Vec<u8>)>) {
+        self.checkpoints.phase = Phase::AwaitingHandoffs(records);
+    }
+
+    pub(crate) fn handle_durable_child(&mut self, child: RegionId) {
+        self.context.regions.pending_children.remove(&child);
+        self.checkpoints.pending_children.remove(&child);
     }
 
     pub(crate) fn finish_checkpoint(&mut self) {

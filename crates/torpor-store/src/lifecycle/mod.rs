@@ -156,7 +156,8 @@ impl Worker {
             self.create_replica(record, leader, is_leader);
             self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);
         }
-        self.context.output.send_local_after_sync(parent, LocalMessage::HandoffDurable);
+        let message = LocalMessage::HandoffDurable { child: region };
+        self.context.output.send_local_after_sync(parent, message);
     }
 
     /// Removes a replica that is no longer a member of its region, or whose region no longer exists.

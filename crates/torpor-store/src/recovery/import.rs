@@ -1,8 +1,9 @@
 //! Replays the chunks of snapshots.
 //!
-//! After a crash within a checkpoint, the engine's record of a region can be newer than a chunk in the
-//! log. The entries in between are not applied again, and one of them may have deleted a key whose
-//! deletion is collected by now. So no version that the engine's record covers is written again.
+//! A chunk after the [stored prefix](super::stored_prefix) can still be older than the engine's record of
+//! its region, if the replica then applied entries that it had logged before. They are not applied again,
+//! and one may have deleted a key whose deletion is collected by now. So no version that the replica's
+//! state covers is written again.
 
 use torpor_proto::RegionId;
 use torpor_proto::message::DataChunk;
@@ -19,27 +20,16 @@ impl Recovery {
         point: CollectionPoint,
     ) {
         self.engine.raise_collection_point(point);
-        if self.log_only_replicas.contains_key(&region) {
-            // Its state covers no version. The engine has had the chunk if that record follows it in the log.
-            return self.deferred_chunks.entry(region).or_default().push(chunk);
-        } else if let Some(record) = self.records.get(&region) {
+        // The state of a log-only replica covers no version.
+        let is_log_only = self.log_only_replicas.contains_key(&region);
+        if let Some(record) = self.records.get(&region).filter(|_| !is_log_only) {
             chunk.writes.retain_mut(|write| {
                 let commit_ts = write.commit_ts;
                 write.mutations.retain(|it| !record.state.covers_version(it.key(), commit_ts));
                 !write.mutations.is_empty()
             });
-        } else if self.tombstones.contains_key(&region) {
-            // Either the chunk creates the replica again, or the tombstone follows it in the log. In
-            // that case the engine has had the chunk, and a merge may have given its keys to another region.
-            return self.deferred_chunks.entry(region).or_default().push(chunk);
         }
-        self.engine.write(WriteBatch::from_chunk(chunk));
-    }
-
-    pub(super) fn write_deferred_chunks(&mut self, region: RegionId) {
-        for chunk in self.deferred_chunks.remove(&region).unwrap_or_default() {
-            self.engine.write(WriteBatch::from_chunk(chunk));
-        }
+        self.write_versions(WriteBatch::from_chunk(chunk));
     }
 }
 
@@ -91,7 +81,7 @@ mod tests {
             vec![LogItem::Import { region: REGION, chunk, collection_point: Default::default() }];
         items.extend(next_item);
         let mut recovery = Recovery::new(engine.clone()).unwrap();
-        recovery.replay(&codec::encode(&items)).unwrap();
+        recovery.replay_log(|visit| visit(&codec::encode(&items))).unwrap();
         let config = StoreConfig::create_for_test();
         recovery.finish(config, MonotonicTime(0), false).unwrap();
         KEYS.into_iter()

@@ -2,8 +2,10 @@
 
 mod import;
 mod rollback;
+mod stored_prefix;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,11 +13,11 @@ use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::inventory::Inventory;
-use torpor_proto::message::DataChunk;
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
 
+use self::stored_prefix::StoredPrefix;
 use crate::engine::{Engine, WriteBatch};
 use crate::inventory::add_replica;
 use crate::lifecycle::{Coverage, RateLimit};
@@ -79,6 +81,9 @@ fn pack_range_keys<'a>(ranges: impl Iterator<Item = &'a mut KeyRange>) {
     }
 }
 
+/// Takes one record of the log.
+pub type RecordVisitor<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), RecoveryError>;
+
 pub struct Recovery {
     engine: Arc<dyn Engine>,
     records: BTreeMap<RegionId, Box<RegionRecord>>,
@@ -95,9 +100,10 @@ pub struct Recovery {
     log_only_replicas: BTreeMap<RegionId, HeldData>,
     log_only_followers: BTreeMap<RegionId, Option<LogOnlyFollower>>,
     retained_entries: BTreeMap<RegionId, AppliedEntries>,
-    /// The chunks of regions with a tombstone or a log-only record, until the log shows whether they
-    /// precede it.
-    deferred_chunks: BTreeMap<RegionId, Vec<DataChunk>>,
+    /// The log record that is being replayed is in the [stored prefix](stored_prefix).
+    is_in_stored_prefix: bool,
+    /// The first records of the children that a replayed split has created, and no log item has.
+    unlogged_children: BTreeMap<RegionId, RegionRecord>,
 }
 
 impl Recovery {
@@ -128,7 +134,8 @@ impl Recovery {
             log_only_replicas,
             log_only_followers: BTreeMap::new(),
             retained_entries: BTreeMap::new(),
-            deferred_chunks: BTreeMap::new(),
+            is_in_stored_prefix: false,
+            unlogged_children: BTreeMap::new(),
         })
     }
 
@@ -167,8 +174,47 @@ impl Recovery {
         self.import_bounds.get(&region).copied().unwrap_or_default()
     }
 
-    /// Replays one record of the log. Records older than the engine's state are harmless.
-    pub fn replay(&mut self, record: &[u8]) -> Result<(), RecoveryError> {
+    /// Replays the log. Each call of `read_log` must pass it all records, in the order of the log.
+    pub fn replay_log<E>(
+        &mut self,
+        mut read_log: impl FnMut(RecordVisitor<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut prefix = StoredPrefix::default();
+        read_log(&mut |record| {
+            prefix.scan_record(&codec::decode::<Vec<LogItem>>(record)?, self);
+            Ok(())
+        })?;
+        let mut record_count = 0;
+        read_log(&mut |record| {
+            record_count += 1;
+            self.is_in_stored_prefix = record_count <= prefix.record_count;
+            self.replay_record(record)
+        })?;
+        self.is_in_stored_prefix = false;
+        self.store_unlogged_children();
+        Ok(())
+    }
+
+    /// A parent's next record forgets its split, so each child must be durable by itself before that.
+    fn store_unlogged_children(&mut self) {
+        let region_records = Vec::from_iter(
+            mem::take(&mut self.unlogged_children)
+                .into_iter()
+                .map(|(region, record)| (region, codec::encode(&StoredRegion::Replica(record)))),
+        );
+        if !region_records.is_empty() {
+            self.engine.write(WriteBatch { region_records, ..WriteBatch::default() });
+            self.engine.flush();
+        }
+    }
+
+    fn write_versions(&self, batch: WriteBatch) {
+        if !self.is_in_stored_prefix && !batch.is_empty() {
+            self.engine.write(batch);
+        }
+    }
+
+    fn replay_record(&mut self, record: &[u8]) -> Result<(), RecoveryError> {
         for item in codec::decode::<Vec<LogItem>>(record)? {
             match item {
                 LogItem::Append { region, append } => self.replay_append(region, append)?,
@@ -261,41 +307,55 @@ impl Recovery {
                 previous = retained.get_last_position();
             }
         }
-        if !batch.is_empty() {
-            self.engine.write(batch);
-        }
+        self.write_versions(batch);
         for child in children {
-            if !self.records.contains_key(&child.state.descriptor.id) {
-                self.replay_snapshot(Box::new(child), None);
+            let region = child.state.descriptor.id;
+            if !self.records.contains_key(&region) && !self.tombstones.contains_key(&region) {
+                self.replay_snapshot(Box::new(child.clone()), None);
+                self.unlogged_children.insert(region, child);
             }
         }
         Ok(())
     }
 
+    fn is_snapshot_newer(&self, snapshot: &RegionRecord, is_complete: bool) -> bool {
+        let RegionRecord { replica, applied, state, .. } = snapshot;
+        let region = state.descriptor.id;
+        match self.records.get(&region) {
+            Some(record) => {
+                let is_record_complete = !self.log_only_replicas.contains_key(&region);
+                (applied.index, is_complete) > (record.applied.index, is_record_complete)
+            }
+            None => {
+                self.tombstones.get(&region).is_none_or(|it| it.admits(*replica, *applied, state))
+            }
+        }
+    }
+
+    fn is_tombstone_newer(&self, region: RegionId, tombstone: &Tombstone) -> bool {
+        match self.records.get(&region) {
+            Some(record) => !tombstone.admits(record.replica, record.applied, &record.state),
+            // Without a replica, the engine already holds this tombstone or a later one.
+            None => !self.tombstones.contains_key(&region),
+        }
+    }
+
     /// `held_data` is `None` for a complete replica.
     fn replay_snapshot(&mut self, snapshot: Box<RegionRecord>, held_data: Option<HeldData>) {
         let region = snapshot.state.descriptor.id;
-        if self
-            .tombstones
-            .get(&region)
-            .is_some_and(|it| !it.admits(snapshot.replica, snapshot.applied, &snapshot.state))
-        {
-            return;
-        }
         self.gaps.remove(&region);
-        let is_complete = !self.log_only_replicas.contains_key(&region);
+        if snapshot.applied == RegionRecord::INITIAL_POSITION {
+            self.unlogged_children.remove(&region);
+        }
         let mut hard_state = snapshot.hard_state;
-        if let Ok(Some((record, log))) = self.find_replica(region) {
+        if let Ok(Some((_, log))) = self.find_replica(region) {
             // The snapshot replaced the whole log, also if the engine's record is newer than it.
             log.entries.clear();
-            if (snapshot.applied.index, held_data.is_none()) <= (record.applied.index, is_complete)
-            {
-                self.deferred_chunks.remove(&region);
-                return;
-            }
             hard_state = hard_state.max(log.hard_state);
         }
-        self.write_deferred_chunks(region);
+        if !self.is_snapshot_newer(&snapshot, held_data.is_none()) {
+            return;
+        }
         match held_data {
             Some(data) => self.log_only_replicas.insert(region, data),
             None => self.log_only_replicas.remove(&region),
@@ -306,18 +366,11 @@ impl Recovery {
     }
 
     fn replay_tombstone(&mut self, region: RegionId, tombstone: Tombstone) {
-        self.deferred_chunks.remove(&region);
-        let is_newer =
-            |record: &RegionRecord| tombstone.admits(record.replica, record.applied, &record.state);
-        if self.records.get(&region).is_some_and(|record| is_newer(record)) {
-            return;
-        }
-        let was_present = self.records.remove(&region).is_some();
-        self.logs.remove(&region);
-        self.log_only_replicas.remove(&region);
-        self.gaps.remove(&region);
-        // Without a replica, the engine already holds this tombstone or a later one.
-        if was_present || !self.tombstones.contains_key(&region) {
+        if self.is_tombstone_newer(region, &tombstone) {
+            self.records.remove(&region);
+            self.logs.remove(&region);
+            self.log_only_replicas.remove(&region);
+            self.gaps.remove(&region);
             self.tombstones.insert(region, tombstone);
             self.logged_tombstones.insert(region);
         }
@@ -334,11 +387,6 @@ impl Recovery {
     ) -> Result<(Control, Vec<Worker>), RecoveryError> {
         if let Some((region, gap)) = self.gaps.pop_first() {
             return Err(RecoveryError::Gap { region, gap });
-        }
-        // The next pull must find an interrupted pull's data. It then waits for a checkpoint, which
-        // removes these chunks from the log.
-        while let Some((&region, _)) = self.deferred_chunks.first_key_value() {
-            self.write_deferred_chunks(region);
         }
         let neighbors = self.get_stores().into_iter().filter(|store| *store != config.store);
         let creation_grace =

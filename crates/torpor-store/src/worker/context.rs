@@ -28,7 +28,7 @@ pub(crate) struct RegionSets {
     pub removed: Vec<RegionId>,
     pub leader_count: u64,
     /// The children of splits that are not yet durable on their own workers.
-    pub handoff_count: usize,
+    pub pending_children: BTreeSet<RegionId>,
 }
 
 pub(crate) struct Context {

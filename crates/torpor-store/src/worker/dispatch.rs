@@ -148,7 +148,7 @@ impl Worker {
     fn handle_local_message(&mut self, region: RegionId, message: LocalMessage) {
         match message {
             LocalMessage::Handoff(handoff) => self.accept_handoff(*handoff),
-            LocalMessage::HandoffDurable => self.context.regions.handoff_count -= 1,
+            LocalMessage::HandoffDurable { child } => self.handle_durable_child(child),
             LocalMessage::MergeQuery(query) => self.handle_merge_query(region, query),
             LocalMessage::SourceFrozen => self.with_replica(region, Replica::query_merge_source),
             LocalMessage::SourceStatus { merge, status } => {

@@ -187,7 +187,7 @@ impl Worker {
             );
             self.context.output.actions.append(&mut after_sync.actions);
             if let Some(records) = after_sync.checkpoint {
-                self.write_checkpoint_records(records);
+                self.handle_synced_records(records);
             }
         }
     }

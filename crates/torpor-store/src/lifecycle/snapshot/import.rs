@@ -159,7 +159,8 @@ mod tests {
         let items =
             Vec::from_iter(log_items.iter().map(|it| codec::decode::<LogItem>(it).unwrap()));
         engine.raise_collection_point(PAST_DELETION);
-        Recovery::new(engine.clone()).unwrap().replay(&codec::encode(&items)).unwrap();
+        let mut recovery = Recovery::new(engine.clone()).unwrap();
+        recovery.replay_log(|visit| visit(&codec::encode(&items))).unwrap();
         assert_eq!(engine.get(b"a", Timestamp::MAX).and_then(|version| version.value), None);
     }
 }
