@@ -6,6 +6,8 @@
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use rocksdb::{
@@ -20,6 +22,7 @@ use torpor_store::engine::{CacheMiss, Version};
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
+use crate::damage::find_manifest_path;
 use crate::error::OrAbort;
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
@@ -31,6 +34,8 @@ use crate::options::{MemoryBudget, build_database_options, build_family_options}
 use crate::pack::PackWriter;
 
 const SUMMARY_KEY: &[u8] = b"summary";
+/// Is present while RocksDB has only the start of the flush that the [`Summary`] names.
+const PARTIAL_FLUSH_KEY: &[u8] = b"partial_flush";
 const BATCH_BYTES: usize = 64 << 10;
 
 /// A column family.
@@ -61,6 +66,8 @@ pub struct Database {
     db: DB,
     budget: MemoryBudget,
     pub filter_state: Arc<FilterState>,
+    /// The last flush that is durable as a whole.
+    complete_flush_number: AtomicU64,
 }
 
 /// Applies updates in order, in batches of bounded size.
@@ -92,20 +99,24 @@ impl Database {
             }
             ColumnFamilyDescriptor::new(<&str>::from(family), options)
         });
+        // Opening the database replaces its MANIFEST.
+        let manifest_path = find_manifest_path(directory).unwrap_or_else(path);
         let db = DB::open_cf_descriptors(&options, directory, families)
             .map_err(|source| OpenError::RocksDb { path: path(), source })?;
-        let database = Self { db, budget, filter_state };
+        let expected_number = marker.as_ref().map_or(0, |marker| marker.flush_number);
+        let database =
+            Self { db, budget, filter_state, complete_flush_number: expected_number.into() };
         let summary: Summary = database
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
             .map_or_else(Summary::default, |summary| summary.or_abort(directory));
-        match marker {
-            None => write_marker(directory, &Marker::default())?,
-            Some(Marker { flush_number: expected, .. }) if summary.flush_number < expected => {
-                let actual = summary.flush_number;
-                let cause = format!("its MANIFEST ends at flush {actual} of {expected}");
-                return Err(OpenError::Corrupt { path: path(), cause });
-            }
-            Some(_) => {}
+        let is_partial = database.read_value(Family::Metadata, PARTIAL_FLUSH_KEY, |_| ()).is_some();
+        let actual_number = summary.flush_number - u64::from(is_partial);
+        if actual_number < expected_number {
+            let cause = format!("it ends at flush {actual_number} of {expected_number}");
+            return Err(OpenError::Corrupt { path: manifest_path, cause });
+        }
+        if marker.is_none() {
+            write_marker(directory, &Marker::default())?;
         }
         Ok((database, summary))
     }
@@ -184,6 +195,7 @@ impl Database {
         let mut updater = self.start_updates();
         // The summary is first, so that it covers any prefix and no flush number is used twice.
         updater.put_value(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
+        updater.put_value(Family::Metadata, PARTIAL_FLUSH_KEY, &[]);
         let mut changes = PackWriter::new(Family::Changes, summary.flush_number);
         let mut retry_records = PackWriter::new(Family::RetryRecords, summary.flush_number);
         buffer.visit_entries(|key, value| {
@@ -205,9 +217,15 @@ impl Database {
         for (region, record) in buffer.copy_region_records() {
             updater.put_value(Family::Metadata, &encode_region_key(region), &record);
         }
+        updater.delete_key(Family::Metadata, PARTIAL_FLUSH_KEY);
         updater.apply_batch();
         let handles: Vec<_> = Family::VARIANTS.iter().map(|&it| self.get_handle(it)).collect();
         self.db.flush_cfs_opt(&handles, &FlushOptions::default()).or_abort(self.get_directory());
+        self.complete_flush_number.store(summary.flush_number, SeqCst);
+    }
+
+    pub fn get_complete_flush_number(&self) -> u64 {
+        self.complete_flush_number.load(SeqCst)
     }
 
     pub fn estimate_version_count(&self) -> u64 {

@@ -8,6 +8,7 @@ mod buffer;
 mod changes;
 mod collector;
 mod cursor;
+mod damage;
 mod database;
 mod error;
 mod export;

@@ -179,7 +179,7 @@ impl Storage {
 
     /// Makes the collection points durable, and then lets compactions use them.
     pub fn store_marker(&self, _: &MutexGuard<FlushState>) {
-        let flush_number = self.layers.read().summary.flush_number;
+        let flush_number = self.database.get_complete_flush_number();
         let collection_point = {
             let _point_guard = self.point_lock.write();
             self.collection_point.get_point()

@@ -3,11 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{env, fs};
 
+use tempfile::TempDir;
 use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
 use torpor_proto::{Key, Timestamp};
-use torpor_rocksdb::{OpenError, RocksEngine};
+use torpor_rocksdb::{OpenError, RocksEngine, read_flush_number};
 use torpor_store::engine::{Engine, WriteBatch};
 
 const MEMORY_BYTES: usize = 8 << 20;
@@ -93,6 +95,66 @@ fn truncated_manifest_is_refused_unless_no_data_is_lost() {
         }
     }
     assert!(refusal_count > 0);
+}
+
+fn copy_directory(source: &Path) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    copy
+}
+
+/// Lists the offsets of a MANIFEST's records. A header has a checksum of 4 bytes, a length of 2 and a type.
+fn list_record_offsets(manifest: &[u8]) -> Vec<usize> {
+    let get_next = |&offset: &usize| {
+        let length = u16::from_le_bytes([manifest[offset + 4], manifest[offset + 5]]);
+        Some(offset + 7 + usize::from(length)).filter(|next| *next < manifest.len())
+    };
+    std::iter::successors(Some(0), get_next).collect()
+}
+
+/// The write buffer exceeds a memtable, so RocksDB stores it in two steps.
+#[test]
+fn manifest_that_ends_within_a_flush_is_refused_only_if_that_flush_had_completed() {
+    const VALUE_BYTES: usize = 1000;
+    let original = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(original.path(), MEMORY_BYTES).unwrap();
+    let first_marker = fs::read(original.path().join("TORPOR-ENGINE")).unwrap();
+    let mutations = (1..=ROW_COUNT)
+        .map(|index| Mutation::Put { key: format_key(index), value: vec![1; VALUE_BYTES].into() });
+    let write = CommittedWrite::new(Timestamp(1), TxnHeader::default(), mutations.collect());
+    engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
+    // The full buffer has started a flush. An explicit one would add a second.
+    while read_flush_number(original.path()).unwrap() != Some(1) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    drop(engine);
+
+    let manifest_path = find_file(original.path(), "MANIFEST");
+    let mut partial_count = 0;
+    for offset in list_record_offsets(&fs::read(&manifest_path).unwrap()) {
+        for has_completed in [false, true] {
+            let copy = copy_directory(original.path());
+            let path = copy.path().join(manifest_path.file_name().unwrap());
+            edit_file(&path, |content| content[offset + 5] ^= 0x10);
+            if !has_completed {
+                fs::write(copy.path().join("TORPOR-ENGINE"), &first_marker).unwrap();
+            }
+            let Ok(engine) = RocksEngine::open(copy.path(), MEMORY_BYTES) else { continue };
+            let has_rows =
+                [1, ROW_COUNT].map(|it| engine.get(&format_key(it), Timestamp::MAX).is_some());
+            assert!(!has_completed || has_rows == [true; 2], "damage at {offset} loses rows");
+            if has_rows == [true, false] {
+                // The collector rewrites the marker, which must not claim the interrupted flush.
+                engine.collect_garbage();
+                drop(engine);
+                RocksEngine::open(copy.path(), MEMORY_BYTES).unwrap();
+                partial_count += 1;
+            }
+        }
+    }
+    assert!(partial_count > 0, "RocksDB has stored the buffer in one step");
 }
 
 #[test]
