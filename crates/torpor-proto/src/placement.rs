@@ -141,6 +141,8 @@ pub type BatchId = crate::message::QueryId;
 /// The most timestamps, or decision requests, in one batch of a store.
 pub const MAX_BATCH_LENGTH: u32 = 1 << 14;
 pub const MAX_ROUTE_RANGES: usize = 256;
+/// Ends the error for a request for routes that the directory does not have yet.
+pub const UNREPORTED_REGION_CAUSE: &str = "has changed, and has not reported yet";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DecisionRequest {

@@ -21,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::disaster::Gap;
 use torpor_proto::inspection::{MAX_REGION_SPANS, RegionSpan};
 use torpor_proto::operator::ClusterSettings;
-use torpor_proto::placement::{MAX_ROUTE_RANGES, NodeInfo, NodeRole, Topology};
+use torpor_proto::placement::{
+    MAX_ROUTE_RANGES, NodeInfo, NodeRole, Topology, UNREPORTED_REGION_CAUSE,
+};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, limits};
 
@@ -310,7 +312,7 @@ fn collect_routes(
     let mut regions = regions.peekable();
     if let Some(Region { range, .. }) = regions.next_if(|region| region.record.is_fragment) {
         return Err(Error::Unavailable(format!(
-            "the region of {range:?} has changed, and has not reported yet"
+            "the region of {range:?} {UNREPORTED_REGION_CAUSE}"
         )));
     }
     Ok(collect_page(regions.take_while(|region| !region.record.is_fragment), limit))

@@ -4,10 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::thread;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tonic::service::Routes;
 use torpor_flow::MemoryBudget;
-use torpor_proto::placement::NodeRole;
+use torpor_proto::placement::{
+    NodeRole, PlacementRequest, PlacementResponse, UNREPORTED_REGION_CAUSE,
+};
+use torpor_proto::{Error, KeyRange};
 use torpor_rocksdb::RocksEngine;
 use torpor_routing::Gateway;
 use torpor_store::engine::Engine;
@@ -21,10 +24,10 @@ use super::host::StoreHost;
 use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
-use crate::bootstrap::client::Endpoints;
+use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
 use crate::bootstrap::{join, membership};
 use crate::clock;
-use crate::data_directory::DataDirectory;
+use crate::data_directory::{DataDirectory, Membership};
 use crate::node::{NodeConfig, RecoveredLog};
 use crate::options::StoreOptions;
 use crate::process::{self, Process, StartupPhase, ThreadCounts};
@@ -73,6 +76,7 @@ async fn start_store(
     let mut recovery = Recovery::new(engine.clone())?;
     let log = RecoveredLog::open(process, |_| Ok(()))?;
     recovery.replay_log(|visit| log.read_records(visit))?;
+    rebuild_unrecorded_children(&mut recovery, &endpoints, membership).await?;
     // Durable before the store sends anything, so that only one process has `is_first_start`.
     process.update_identity(|identity| identity.is_bootstrapped = true)?;
     let placement_members = list_nearest_members(&topology, &options.node.zone);
@@ -115,6 +119,32 @@ async fn start_store(
     });
     start_gateway(process, &store);
     start_threads(process, store, workers, options)
+}
+
+/// Waits for the directory, if the data directory has a split's child without a record.
+async fn rebuild_unrecorded_children(
+    recovery: &mut Recovery,
+    endpoints: &Endpoints,
+    Membership { cluster, node }: Membership,
+) -> Result<()> {
+    /// More than a replica can have unapplied splits.
+    const ROUTE_COUNT: u32 = 64;
+    for (region, start) in recovery.list_unrecorded_children() {
+        tracing::warn!(%region, "rebuilding a replica's record from the log and the directory");
+        let ranges = vec![KeyRange::new(start, "")];
+        let request = PlacementRequest::GetRoutesOfRanges { ranges, limit: ROUTE_COUNT };
+        let attempt = async || match endpoints.call_placement(cluster, request.clone()).await {
+            Err(Error::Unavailable(cause)) if cause.contains(UNREPORTED_REGION_CAUSE) => {
+                Ok(PlacementResponse::Regions(Vec::new()))
+            }
+            result => result,
+        };
+        let PlacementResponse::Regions(routes) = retry_attempt(None, attempt).await? else {
+            bail!(create_unexpected_error());
+        };
+        recovery.rebuild_child(node, region, &routes)?;
+    }
+    Ok(())
 }
 
 fn start_threads(

@@ -3,6 +3,7 @@
 mod import;
 mod rollback;
 mod stored_prefix;
+mod unrecorded_children;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -18,6 +19,7 @@ use torpor_proto::{Key, KeyRange, LogIndex, MonotonicTime, NodeId, RegionId, Tim
 use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
 
 use self::stored_prefix::StoredPrefix;
+use self::unrecorded_children::ChildSearch;
 use crate::engine::{Engine, WriteBatch};
 use crate::inventory::add_replica;
 use crate::lifecycle::{Coverage, RateLimit};
@@ -104,6 +106,8 @@ pub struct Recovery {
     is_in_stored_prefix: bool,
     /// The first records of the children that a replayed split has created, and no log item has.
     unlogged_children: BTreeMap<RegionId, RegionRecord>,
+    /// No version that an [unrecorded child](unrecorded_children) took from its parent is above this.
+    max_inherited_ts: Timestamp,
 }
 
 impl Recovery {
@@ -136,6 +140,7 @@ impl Recovery {
             retained_entries: BTreeMap::new(),
             is_in_stored_prefix: false,
             unlogged_children: BTreeMap::new(),
+            max_inherited_ts: Timestamp::ZERO,
         })
     }
 
@@ -179,11 +184,21 @@ impl Recovery {
         &mut self,
         mut read_log: impl FnMut(RecordVisitor<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut prefix = StoredPrefix::default();
+        let (mut prefix, mut search) = (StoredPrefix::default(), ChildSearch::default());
         read_log(&mut |record| {
-            prefix.scan_record(&codec::decode::<Vec<LogItem>>(record)?, self);
+            let items = codec::decode::<Vec<LogItem>>(record)?;
+            prefix.scan_record(&items, self);
+            items.iter().for_each(|item| search.scan_item(item, self, &prefix));
             Ok(())
         })?;
+        if let Some(mut parent_logs) = search.into_parent_logs() {
+            read_log(&mut |record| {
+                let items = codec::decode::<Vec<LogItem>>(record)?;
+                items.into_iter().for_each(|item| parent_logs.add_item(item));
+                Ok(())
+            })?;
+            self.add_provisional_children(&parent_logs);
+        }
         let mut record_count = 0;
         read_log(&mut |record| {
             record_count += 1;
@@ -197,11 +212,17 @@ impl Recovery {
 
     /// A parent's next record forgets its split, so each child must be durable by itself before that.
     fn store_unlogged_children(&mut self) {
-        let region_records = Vec::from_iter(
-            mem::take(&mut self.unlogged_children)
-                .into_iter()
-                .map(|(region, record)| (region, codec::encode(&StoredRegion::Replica(record)))),
+        let children = mem::take(&mut self.unlogged_children).into_iter();
+        let children = children.filter(|(_, record)| !record.is_provisional());
+        self.store_records(
+            children.map(|(region, record)| (region, StoredRegion::Replica(record))),
         );
+    }
+
+    /// Must follow the whole replay, since a record implies that the engine has the earlier versions.
+    fn store_records(&self, records: impl IntoIterator<Item = (RegionId, StoredRegion)>) {
+        let records = records.into_iter().map(|(region, record)| (region, codec::encode(&record)));
+        let region_records = Vec::from_iter(records);
         if !region_records.is_empty() {
             self.engine.write(WriteBatch { region_records, ..WriteBatch::default() });
             self.engine.flush();
@@ -310,7 +331,7 @@ impl Recovery {
         self.write_versions(batch);
         for child in children {
             let region = child.state.descriptor.id;
-            if !self.records.contains_key(&region) && !self.tombstones.contains_key(&region) {
+            if !self.is_region_known(region) {
                 self.replay_snapshot(Box::new(child.clone()), None);
                 self.unlogged_children.insert(region, child);
             }
@@ -318,10 +339,15 @@ impl Recovery {
         Ok(())
     }
 
+    fn is_region_known(&self, region: RegionId) -> bool {
+        self.records.contains_key(&region) || self.tombstones.contains_key(&region)
+    }
+
     fn is_snapshot_newer(&self, snapshot: &RegionRecord, is_complete: bool) -> bool {
         let RegionRecord { replica, applied, state, .. } = snapshot;
         let region = state.descriptor.id;
         match self.records.get(&region) {
+            Some(record) if record.is_provisional() => true,
             Some(record) => {
                 let is_record_complete = !self.log_only_replicas.contains_key(&region);
                 (applied.index, is_complete) > (record.applied.index, is_record_complete)
@@ -403,6 +429,9 @@ impl Recovery {
         pack_range_keys(self.records.values_mut().map(|it| &mut it.state.descriptor.range));
         for (region, record) in self.records {
             let descriptor = &record.state.descriptor;
+            if record.is_provisional() {
+                return Err(RecoveryError::UnknownRegion(region));
+            }
             if descriptor.find_store(record.replica).is_some_and(|store| store != config.store) {
                 return Err(RecoveryError::ForeignRegion { region, store: config.store });
             }

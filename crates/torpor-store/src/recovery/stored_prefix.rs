@@ -41,6 +41,11 @@ impl StoredPrefix {
         }
     }
 
+    /// Returns whether a scanned item has replaced the engine's record of `region`.
+    pub fn is_replaced(&self, region: RegionId) -> bool {
+        self.replaced_regions.contains(&region)
+    }
+
     fn is_outdated(&mut self, item: &LogItem, stored: &Recovery) -> bool {
         let (region, is_newer) = match item {
             LogItem::Append { region, append } => {
@@ -51,7 +56,7 @@ impl StoredPrefix {
                     }
                     None => stored.tombstones.contains_key(region),
                 };
-                return is_older && !self.replaced_regions.contains(region);
+                return is_older && !self.is_replaced(*region);
             }
             LogItem::Snapshot(record) => {
                 (record.state.descriptor.id, stored.is_snapshot_newer(record, true))
@@ -67,6 +72,6 @@ impl StoredPrefix {
         if is_newer {
             self.replaced_regions.insert(region);
         }
-        !self.replaced_regions.contains(&region)
+        !self.is_replaced(region)
     }
 }
