@@ -1,5 +1,6 @@
 //! Runs a store's checkpoints, one at a time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_log::SegmentId;
@@ -19,6 +20,10 @@ pub(super) struct Checkpointer {
     /// The segment that the running checkpoint began with.
     segment: Option<SegmentId>,
     unready_worker_count: usize,
+    /// The workers that have not begun their part yet, each with its truncated sequence.
+    late_workers: BTreeMap<usize, u64>,
+    /// A worker has asked for the next checkpoint.
+    is_urgent: bool,
 }
 
 impl Checkpointer {
@@ -30,6 +35,8 @@ impl Checkpointer {
             is_requested: false,
             segment: None,
             unready_worker_count: 0,
+            late_workers: BTreeMap::new(),
+            is_urgent: false,
         }
     }
 
@@ -45,6 +52,21 @@ impl Checkpointer {
         }
     }
 
+    /// A snapshot may wait for this checkpoint. The checkers take a store with a late worker for a
+    /// healthy one, so no worker is late for it, or for the running one.
+    pub fn request_urgent_checkpoint(&mut self, context: &mut Context<'_>) {
+        self.is_urgent = true;
+        for &worker_index in self.late_workers.keys() {
+            context.schedule_after(Duration::ZERO, LocalEvent::StartLateWorker { worker_index });
+        }
+        self.request_checkpoint(context);
+    }
+
+    pub fn start_late_worker(&mut self, worker_index: usize) -> Option<WorkerInput> {
+        let truncated_sequence = self.late_workers.remove(&worker_index)?;
+        Some(WorkerInput::Checkpoint { truncated_sequence })
+    }
+
     /// Returns the inputs that `batch` causes, each with the index of its worker.
     pub fn handle_synced_batch(
         &mut self,
@@ -55,10 +77,9 @@ impl Checkpointer {
         for (worker_index, synced_sequence) in self.synced_sequences.iter_mut().enumerate() {
             if batch.new_segment.is_some() {
                 let truncated_sequence = *synced_sequence;
-                if let Some(delay) = draw_skew(context, worker_index) {
-                    let event =
-                        LocalEvent::StartWorkerCheckpoint { worker_index, truncated_sequence };
-                    context.schedule_after(delay, event);
+                if let Some(delay) = draw_skew(context, worker_index).filter(|_| !self.is_urgent) {
+                    self.late_workers.insert(worker_index, truncated_sequence);
+                    context.schedule_after(delay, LocalEvent::StartLateWorker { worker_index });
                 } else {
                     inputs.push((worker_index, WorkerInput::Checkpoint { truncated_sequence }));
                 }
@@ -73,6 +94,7 @@ impl Checkpointer {
             }
         }
         if batch.new_segment.is_some() {
+            self.is_urgent = false;
             (self.segment, self.unready_worker_count) =
                 (batch.new_segment, self.synced_sequences.len());
         }

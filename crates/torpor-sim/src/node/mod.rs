@@ -48,9 +48,8 @@ pub(crate) enum LocalEvent {
     /// A checkpoint that a script asks for.
     StartCheckpoint,
     /// The start of a checkpoint reaches a worker late.
-    StartWorkerCheckpoint {
+    StartLateWorker {
         worker_index: usize,
-        truncated_sequence: u64,
     },
     FlushEngine,
 }

@@ -248,9 +248,10 @@ impl StoreDriver {
             }
             LocalEvent::CheckpointTimer => self.checkpointer.handle_timer(context),
             LocalEvent::StartCheckpoint => self.checkpointer.request_checkpoint(context),
-            LocalEvent::StartWorkerCheckpoint { worker_index, truncated_sequence } => {
-                let input = WorkerInput::Checkpoint { truncated_sequence };
-                self.worker_threads[worker_index].push_input(context, input);
+            LocalEvent::StartLateWorker { worker_index } => {
+                if let Some(input) = self.checkpointer.start_late_worker(worker_index) {
+                    self.worker_threads[worker_index].push_input(context, input);
+                }
             }
             LocalEvent::FlushEngine => {
                 self.engine.flush();
@@ -344,7 +345,9 @@ impl StoreDriver {
                     let task = Box::new(task);
                     context.schedule_disk_operation(LocalEvent::RunTask { worker_index, task });
                 }
-                WorkerAction::RequestCheckpoint => self.checkpointer.request_checkpoint(context),
+                WorkerAction::RequestCheckpoint => {
+                    self.checkpointer.request_urgent_checkpoint(context)
+                }
                 WorkerAction::CheckpointReady => self.checkpointer.handle_ready_worker(context),
             }
         }
