@@ -25,15 +25,15 @@ impl From<LostRegion> for v1::LostRegion {
     }
 }
 
-impl From<Vec<LostRegion>> for v1::RecoverRegionsResponse {
-    fn from(regions: Vec<LostRegion>) -> Self {
-        Self { regions: regions.into_iter().map(Into::into).collect(), gaps: Vec::new() }
+impl From<(Vec<Gap>, Vec<LostRegion>)> for v1::RecoverRegionsResponse {
+    fn from((gaps, regions): (Vec<Gap>, Vec<LostRegion>)) -> Self {
+        let gaps = gaps.into_iter().map(Into::into).collect();
+        Self { regions: regions.into_iter().map(Into::into).collect(), gaps }
     }
 }
 
 impl From<RecoveryReport> for v1::RecoverRegionsResponse {
     fn from(report: RecoveryReport) -> Self {
-        let gaps = report.gaps.into_iter().map(Into::into).collect();
-        Self { gaps, ..report.refused_regions.into() }
+        (report.gaps, report.refused_regions).into()
     }
 }

@@ -3,7 +3,7 @@
 use futures::{Stream, TryStreamExt};
 
 use crate::{
-    Client, ClusterChange, ClusterSettings, Error, LostRegion, NodeId, NodeList, Progress,
+    Client, ClusterChange, ClusterSettings, Error, Gap, LostRegion, NodeId, NodeList, Progress,
     RecoveryReport, Setting, VerifyOptions, VerifyReport,
 };
 
@@ -32,10 +32,15 @@ impl Client {
         self.get_router().follow_change(change, self.timeout)
     }
 
-    /// Lists the regions that have two or more voters on the `lost` stores, and what a recovery may
+    /// Lists the regions that have no majority without the `lost` stores, and what a recovery may
     /// lose in each. It changes nothing.
     pub async fn plan_recovery(&self, lost: &[NodeId]) -> Result<Vec<LostRegion>, Error> {
         self.get_router().plan_recovery(lost, self.timeout).await
+    }
+
+    /// Lists the gaps that an earlier or failed recovery of the `lost` stores can have recorded.
+    pub async fn list_earlier_gaps(&self, lost: &[NodeId]) -> Result<Vec<Gap>, Error> {
+        self.get_router().list_earlier_gaps(lost, self.timeout).await
     }
 
     /// Removes the `lost` stores permanently, and rebuilds those regions from their last replicas.

@@ -30,5 +30,8 @@ pub use counters::{Counter, Counters};
 pub use io::{Action, Input, Token};
 pub use member::Member;
 pub use message::format_member_message;
-pub use rebuild::{InDoubtTxn, Rebuild, RebuildReport, RecoveredNodes, plan_rollback};
+pub use rebuild::{
+    InDoubtTxn, Rebuild, RebuildReport, RecoveredNodes, RollbackPlan, list_removed_stores,
+    plan_rollback,
+};
 pub use recovery::{Recovery, RecoveryError};

@@ -5,8 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Topology;
-use crate::region::RegionDescriptor;
-use crate::{Epoch, Key, KeyRange, NodeId, Timestamp};
+use crate::raft::LogPosition;
+use crate::region::{Peer, RegionDescriptor};
+use crate::{Epoch, Key, KeyRange, NodeId, RegionId, Timestamp};
 
 /// A store that has had no timestamp for this long confirms a read only with every voter. A recovery
 /// replaces only stores that have been silent for longer.
@@ -19,6 +20,10 @@ pub const RECOVERY_EPOCH_STEP: u32 = 1 << 24;
 impl Epoch {
     pub fn may_follow_recovery(self) -> bool {
         self.0 >= RECOVERY_EPOCH_STEP
+    }
+
+    pub fn count_recoveries(self) -> u32 {
+        self.0 / RECOVERY_EPOCH_STEP
     }
 }
 
@@ -77,7 +82,11 @@ pub struct Survivor {
     pub descriptor: RegionDescriptor,
     /// The replica has every commit at or below this timestamp.
     pub complete_ts: Timestamp,
-    pub is_merging: bool,
+    pub peer: Peer,
+    /// `None` for a log-only replica, whose log a recovery drops.
+    pub log_end: Option<LogPosition>,
+    /// The source of the merge that this replica has prepared, and the range after that merge.
+    pub prepared_merge: Option<(RegionId, KeyRange)>,
 }
 
 /// One step of a recovery. Each is idempotent, and is refused unless the lost stores are down.
@@ -85,20 +94,24 @@ pub struct Survivor {
 pub enum RecoveryStep {
     /// Gives `LostRegions`, from the region that holds this key on. It changes nothing.
     ListRegions(Key),
+    /// Gives `Gaps`: every recorded one if an earlier run can have acted, which first removes the stores.
+    ListEarlierGaps,
     /// Gives a complete `Progress`, as does `RecordGap`.
     RemoveStores,
     RecordGap(Gap),
-    /// Orders these survivors, whose ranges the gap covers, to replace the lost voters. Gives
-    /// `Progress` with the number of them that have neither done so nor changed otherwise.
+    /// Orders each survivor to continue the region with that range, which the gap covers. Gives
+    /// `Progress` with the number of regions that have neither recovered nor changed otherwise.
     ReplaceVoters {
         gap_ts: Timestamp,
-        survivors: Vec<RegionDescriptor>,
+        survivors: Vec<(KeyRange, Survivor)>,
     },
 }
 
-/// A page of the regions that have at least two voters on the lost stores.
+/// A page of the regions that have no majority without `lost_stores`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRegions {
     pub regions: Vec<RegionDescriptor>,
     pub next_key: Option<Key>,
+    /// The stores of the request, and those that were removed earlier and are down.
+    pub lost_stores: Vec<NodeId>,
 }

@@ -4,15 +4,35 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disaster::Gap;
 use crate::placement::CollectionPoint;
 use crate::raft::LogPosition;
 use crate::region::RegionDescriptor;
 use crate::span_points::SpanPoints;
 use crate::txn::AttemptId;
-use crate::{Epoch, KeyRange, RegionId, Timestamp, TxnId};
+use crate::{KeyRange, RegionId, ReplicaId, Timestamp, TxnId};
 
-/// The replicas of one store that survive a rollback, each with its epoch before it.
-pub type KeptReplicas = BTreeMap<RegionId, Epoch>;
+/// The replicas of one store that survive a rollback, each with the regions that it becomes.
+pub type KeptReplicas = BTreeMap<RegionId, Vec<RegionDescriptor>>;
+
+/// What the recoveries of the placement service have lost. Every store keeps it, so that it outlasts
+/// an interrupted recovery and the loss of all members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossRecord {
+    /// Ascending by `to_ts`.
+    pub gaps: Vec<Gap>,
+    /// Any key may lack commits above this timestamp, and no gap says so yet.
+    pub pending_from_ts: Option<Timestamp>,
+}
+
+impl LossRecord {
+    pub fn merge(&mut self, other: Self) {
+        self.gaps.extend(other.gaps);
+        self.gaps.sort_by_key(|gap| gap.to_ts);
+        self.gaps.dedup_by_key(|gap| gap.to_ts);
+        self.pending_from_ts = self.pending_from_ts.into_iter().chain(other.pending_from_ts).min();
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
@@ -23,6 +43,10 @@ pub struct Inventory {
     pub newest_ts: Timestamp,
     /// The highest ID of a region that the store holds or has held.
     pub last_region_id: RegionId,
+    /// The highest ID of a replica that the store has dropped. Only a stopped store reports this.
+    pub last_dropped_replica: ReplicaId,
+    /// `None` if the store has been through no recovery that wrote one.
+    pub loss_record: Option<LossRecord>,
     pub collection_point: CollectionPoint,
     pub span_points: SpanPoints,
 }
@@ -32,6 +56,8 @@ pub struct ReplicaInventory {
     /// Applied, and so committed.
     pub descriptor: RegionDescriptor,
     pub log_end: LogPosition,
+    /// Unless it is log-only, the replica has every commit at or below this timestamp.
+    pub complete_ts: Timestamp,
     /// A snapshot may have left versions that the log lacks. Only a stopped store reports this.
     pub has_unlogged_versions: bool,
     /// Its descriptor, log and locks are valid, but it lacks data.
@@ -56,6 +82,10 @@ impl Inventory {
         self.commits.extend(other.commits);
         self.newest_ts = self.newest_ts.max(other.newest_ts);
         self.last_region_id = self.last_region_id.max(other.last_region_id);
+        self.last_dropped_replica = self.last_dropped_replica.max(other.last_dropped_replica);
+        if let Some(record) = other.loss_record {
+            self.loss_record.get_or_insert_default().merge(record);
+        }
         self.collection_point = self.collection_point.merge(other.collection_point);
         self.span_points = self.span_points.merge(&other.span_points);
     }

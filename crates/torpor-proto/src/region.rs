@@ -70,6 +70,17 @@ impl RegionDescriptor {
         self.replica_move.as_ref().is_some_and(|change| change.phase == MovePhase::Joint)
     }
 
+    /// Returns whether the stores for which `is_live` holds have a majority, in both halves of a joint
+    /// configuration.
+    pub fn has_majority(&self, is_live: impl Fn(NodeId) -> bool) -> bool {
+        let joint_move = self.replica_move.as_deref().filter(|_| self.is_joint());
+        [None, joint_move].into_iter().all(|change| {
+            let voters = (self.voters.iter())
+                .map(|voter| change.filter(|it| it.from == *voter).map_or(*voter, |it| it.to));
+            2 * voters.filter(|voter| is_live(voter.store)).count() > self.voters.len()
+        })
+    }
+
     /// Returns whether `replica` is a voter, in either half of a joint configuration.
     pub fn can_lead(&self, replica: ReplicaId) -> bool {
         self.has_voter(replica) || (self.is_joint() && self.find_store(replica).is_some())
@@ -100,8 +111,8 @@ pub enum RegionAction {
     CancelMove,
     /// Makes this voter the first, and so transfers leadership to it.
     PreferLeader(NodeId),
-    /// For the only surviving voter, which need not lead: it takes `descriptor` without a majority.
-    /// The gap that ends at `gap_ts` has been recorded.
+    /// For a surviving replica, which need not lead: its data in the range of `descriptor` becomes that
+    /// region without a majority. The gap that ends at `gap_ts` has been recorded.
     Recover { descriptor: Box<RegionDescriptor>, gap_ts: Timestamp },
 }
 

@@ -72,6 +72,7 @@ pub(crate) fn add_replica(
             index: LogIndex(applied.index.0 + unapplied_entries.len() as u64),
             term: unapplied_entries.last().map_or(applied.term, |entry| entry.term),
         },
+        complete_ts: state.get_complete_ts(),
         has_unlogged_versions: false,
         is_log_only,
         size_bytes: state.get_estimated_bytes(),

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::{NodeInfo, NodeRole};
 use torpor_proto::region::RegionDescriptor;
@@ -12,10 +11,8 @@ use super::layout::Layout;
 use super::record::RegionRecord;
 use super::{Directory, Membership, NodeRecord, RegionUpdate, StoreState};
 use crate::config::MEMBER_IDS;
-use crate::rebuild::RecoveredNodes;
+use crate::rebuild::{REGION_ID_STEP, RecoveredNodes};
 
-/// Far more region IDs than the lost members can have reserved without a store's knowledge.
-const REGION_ID_STEP: u64 = 1 << 32;
 /// Below the epoch of every descriptor.
 const PLACEHOLDER_EPOCH: Epoch = Epoch(0);
 
@@ -26,12 +23,11 @@ impl Directory {
         if is_blank {
             self.create_placeholder();
         }
-        let count_recoveries = |epoch: Epoch| epoch.0 / RECOVERY_EPOCH_STEP;
         let descriptors = inventory.replicas.iter().map(|replica| &replica.descriptor);
         let unrecorded_gaps = descriptors.filter(|descriptor| {
             // A gap is recorded before any descriptor of its recovery exists.
             self.regions.list_overlapping(&descriptor.range).any(|known| {
-                count_recoveries(known.record.epoch) < count_recoveries(descriptor.epoch)
+                known.record.epoch.count_recoveries() < descriptor.epoch.count_recoveries()
             })
         });
         let unrecorded_gaps = unrecorded_gaps.map(|it| it.range.clone()).collect();

@@ -83,7 +83,10 @@ impl ReportPipeline {
             for (report, is_split) in
                 batch.reports[batch.is_removed.len()..].iter().zip(&mut split_flags)
             {
-                batch.is_removed.push(table.is_replica_removed(report));
+                batch.is_removed.push(
+                    table.is_replica_removed(report)
+                        && !context.may_need_removed_replica(&report.descriptor.range),
+                );
                 scheduler.handle_report(report, is_split, context);
             }
             if batch.is_removed.len() < batch.reports.len() {

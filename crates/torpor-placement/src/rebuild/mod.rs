@@ -13,20 +13,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use torpor_proto::disaster::{Gap, GapSpan};
-use torpor_proto::inventory::{Inventory, LockInventory, ReplicaInventory};
+use torpor_proto::inventory::{Inventory, LockInventory, LossRecord, ReplicaInventory};
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeInfo;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::timeline::TimelineId;
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{Error, KeyRange, LogIndex, Term, Timestamp, TxnId};
+use torpor_proto::{Error, KeyRange, LogIndex, NodeId, Term, Timestamp, TxnId};
 use torpor_raft::HardState;
 
-pub use self::rollback::plan_rollback;
+pub use self::rollback::{RollbackPlan, plan_rollback};
 use crate::config::Tuning;
 use crate::decisions::DecisionRecord;
-use crate::directory::DirectoryCommand;
+use crate::directory::StoreState;
 use crate::log::Record;
 use crate::state::State;
 use crate::timelines::Timeline;
@@ -34,6 +34,8 @@ use crate::timelines::Timeline;
 /// Exceeds what the service can have issued above the newest timestamp that a store received, or
 /// above the clock: one round of the stores, a leader change, and the lead of the bound.
 const TIMESTAMP_MARGIN: Duration = Duration::from_secs(2);
+/// Far more region IDs than the lost members can have reserved without a store's knowledge.
+pub(crate) const REGION_ID_STEP: u64 = 1 << 32;
 /// Above the position of the empty state, so that a later member needs a snapshot.
 const FIRST_POSITION: LogPosition = LogPosition { index: LogIndex(2), term: Term(1) };
 
@@ -65,6 +67,8 @@ pub struct RebuildReport {
     pub feeds: Vec<NamedFeed>,
     pub txns: Vec<InDoubtTxn>,
     pub gap: Option<Gap>,
+    /// The gaps of earlier and interrupted recoveries that end within the retained history.
+    pub earlier_gaps: Vec<Gap>,
     pub region_count: u64,
     /// The history that the stores still have above this timestamp is held.
     pub history_ts: Timestamp,
@@ -79,6 +83,7 @@ pub struct Rebuild {
     /// The commit decisions in the stores' logs.
     logged_commits: BTreeMap<AttemptId, Timestamp>,
     unrecorded_gaps: Vec<KeyRange>,
+    losses: LossRecord,
 }
 
 impl Rebuild {
@@ -90,9 +95,7 @@ impl Rebuild {
         nodes: &RecoveredNodes,
         unix_ms: u64,
     ) -> Result<Self, Error> {
-        let survivors = survivor_images.iter().map(|chunks| load_image(chunks));
-        let survivor = (survivors.collect::<Result<Vec<_>, _>>()?.into_iter())
-            .max_by_key(|state| (state.directory.get_last_node_id(), state.timestamp_bound));
+        let survivor = load_newest_image(survivor_images)?;
         let survivor_ts = survivor.as_ref().map(|state| state.timestamp_bound);
         let mut state = survivor.unwrap_or_default();
         let unrecorded_gaps = state.directory.adopt_replicas(inventory)?;
@@ -101,7 +104,12 @@ impl Rebuild {
             state.store_collection_point.merge(inventory.collection_point);
         state.span_points = state.span_points.merge(&inventory.span_points);
 
-        let newest_ts = state.timestamp_bound.max(inventory.newest_ts);
+        let mut losses = LossRecord { gaps: state.directory.gaps.to_vec(), pending_from_ts: None };
+        losses.merge(inventory.loss_record.clone().unwrap_or_default());
+
+        let gap_ends = losses.gaps.iter().map(|gap| gap.to_ts);
+        let newest_ts =
+            gap_ends.fold(state.timestamp_bound.max(inventory.newest_ts), Timestamp::max);
         let end_ts =
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
         let mut undecided_locks: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -111,7 +119,15 @@ impl Rebuild {
             }
         }
         let logged_commits = inventory.commits.iter().copied().collect();
-        Ok(Self { state, survivor_ts, end_ts, undecided_locks, logged_commits, unrecorded_gaps })
+        Ok(Self {
+            state,
+            survivor_ts,
+            end_ts,
+            undecided_locks,
+            logged_commits,
+            unrecorded_gaps,
+            losses,
+        })
     }
 
     /// Returns the transactions whose versions every store must search for, and the interval
@@ -132,17 +148,23 @@ impl Rebuild {
         let history_ts = state.store_collection_point.history_ts;
         let unrecorded_gaps = self.unrecorded_gaps.into_iter();
         spans.extend(unrecorded_gaps.map(|range| GapSpan { range, from_ts: history_ts }));
+        spans.extend(self.losses.pending_from_ts.map(|from_ts| GapSpan {
+            range: KeyRange::default(),
+            // The restored copies can lack earlier gaps, which this one must then cover.
+            from_ts: from_ts.min(history_ts),
+        }));
         let gap = (!spans.is_empty()).then(|| Gap { spans: merge_spans(spans), to_ts: end_ts });
-        if let Some(gap) = &gap {
-            state.directory.apply_command(DirectoryCommand::RecordGap(gap.clone()));
-        }
+        let mut earlier_gaps = self.losses.gaps;
+        state.directory.gaps = Vec::from_iter(earlier_gaps.iter().chain(&gap).cloned()).into();
+        earlier_gaps.retain(|gap| gap.to_ts > history_ts);
         let feeds = state.feeds.list_feeds().cloned().collect();
         state.feeds.adopt_recovery(history_ts, end_ts);
         let (id, previous_end_ts) = (TimelineId(end_ts), state.timestamp_bound);
         state.start_timeline(Timeline { id, previous_end_ts, is_contiguous: false });
 
         let (survivor_ts, region_count) = (self.survivor_ts, state.directory.count_regions());
-        let report = RebuildReport { survivor_ts, feeds, txns, gap, region_count, history_ts };
+        let report =
+            RebuildReport { survivor_ts, feeds, txns, gap, earlier_gaps, region_count, history_ts };
         (encode_log(&state), report)
     }
 
@@ -175,6 +197,18 @@ impl Rebuild {
         self.state.decisions.advance_collection_point(self.end_ts);
         (txns, spans)
     }
+}
+
+/// Lists the stores that a survivor knows to be removed. A topology cannot show that for the highest ID.
+pub fn list_removed_stores(survivor_images: &[Vec<Bytes>]) -> Result<BTreeSet<NodeId>, Error> {
+    let directory = load_newest_image(survivor_images)?.unwrap_or_default().directory;
+    let stores = directory.list_stores().filter(|store| store.state == StoreState::Removed);
+    Ok(stores.map(|store| store.info.id).collect())
+}
+
+fn load_newest_image(images: &[Vec<Bytes>]) -> Result<Option<State>, Error> {
+    let states = images.iter().map(|chunks| load_image(chunks)).collect::<Result<Vec<_>, _>>()?;
+    Ok(states.into_iter().max_by_key(|it| (it.directory.get_last_node_id(), it.timestamp_bound)))
 }
 
 fn load_image(chunks: &[Bytes]) -> Result<State, Error> {

@@ -4,10 +4,9 @@ use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
 use torpor_proto::placement::{CollectionPoint, Decision, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
-use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, codec};
+use torpor_proto::{Epoch, RegionId, ReplicaId, codec};
 
 use super::*;
-use crate::directory::StoreState;
 use crate::feeds::identify_consumer;
 
 const UNIX_MS: u64 = 1000;
@@ -40,6 +39,7 @@ fn create_replica(id: u64, epoch: u32, range: [&'static str; 2], txns: &[u8]) ->
     ReplicaInventory {
         descriptor,
         log_end: FIRST_POSITION,
+        complete_ts: Timestamp(20),
         has_unlogged_versions: false,
         is_log_only: false,
         size_bytes: 1,
@@ -191,4 +191,39 @@ fn consumers_are_fenced_and_history_is_held_for_the_feeds_that_were_lost() {
     assert!(state.feeds.plan_update("lost", &create_feed(now, Timestamp(30)), history).is_ok());
     let point = CollectionPoint { history_ts: now, first_try_ms: 0 };
     assert_eq!(state.feeds.limit_collection(point, now).history_ts, Timestamp(30));
+}
+
+#[test]
+fn rollback_supersedes_a_newer_directory_that_has_been_through_a_recovery() {
+    let nodes = create_nodes(&[4, 5, 6]);
+    let merged = create_inventory([create_replica(1, RECOVERY_EPOCH_STEP + 10, ["", ""], &[])]);
+    let (survivor, _) = rebuild_state(None, &merged, &nodes, &[]).unwrap();
+    let mut inventory = create_inventory([
+        create_replica(1, 1, ["", "m"], &[]),
+        create_replica(2, 1, ["m", ""], &[]),
+    ]);
+    let images = [Vec::from_iter(survivor.take_image(256).encode_chunks())];
+    let plan = plan_rollback(&images, &[(NodeId(4), inventory.clone())].into()).unwrap();
+    let expected = Vec::from_iter(plan.kept_replicas[&NodeId(4)].values().flatten().cloned());
+    for (replica, descriptor) in inventory.replicas.iter_mut().zip(&expected) {
+        replica.descriptor = descriptor.clone();
+    }
+    let (state, _) = rebuild_state(Some(&survivor), &inventory, &nodes, &[]).unwrap();
+    assert_eq!(state.directory.get_routes(&KeyRange::default(), 10).unwrap(), expected);
+}
+
+#[test]
+fn recorded_loss_becomes_a_gap_below_the_retained_history_and_outlasts_all_members() {
+    let (nodes, from_ts) = (create_nodes(&[4, 5, 6]), Timestamp(20));
+    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    inventory.collection_point.history_ts = Timestamp(30);
+    inventory.loss_record = Some(LossRecord { gaps: Vec::new(), pending_from_ts: Some(from_ts) });
+    let gap = rebuild_state(None, &inventory, &nodes, &[]).unwrap().1.gap.unwrap();
+    assert_eq!(gap.spans, [GapSpan { range: KeyRange::default(), from_ts }]);
+
+    inventory.loss_record = Some(LossRecord { gaps: vec![gap.clone()], pending_from_ts: None });
+    let (state, report) = rebuild_state(None, &inventory, &nodes, &[]).unwrap();
+    assert!(state.timestamp_bound > gap.to_ts);
+    assert_eq!(*state.directory.gaps, report.earlier_gaps);
+    assert_eq!((report.gap, report.earlier_gaps), (None, vec![gap]));
 }

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use torpor_proto::disaster::{
-    Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep,
+    Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep, Survivor,
 };
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::region::{Peer, RegionAction, RegionCommand, RegionDescriptor};
-use torpor_proto::{Epoch, Error, Key, NodeId, ReplicaId, Timestamp};
+use torpor_proto::{Epoch, Error, Key, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::node_requests::find_store;
 use super::{Context, Scheduler, make_response};
-use crate::directory::{DirectoryCommand, Step, StoreState};
+use crate::directory::{DirectoryCommand, RegionUpdate, Step, StoreState};
 
 /// Longer than an attempt can stay undecided, so that no transaction whose lock was lost can commit
 /// after the end of the gap. The lost stores have also stopped confirming reads by then: the margin
@@ -36,6 +36,12 @@ impl Scheduler {
         );
         match step {
             RecoveryStep::ListRegions(start) => list_lost_regions(lost, start, context),
+            RecoveryStep::ListEarlierGaps => {
+                let is_present = |id| present_stores.iter().any(|store| store.info.id == id);
+                let is_first_run = lost.iter().copied().all(is_present);
+                let gaps = if is_first_run { Vec::new() } else { context.directory.gaps.to_vec() };
+                Ok(make_response(OperatorResponse::Gaps(gaps)))
+            }
             RecoveryStep::RemoveStores => {
                 for store in lost {
                     match self.choose_successor(*store, *store, context) {
@@ -64,53 +70,79 @@ impl Scheduler {
                 Ok(Step::Propose(DirectoryCommand::RecordGap(gap.clone())))
             }
             RecoveryStep::ReplaceVoters { gap_ts, survivors } => {
-                let (gap, mut remaining_count) = (find_gap(*gap_ts, context)?, 0);
-                for survivor in survivors {
-                    remaining_count +=
-                        u64::from(self.order_recovery(lost, gap, survivor, context)?);
+                let (gap, lost) = (find_gap(*gap_ts, context)?, list_lost_stores(lost, context));
+                let (table, mut remaining_count) = (context.directory.get_created_regions()?, 0);
+                for (range, survivor) in survivors {
+                    let region = table.get_region(&range.start);
+                    let (is_fragment, known) =
+                        (region.record.is_fragment, region.into_descriptor());
+                    if known.range != *range || !is_region_lost(&known, &lost) {
+                        continue;
+                    }
+                    check_coverage(gap, &known)?;
+                    if is_fragment && range.start != survivor.descriptor.range.start {
+                        return self.assign_region_id(known);
+                    }
+                    self.order_recovery(&lost, gap.to_ts, known, survivor, context)?;
+                    remaining_count += 1;
                 }
                 Ok(make_progress(remaining_count))
             }
         }
     }
 
-    /// Returns whether the region still waits for this survivor.
+    /// Only the lost replicas knew the ID of the split's child that has the keys of `fragment`. The
+    /// directory records a new one first, so that repeated orders create a single region.
+    fn assign_region_id(&mut self, fragment: RegionDescriptor) -> Result<Step, Error> {
+        let id = (self.region_ids.next().map(RegionId))
+            .ok_or_else(|| Error::Unavailable("no region ID has been reserved yet".into()))?;
+        let descriptor = RegionDescriptor { id, epoch: Epoch(fragment.epoch.0 + 1), ..fragment };
+        let update = RegionUpdate { descriptor, size_bytes: None };
+        Ok(Step::Propose(DirectoryCommand::UpdateRegions(vec![update])))
+    }
+
+    /// Orders `survivor` to continue the keys of the directory's region `known`.
     fn order_recovery(
         &mut self,
         lost: &[NodeId],
-        gap: &Gap,
-        survivor: &RegionDescriptor,
+        gap_ts: Timestamp,
+        known: RegionDescriptor,
+        survivor: &Survivor,
         context: &Context,
-    ) -> Result<bool, Error> {
-        let region = context.directory.get_created_regions()?.get_region(&survivor.range.start);
-        let has_range = region.has_range_of(survivor);
-        let mut descriptor = region.into_descriptor();
-        let live_voters = descriptor.voters.iter().filter(|voter| !lost.contains(&voter.store));
-        let (true, &[kept]) = (has_range, &Vec::from_iter(live_voters.copied())[..]) else {
-            return Ok(false);
-        };
-        let index = gap.spans.partition_point(|span| !span.range.ends_after(&survivor.range.start));
-        if !gap.spans.get(index).is_some_and(|span| span.range.contains_range(&survivor.range)) {
-            let message = format!("gap {} does not cover region {}", gap.to_ts, survivor.id);
-            return Err(Error::InvalidArgument(message));
-        }
-        let epoch = descriptor.epoch.max(survivor.epoch).0.checked_add(RECOVERY_EPOCH_STEP);
+    ) -> Result<(), Error> {
+        let Survivor { descriptor: source, peer, .. } = survivor;
+        let epoch = known.epoch.max(source.epoch).0.checked_add(RECOVERY_EPOCH_STEP);
         let epoch = epoch.ok_or_else(|| {
-            Error::InvalidArgument(format!("region {} has no epoch left; restore it", survivor.id))
+            Error::InvalidArgument(format!("region {} has no epoch left; restore it", known.id))
         })?;
+        let (id, kept) = if source.range.start == known.range.start {
+            (source.id, *peer)
+        } else {
+            // The order commits the survivor's log, which a live majority may still replace.
+            let parent =
+                context.directory.regions.get_region(&source.range.start).into_descriptor();
+            if parent.find_peer(peer.store) == Some(*peer) && !is_region_lost(&parent, lost) {
+                return Ok(());
+            }
+            (known.id, Peer { replica: ReplicaId(epoch), store: peer.store })
+        };
         let mut voters = vec![kept];
-        for voter in descriptor.voters.iter().filter(|voter| **voter != kept) {
+        for store in list_other_stores(&known, kept.store, context) {
             // Below the IDs of later moves, which start at the epoch plus 3.
             let replica = ReplicaId(epoch + voters.len() as u32);
-            let store = self.choose_successor(voter.store, kept.store, context)?;
+            let store = match lost.contains(&store) {
+                true => self.choose_successor(store, kept.store, context)?,
+                false => store,
+            };
             voters.push(Peer { replica, store });
         }
-        (descriptor.epoch, descriptor.voters) = (Epoch(epoch), voters.into());
-        descriptor.replica_move = None;
-        let action = RegionAction::Recover { descriptor: Box::new(descriptor), gap_ts: gap.to_ts };
-        let command = RegionCommand { region: survivor.id, epoch: survivor.epoch, action };
+        let (epoch, range, voters) = (Epoch(epoch), known.range, voters.into());
+        let descriptor =
+            Box::new(RegionDescriptor { id, epoch, range, voters, replica_move: None });
+        let action = RegionAction::Recover { descriptor, gap_ts };
+        let command = RegionCommand { region: source.id, epoch: source.epoch, action };
         self.operations.send_once(kept.store, command);
-        Ok(true)
+        Ok(())
     }
 
     /// The regions of one survivor share a successor, which adds few neighbors. Balancing follows.
@@ -156,14 +188,50 @@ fn find_gap<'a>(gap_ts: Timestamp, context: &Context<'a>) -> Result<&'a Gap, Err
     gap.ok_or_else(|| Error::InvalidArgument(format!("gap {gap_ts} has not been recorded")))
 }
 
+fn check_coverage(gap: &Gap, region: &RegionDescriptor) -> Result<(), Error> {
+    let index = gap.spans.partition_point(|span| !span.range.ends_after(&region.range.start));
+    if gap.spans.get(index).is_some_and(|span| span.range.contains_range(&region.range)) {
+        return Ok(());
+    }
+    Err(Error::InvalidArgument(format!("gap {} does not cover region {}", gap.to_ts, region.id)))
+}
+
+/// Lists the stores of the voters, without the one that `kept` is or replaces in its zone.
+fn list_other_stores(region: &RegionDescriptor, kept: NodeId, context: &Context) -> Vec<NodeId> {
+    let find_zone = |store| context.directory.find_node(store).map(|node| &node.info.zone);
+    let mut stores = Vec::from_iter(region.voters.iter().map(|voter| voter.store));
+    stores.sort_by_key(|store| (*store != kept, find_zone(*store) != find_zone(kept)));
+    stores.split_off(1)
+}
+
+/// Adds the stores that an earlier command has removed to `lost`, since they never return either.
+fn list_lost_stores(lost: &[NodeId], context: &Context) -> Vec<NodeId> {
+    let stores = (context.directory.list_stores())
+        .filter(|store| store.state == StoreState::Removed || lost.contains(&store.info.id));
+    stores.map(|store| store.info.id).filter(|store| check_down(*store, context).is_ok()).collect()
+}
+
+fn is_region_lost(region: &RegionDescriptor, lost: &[NodeId]) -> bool {
+    !region.has_majority(|store| !lost.contains(&store))
+}
+
 fn list_lost_regions(lost: &[NodeId], start: &Key, context: &Context) -> Result<Step, Error> {
+    let lost_stores = list_lost_stores(lost, context);
     let mut regions = context.directory.get_created_regions()?.list_regions_from(start);
-    let lost_regions = regions.by_ref().take(MAX_VISITED_REGIONS).filter(|region| {
-        region.record.get_stores().iter().filter(|store| lost.contains(store)).count() >= 2
-    });
+    let descriptors = regions.by_ref().take(MAX_VISITED_REGIONS).map(|it| it.into_descriptor());
     let page = LostRegions {
-        regions: lost_regions.map(|region| region.into_descriptor()).collect(),
+        regions: descriptors.filter(|region| is_region_lost(region, &lost_stores)).collect(),
         next_key: regions.next().map(|region| region.range.start),
+        lost_stores,
     };
     Ok(make_response(OperatorResponse::LostRegions(page)))
+}
+
+impl Context<'_> {
+    /// Returns whether a region in `range` has no live majority. A removed replica with that range
+    /// may then be the last copy of some keys, and stays for a recovery.
+    pub fn may_need_removed_replica(&self, range: &KeyRange) -> bool {
+        let mut regions = self.directory.regions.list_overlapping(range);
+        regions.any(|it| !it.into_descriptor().has_majority(|store| self.liveness.is_up(store)))
+    }
 }

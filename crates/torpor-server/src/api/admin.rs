@@ -113,7 +113,11 @@ impl<N: Network> Admin for PublicService<N> {
         let lost = Vec::from_iter(request.lost_store_ids.into_iter().map(NodeId));
         build_response(match request.confirm {
             true => router.recover_regions(&lost, timeout).await.map(Into::into),
-            false => router.plan_recovery(&lost, timeout).await.map(Into::into),
+            false => futures::try_join!(
+                router.list_earlier_gaps(&lost, timeout),
+                router.plan_recovery(&lost, timeout)
+            )
+            .map(Into::into),
         })
     }
 

@@ -8,11 +8,13 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
 use torpor_proto::feed::FeedPoll;
+use torpor_proto::inspection::Inspection;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{Decision, DecisionRequest, Topology};
-use torpor_proto::request::{RegionRequest, Reply, Request};
+use torpor_proto::placement::{Decision, DecisionRequest, PlacementResponse, Topology};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Host, Network};
 use torpor_store::{Cost, StoreConfig};
 
@@ -65,6 +67,7 @@ enum Command {
 pub(super) enum StoreCommand {
     CallWorker { worker_index: usize, request: RegionRequest, sender: oneshot::Sender<Reply> },
     PollWorker { worker_index: usize, poll: Box<FeedPoll>, sender: oneshot::Sender<Reply> },
+    LocateKey(Key, oneshot::Sender<Vec<RegionDescriptor>>),
     GetTimestamp(oneshot::Sender<Option<Timestamp>>),
     Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
     Finalize(AttemptId),
@@ -148,6 +151,16 @@ impl Host for Runtime {
     async fn poll_worker(&self, worker_index: usize, poll: Box<FeedPoll>) -> Reply {
         let create = |sender| StoreCommand::PollWorker { worker_index, poll, sender };
         self.await_command(|sender| Command::Store(create(sender))).await
+    }
+
+    async fn inspect_store(&self, inspection: Inspection) -> Reply {
+        let Inspection::LocateKey(key) = inspection else {
+            return Err(Error::Unavailable(format!(
+                "a simulated store does not answer {inspection:?}"
+            )));
+        };
+        let create = |sender| Command::Store(StoreCommand::LocateKey(key, sender));
+        Ok(Response::Placement(PlacementResponse::Regions(self.await_command(create).await).into()))
     }
 
     async fn get_timestamp(&self) -> Option<Timestamp> {

@@ -431,6 +431,12 @@ impl StoreDriver {
                     let thread = &mut self.worker_threads[worker_index];
                     thread.push_input(context, WorkerInput::Request { token, request });
                 }
+                StoreCommand::LocateKey(key, sender) => {
+                    let descriptors = self.workers.iter().flat_map(Worker::list_descriptors);
+                    _ = sender
+                        .send(descriptors.filter(|it| it.range.contains(&key)).cloned().collect());
+                    context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
+                }
                 StoreCommand::PollWorker { worker_index, poll, sender } => {
                     let token = self.callers.insert(Caller::Worker(None, sender));
                     let thread = &mut self.worker_threads[worker_index];

@@ -4,6 +4,7 @@
 mod catch_up;
 mod commit_outcomes;
 mod counterexamples;
+mod disasters;
 mod failover;
 mod feed;
 mod fixture;

@@ -8,7 +8,7 @@ use torpor_proto::check::Health;
 use torpor_proto::placement::{RegionReport, RegionStatistics};
 use torpor_proto::{MonotonicTime, RegionId};
 
-use crate::internal::ReportAnswer;
+use crate::internal::{ControlEvent, ReportAnswer};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -50,11 +50,11 @@ impl Replica {
 
     pub(crate) fn send_report(&self, statistics: Option<RegionStatistics>, context: &mut Context) {
         let descriptor = self.state.descriptor.clone();
-        context.output.region_reports.push(RegionReport {
-            descriptor,
-            replica: self.id,
-            statistics,
-        });
+        let report = RegionReport { descriptor, replica: self.id, statistics };
+        match self.has_unconfirmed_recovery() {
+            true => context.output.send_to_control_after_sync(ControlEvent::Report(vec![report])),
+            false => context.output.region_reports.push(report),
+        }
     }
 
     pub(crate) fn is_in_doubt(&self, context: &Context) -> bool {
@@ -97,6 +97,10 @@ impl Worker {
         else {
             return;
         };
+        // A recovery can continue a removed replica, if that is the last copy.
+        if epoch.count_recoveries() < replica.state.descriptor.epoch.count_recoveries() {
+            return;
+        }
         if is_removed {
             self.try_remove_replica(region);
         } else if epoch > replica.reported_epoch {

@@ -1,17 +1,48 @@
-//! The only surviving replica of a region replaces the voters that an operator has declared lost.
+//! A surviving replica continues the regions whose majority an operator has declared lost.
+//!
+//! The plan rests on the replica's applied descriptor. So the recovery applies no change of the region
+//! from the log, and the command alone gives the new range and voters.
 
-use torpor_proto::disaster::{RECOVERY_EPOCH_STEP, Survivor};
+use torpor_proto::disaster::Survivor;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::region::RegionDescriptor;
-use torpor_proto::{Epoch, ReplicaId, Term, Timestamp};
+use torpor_proto::region::{Peer, RegionDescriptor};
+use torpor_proto::{Epoch, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::HardState;
 
-use crate::region::{HeldData, RegionRecord};
+use super::Handoff;
+use crate::internal::LocalMessage;
+use crate::region::{AdminCommand, HeldData, LogItem, MergeState, RegionRecord, RegionState};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
 /// Far more terms than the lost replicas can have started without the survivor.
-pub(crate) const RECOVERY_TERM_STEP: u64 = 1 << 32;
+const RECOVERY_TERM_STEP: u64 = 1 << 32;
+
+impl RegionRecord {
+    /// Returns the record of `replica`, with the part of `state` in the range of `descriptor` and
+    /// without a merge. `log_end` bounds the previous log, and `newest_ts` the versions in the engine.
+    pub(crate) fn for_recovered_region(
+        replica: ReplicaId,
+        descriptor: RegionDescriptor,
+        state: &RegionState,
+        log_end: LogPosition,
+        newest_ts: Timestamp,
+    ) -> Self {
+        let locks = state.locks.iter().filter_map(|lock| lock.narrow(&descriptor.range)).collect();
+        let mut summary = state.summary;
+        // An interrupted snapshot can have left versions that the summary does not cover.
+        summary.newest_commit_ts = summary.newest_commit_ts.max(newest_ts);
+        if !state.descriptor.range.contains_range(&descriptor.range) {
+            summary.newest_delete_ts = summary.newest_commit_ts;
+        }
+        let state = RegionState { summary, locks, ..RegionState::new(descriptor) };
+        let term = Term(log_end.term.0 + RECOVERY_TERM_STEP);
+        // Past every entry, so that replaying the log prefers this record, and applies no dropped entry.
+        let applied = LogPosition { index: log_end.index.next(), term };
+        let hard_state = HardState { term, vote: None };
+        Self { replica, hard_state, applied, state, reported_epoch: Epoch(0) }
+    }
+}
 
 impl Replica {
     /// Returns `None` for a replica without data.
@@ -23,8 +54,27 @@ impl Replica {
         };
         // A restart resets the resolved timestamp, and the state then gives the better bound.
         let complete_ts = self.get_resolved_ts(&context.sessions).max(data_ts);
-        let descriptor = self.state.descriptor.clone();
-        Some(Survivor { descriptor, complete_ts, is_merging: self.state.merge.is_some() })
+        let prepared_merge = match self.state.merge.as_deref() {
+            Some(MergeState::Prepared(source)) if !self.is_log_only() => {
+                Some((source.id, self.state.get_covered_range()))
+            }
+            _ => None,
+        };
+        let log_end =
+            self.get_awake().map_or(self.get_applied(), |it| it.group.get_last_position());
+        Some(Survivor {
+            descriptor: self.state.descriptor.clone(),
+            complete_ts,
+            peer: Peer { replica: self.id, store: context.env.config.store },
+            log_end: (!self.is_log_only()).then_some(log_end),
+            prepared_merge,
+        })
+    }
+
+    /// No majority has committed the descriptor of a recovery, so a crash can undo it. While this
+    /// holds, reports and offers wait for the log, and no other node learns a descriptor that is undone.
+    pub(crate) fn has_unconfirmed_recovery(&self) -> bool {
+        self.reported_epoch.count_recoveries() < self.state.descriptor.epoch.count_recoveries()
     }
 
     /// Returns whether `replica` is older than the region's last recovery, and is no member now. An ID
@@ -34,56 +84,82 @@ impl Replica {
     /// above it, which could confirm reads and replace this replica's log.
     pub(crate) fn is_replaced_by_recovery(&self, replica: ReplicaId) -> bool {
         let descriptor = &self.state.descriptor;
-        replica.0 / RECOVERY_EPOCH_STEP < descriptor.epoch.0 / RECOVERY_EPOCH_STEP
+        Epoch(replica.0).count_recoveries() < descriptor.epoch.count_recoveries()
             && descriptor.find_store(replica).is_none()
     }
 
-    /// Treats the whole log as committed, since this replica and a lost one may have acknowledged
-    /// any entry of it. Returns whether all of it is applied.
-    fn commit_whole_log(&mut self, context: &mut Context) -> bool {
+    /// Treats the log as committed, since this replica and a lost one may have acknowledged any entry
+    /// of it, but stops before a change of the region. No write follows an unapplied change: a leader
+    /// appends the next one only after that commit, which its append announces.
+    ///
+    /// Returns whether every committed entry is applied.
+    fn commit_logged_writes(&mut self, context: &mut Context) -> bool {
         self.update_group(context, |group| {
             group.step_down();
-            let last = group.get_last_position();
-            group.observe_commit(last);
-            group.get_applied() == last
+            let append = group.get_unapplied_append();
+            let entries = (append.first_index.0..).map(LogIndex).zip(&append.entries);
+            let writes = entries.take_while(|(_, entry)| AdminCommand::from_entry(entry).is_none());
+            if let Some((index, entry)) = writes.last() {
+                group.observe_commit(LogPosition { index, term: entry.term });
+            }
+            group.get_applied().index == group.get_commit().index
         })
+    }
+
+    /// As in a split, `record` leaves once a restart would apply the entries that hold its data.
+    fn hand_off_recovered_region(&self, record: RegionRecord, context: &mut Context) {
+        let (parent, resolved_ts) = (self.get_region_id(), self.resolved_ts);
+        context.abandon_pull(parent);
+        let index = self.get_applied().index;
+        context.output.log.items.push(LogItem::Applied { region: parent, index });
+        let child = record.state.descriptor.id;
+        context.regions.pending_children.insert(child);
+        let handoff = Handoff { parent, record, resolved_ts, is_leader: false, leader: None };
+        context.output.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
     }
 }
 
 impl Worker {
-    /// The command is repeated, so it waits here for nothing. If applying the rest of the log ends
-    /// `epoch`, the recovery plans again from the new descriptor.
+    /// Continues the keys of `descriptor` from the replica of `region`, if that is in `epoch`. The
+    /// command is repeated, so it waits here for nothing.
+    ///
+    /// If `descriptor` is of that region, it replaces the replica, which releases its other keys.
+    /// Otherwise the replica has missed a split. It then stays, and hands the keys to a new one.
     pub(crate) fn replace_lost_voters(
         &mut self,
+        region: RegionId,
         epoch: Epoch,
         descriptor: RegionDescriptor,
         gap_ts: Timestamp,
     ) {
-        let region = descriptor.id;
+        let context = &mut self.context;
         let Some(replica) = self.replicas.get_mut(&region) else { return };
+        let Some(peer) = descriptor.find_peer(context.env.config.store) else { return };
+        let Some(held_range) = replica.find_held_range() else { return };
         if replica.state.descriptor.epoch != epoch
-            || !descriptor.has_voter(replica.id)
-            || replica.state.merge.is_some()
-            || replica.find_held_range().is_none()
+            || !held_range.contains_range(&descriptor.range)
             // The entries of a log-only replica are within its gap, and are dropped.
-            || !(replica.is_log_only() || replica.commit_whole_log(&mut self.context))
+            || !(replica.is_log_only() || replica.commit_logged_writes(context))
         {
             return;
         }
-        let last_index = replica.wake(&mut self.context).group.get_last_index();
-        let previous = self.unload_replica(region).expect("the replica was just found");
-        let term = Term(previous.get_term().0 + RECOVERY_TERM_STEP);
-        // Past every entry, so that replaying the log prefers this record, and applies no dropped entry.
-        let applied = LogPosition { index: last_index.next(), term };
-        let Replica { id, mut state, resolved_ts, reported_epoch, .. } = *previous;
-        state.range_epoch = descriptor.epoch;
-        state.descriptor = descriptor;
-        // An interrupted snapshot can have left versions that the summary does not cover.
-        state.summary.newest_commit_ts = state.summary.newest_commit_ts.max(gap_ts);
-        let hard_state = HardState { term, vote: None };
-        let record = RegionRecord { replica: id, hard_state, applied, state, reported_epoch };
-        // The range is unchanged, so the new replica inherits the hold on it.
+        let index = replica.wake(context).group.get_last_index();
+        let (log_end, resolved_ts) =
+            (LogPosition { index, term: replica.get_term() }, replica.resolved_ts);
+        context.ranges.coverage.add(&descriptor.range);
+        let record = RegionRecord::for_recovered_region(
+            peer.replica,
+            descriptor,
+            &replica.state,
+            log_end,
+            gap_ts,
+        );
+        if record.state.descriptor.id != region {
+            return replica.hand_off_recovered_region(record, context);
+        }
+        self.unload_replica(region);
         self.create_replica(record, None, false);
         self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);
+        self.context.release_range(&held_range);
     }
 }

@@ -22,7 +22,6 @@ use torpor_raft::DurableState;
 pub(crate) use self::checkpoint::Checkpoints;
 pub(crate) use self::coverage::Coverage;
 pub(crate) use self::directory::Doubts;
-pub(crate) use self::disaster::RECOVERY_TERM_STEP;
 pub(crate) use self::log_only::LogOnly;
 pub(crate) use self::log_only_followers::LogOnlyFollowers;
 pub(crate) use self::ranges::Ranges;

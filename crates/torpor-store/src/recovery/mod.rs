@@ -49,8 +49,6 @@ pub enum RecoveryError {
     Gap { region: RegionId, gap: LogGap },
     #[error("the engine holds a replica of region {region} that does not belong to store {store}")]
     ForeignRegion { region: RegionId, store: NodeId },
-    #[error("region {0} has no epoch left for another recovery; restore a backup")]
-    NoEpochLeft(RegionId),
 }
 
 /// Writes the records of the regions that were created on `store` with the cluster. They are durable

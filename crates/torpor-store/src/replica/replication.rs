@@ -228,7 +228,11 @@ impl Replica {
         let is_urgent = is_offer_urgent(self, to.replica, &context.sessions, &context.env);
         let log_only_follower = context.log_only_followers.find_follower(self.get_region_id());
         let is_data_needed = log_only_follower.is_some_and(|follower| follower != to.replica);
-        self.send_message(to, build_offer(self, is_urgent, is_data_needed), &mut context.output);
+        let message = self.address_message(to, build_offer(self, is_urgent, is_data_needed));
+        match self.has_unconfirmed_recovery() {
+            true => context.output.send_after_sync(to.store, message),
+            false => context.output.send(to.store, message),
+        }
     }
 
     /// Counts a request of `follower` for a chunk as progress.

@@ -132,7 +132,7 @@ impl Worker {
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
             WorkerEvent::Command(command) => match command.action {
                 RegionAction::Recover { descriptor, gap_ts } => {
-                    self.replace_lost_voters(command.epoch, *descriptor, gap_ts);
+                    self.replace_lost_voters(command.region, command.epoch, *descriptor, gap_ts);
                 }
                 _ => self.with_replica(command.region, |replica, context| {
                     replica.handle_command(*command, context)

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use torpor_api::v1;
-use torpor_client::{LostRegion, NodeId};
+use torpor_client::{Gap, LostRegion, NodeId};
 use torpor_server::PlacementRecoveryOptions;
 
 use super::feed::format_gap;
@@ -54,30 +54,49 @@ pub async fn run(args: Args) -> Result<()> {
     let print_text = |text: &str| if is_json { Ok(()) } else { print_line(text) };
     let client = args.client.connect().await?;
     let regions = client.plan_recovery(&lost).await?;
+    let print_gaps = |gaps: Vec<Gap>| gaps.into_iter().try_for_each(|gap| print_gap(gap, is_json));
     if regions.is_empty() {
-        return print_text("No region has two voters on these stores, so nothing is lost.");
+        let gaps = client.list_earlier_gaps(&lost).await?;
+        print_text(match gaps.is_empty() {
+            true => "No region has two voters on these stores, so nothing is lost.",
+            false => "No region is left to recover. Earlier runs have recorded these gaps:",
+        })?;
+        return print_gaps(gaps);
     }
     regions.into_iter().try_for_each(|region| print_region(region, is_json))?;
     if !args.yes {
+        print_gaps(client.list_earlier_gaps(&lost).await?)?;
         print_text(PRECONDITION)?;
         return print_text("Nothing has changed. Pass --yes to remove the stores and recover.");
     }
-    let report = client.recover_regions(&lost).await?;
-    for gap in report.gaps {
-        let (span_count, gap_ts) = (gap.spans.len(), gap.to_ts);
-        match is_json {
-            true => print_json(&format_gap(gap.into()))?,
-            false => print_line(format_args!(
-                "Recovered {span_count} regions. Feeds over them stop until --accept-gap {gap_ts}."
-            ))?,
+    let report = match client.recover_regions(&lost).await {
+        Ok(report) => report,
+        Err(error) => {
+            // If this request fails too, the repetition prints the gaps.
+            print_gaps(client.list_earlier_gaps(&lost).await.unwrap_or_default())?;
+            return Err(error.into());
         }
-    }
+    };
+    print_gaps(report.gaps)?;
     ensure!(
         report.refused_regions.is_empty(),
         "{} regions cannot be recovered; use `torpor restore` to restore a backup into a new cluster",
         report.refused_regions.len()
     );
     Ok(())
+}
+
+fn print_gap(gap: Gap, is_json: bool) -> Result<()> {
+    if is_json { print_json(&format_gap(gap.into())) } else { print_line(describe_gap(&gap)) }
+}
+
+pub(super) fn describe_gap(gap: &Gap) -> String {
+    format!(
+        "Commits after {} may be lost in {} spans. Feeds over them stop until --accept-gap {}.",
+        describe_timestamp(gap.get_from_ts().0),
+        gap.spans.len(),
+        gap.to_ts
+    )
 }
 
 fn print_region(region: LostRegion, is_json: bool) -> Result<()> {

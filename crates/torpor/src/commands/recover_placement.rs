@@ -8,6 +8,7 @@ use torpor_server::{
 };
 
 use super::feed::format_gap;
+use super::recover::describe_gap;
 use crate::format::{JsonObject, describe_range, describe_timestamp};
 use crate::output::{print_json, print_line};
 
@@ -83,10 +84,9 @@ impl Printer {
 
     fn print_outcome(&self, report: RebuildReport, lost_stores: &[NodeInfo]) -> Result<()> {
         self.print_report(&report, lost_stores)?;
-        let Some(gap) = report.gap else { return Ok(()) };
-        let (span_count, gap_ts) = (gap.spans.len(), gap.to_ts);
-        let text = format!("Feeds over {span_count} spans stop until --accept-gap {gap_ts}.");
-        self.print_record(format_gap(gap.into()), text)
+        report.gap.map_or(Ok(()), |gap| {
+            self.print_record(format_gap(gap.clone().into()), describe_gap(&gap))
+        })
     }
 
     fn print_report(&self, report: &RebuildReport, lost_stores: &[NodeInfo]) -> Result<()> {
@@ -114,6 +114,12 @@ impl Printer {
                 JsonObject::default().add("type", "lost_store").add("id", id.0),
                 format!("Store {id}: is removed. Run `torpor recover --lost` afterwards."),
             )?;
+        }
+        for gap in &report.earlier_gaps {
+            let object = (JsonObject::default().add("type", "earlier_gap"))
+                .add_timestamp("from_ts", gap.get_from_ts().0)
+                .add_timestamp("to_ts", gap.to_ts.0);
+            self.print_record(object, format!("From an earlier run: {}", describe_gap(gap)))?;
         }
         report.feeds.iter().try_for_each(|feed| self.print_feed(feed))?;
         report.txns.iter().try_for_each(|txn| self.print_txn(txn))

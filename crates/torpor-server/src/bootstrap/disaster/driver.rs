@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::de::DeserializeOwned;
-use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport, plan_rollback};
-use torpor_proto::inventory::Inventory;
+use torpor_placement::{MEMBER_IDS, Rebuild, RebuildReport, RollbackPlan, plan_rollback};
+use torpor_proto::inventory::{Inventory, LossRecord};
 use torpor_proto::operator::OperatorRequest;
 use torpor_proto::placement::{NodeInfo, PlacementRequest};
-use torpor_proto::{ClusterId, Error, NodeId, codec};
+use torpor_proto::{ClusterId, Error, NodeId, Timestamp, codec};
 use torpor_tls::Credentials;
 
 use super::majority::{MajorityLoss, find_majority_losses};
@@ -70,15 +69,13 @@ impl PlacementRecovery {
     /// Returns how many replicas a rollback would drop as outdated. It changes nothing.
     pub async fn count_outdated_replicas(&self) -> Result<usize, Error> {
         let inventories = self.fetch_inventories().await?;
-        let kept_count: usize = plan_rollback(&inventories)?.values().map(BTreeMap::len).sum();
+        let plan = plan_rollback(&self.fetch_images().await?, &inventories)?;
+        let kept_count: usize = plan.kept_replicas.values().map(BTreeMap::len).sum();
         Ok(inventories.values().map(|it| it.replicas.len()).sum::<usize>() - kept_count)
     }
 
-    /// Returns the regions that lose their majority with the lost stores. It changes nothing.
+    /// Returns the regions that have no majority on the running stores. It changes nothing.
     pub async fn list_majority_losses(&self) -> Result<Vec<MajorityLoss>, Error> {
-        if self.options.lost_stores.is_empty() {
-            return Ok(Vec::new());
-        }
         let replicas = self.fetch_inventory().await?.replicas;
         let descriptors = Vec::from_iter(replicas.into_iter().map(|replica| replica.descriptor));
         let running_stores = self.survey.nodes.stores.iter().map(|(_, info)| info.id).collect();
@@ -92,23 +89,42 @@ impl PlacementRecovery {
         publish_report: impl FnOnce(RebuildReport) -> Result<(), E>,
     ) -> Result<[NodeInfo; 3], E> {
         let (topology, awaits_rollback) = (self.survey.topology.clone(), self.options.is_restored);
+        let mut losses = self.fetch_inventory().await?.loss_record.unwrap_or_else(|| LossRecord {
+            gaps: Vec::new(),
+            // No node knows what an earlier recovery has lost.
+            pending_from_ts: self.survey.may_lack_earlier_gaps.then_some(Timestamp::ZERO),
+        });
+        self.record_losses(&losses).await?;
         let fence = RecoveryRequest::Fence { topology, awaits_rollback };
         self.query_stores(async |_, store| self.restart_store(store, fence.clone()).await).await?;
         if awaits_rollback {
-            self.roll_back_stores().await?;
+            let plan =
+                plan_rollback(&self.fetch_images().await?, &self.fetch_inventories().await?)?;
+            // The rolled-back replicas no longer show from when on they are incomplete.
+            losses.merge(LossRecord { gaps: Vec::new(), pending_from_ts: Some(plan.complete_ts) });
+            self.record_losses(&losses).await?;
+            self.roll_back_stores(plan).await?;
         }
         let (records, report) = self.rebuild_state().await?;
+        let gaps = report.earlier_gaps.iter().chain(&report.gap).cloned().collect();
         publish_report(report)?;
+        self.record_losses(&LossRecord { gaps, pending_from_ts: None }).await?;
         self.install_log(codec::encode(&records).into()).await?;
         self.wait_for_leader().await?;
         Ok(self.survey.nodes.members.map(|(_, info)| info))
     }
 
-    async fn roll_back_stores(&self) -> Result<(), Error> {
-        let kept_replicas = plan_rollback(&self.fetch_inventories().await?)?;
+    async fn record_losses(&self, record: &LossRecord) -> Result<(), Error> {
+        let request = RecoveryRequest::RecordLosses(record.clone());
+        self.query_stores(async |_, store| self.options.send_request(store, request.clone()).await)
+            .await
+            .map(drop)
+    }
+
+    async fn roll_back_stores(&self, plan: RollbackPlan) -> Result<(), Error> {
         let roll_back_store = async |id, store: &Endpoint| {
             let checksum =
-                self.stage_bytes(store, codec::encode(&kept_replicas[&id]).into()).await?;
+                self.stage_bytes(store, codec::encode(&plan.kept_replicas[&id]).into()).await?;
             self.restart_store(store, RecoveryRequest::RollBack { checksum }).await
         };
         self.query_stores(roll_back_store).await.map(drop)
@@ -118,7 +134,7 @@ impl PlacementRecovery {
     async fn stage_bytes(&self, node: &Endpoint, content: Bytes) -> Result<u32, Error> {
         for offset in (0..content.len()).step_by(PAGE_BYTES) {
             let bytes = content.slice(offset..content.len().min(offset + PAGE_BYTES));
-            self.send_request(node, RecoveryRequest::Stage { offset, bytes }).await?;
+            self.options.send_request(node, RecoveryRequest::Stage { offset, bytes }).await?;
         }
         Ok(crc32fast::hash(&content))
     }
@@ -127,7 +143,7 @@ impl PlacementRecovery {
     async fn restart_store(&self, store: &Endpoint, request: RecoveryRequest) -> Result<(), Error> {
         let topology = &self.survey.topology;
         let stays_offline = matches!(request, RecoveryRequest::Fence { awaits_rollback: true, .. });
-        self.send_request(store, request).await?;
+        self.options.send_request(store, request).await?;
         let check_restart = async || {
             let report = store.describe_for_recovery().await?;
             let generation = report.topology.map(|topology| topology.get_generation());
@@ -144,21 +160,20 @@ impl PlacementRecovery {
     }
 
     async fn rebuild_state(&self) -> Result<(Vec<Vec<u8>>, RebuildReport), Error> {
-        let mut images = Vec::new();
-        for address in &self.survey.survivor_addresses {
-            images.push(self.fetch_export(&self.connect(address)?).await?);
-        }
-        let inventory = self.fetch_inventory().await?;
+        let (images, inventory) = (self.fetch_images().await?, self.fetch_inventory().await?);
         let unix_ms = clock::get_unix_ms().saturating_add_signed(self.survey.clock_offset_ms);
         let rebuild = Rebuild::new(&images, &inventory, &self.survey.nodes, unix_ms)?;
 
         let (txns, from_ts, to_ts) = rebuild.get_commit_search();
         let request = RecoveryRequest::FindCommits { txns, from_ts, to_ts };
-        let find_commits =
-            async |_, store: &Endpoint| match self.send_request(store, request.clone()).await? {
-                RecoveryResponse::Commits(commits) => Ok(commits),
-                _ => Err(create_unexpected_error()),
-            };
+        let find_commits = async |_, store: &Endpoint| match self
+            .options
+            .send_request(store, request.clone())
+            .await?
+        {
+            RecoveryResponse::Commits(commits) => Ok(commits),
+            _ => Err(create_unexpected_error()),
+        };
         let commits = self.query_stores(find_commits).await?;
         Ok(rebuild.finish(&BTreeMap::from_iter(commits.into_iter().flatten())))
     }
@@ -173,7 +188,7 @@ impl PlacementRecovery {
         let mut members = nodes.members.each_ref();
         members.sort_by_key(|(_, info)| !survivor_addresses.contains(&info.addresses.client));
         for (_, info) in members {
-            self.stage_bytes(&self.connect(&info.addresses.client)?, log.clone()).await?;
+            self.stage_bytes(&self.options.connect(&info.addresses.client)?, log.clone()).await?;
         }
         let checksum = crc32fast::hash(&log);
         for (token, info) in members {
@@ -183,8 +198,10 @@ impl PlacementRecovery {
                 founders: founders.clone(),
                 topology: topology.clone(),
             });
-            let member = self.connect(&info.addresses.client)?;
-            self.send_request(&member, RecoveryRequest::Adopt { successor, checksum }).await?;
+            let member = self.options.connect(&info.addresses.client)?;
+            self.options
+                .send_request(&member, RecoveryRequest::Adopt { successor, checksum })
+                .await?;
         }
         Ok(())
     }
@@ -207,27 +224,13 @@ impl PlacementRecovery {
     }
 
     async fn fetch_inventories(&self) -> Result<BTreeMap<NodeId, Inventory>, Error> {
-        let fetch_part = async |id, store: &Endpoint| Ok((id, self.fetch_export(store).await?));
+        let fetch_part =
+            async |id, store: &Endpoint| Ok((id, self.options.fetch_export(store).await?));
         self.query_stores(fetch_part).await.map(BTreeMap::from_iter)
     }
 
-    async fn fetch_export<T: DeserializeOwned>(&self, node: &Endpoint) -> Result<T, Error> {
-        let mut export = Vec::new();
-        loop {
-            let request = RecoveryRequest::Export { offset: export.len() };
-            match self.send_request(node, request).await? {
-                RecoveryResponse::Page { bytes, .. } if !bytes.is_empty() => export.extend(bytes),
-                RecoveryResponse::Page { checksum, .. } if checksum == crc32fast::hash(&export) => {
-                    return codec::decode(&export).map_err(|_| create_unexpected_error());
-                }
-                _ => {
-                    return Err(Error::Unavailable(format!(
-                        "the state of the node at {} has changed; repeat the recovery",
-                        node.address
-                    )));
-                }
-            }
-        }
+    async fn fetch_images(&self) -> Result<Vec<Vec<Bytes>>, Error> {
+        self.options.fetch_images(&self.survey.survivor_addresses).await
     }
 
     async fn query_stores<T>(
@@ -235,24 +238,11 @@ impl PlacementRecovery {
         query: impl AsyncFn(NodeId, &Endpoint) -> Result<T, Error>,
     ) -> Result<Vec<T>, Error> {
         stream::iter(&self.survey.nodes.stores)
-            .map(async |(_, info)| query(info.id, &self.connect(&info.addresses.client)?).await)
+            .map(async |(_, info)| {
+                query(info.id, &self.options.connect(&info.addresses.client)?).await
+            })
             .buffered(MAX_CONCURRENT_STORES)
             .try_collect()
             .await
-    }
-
-    async fn send_request(
-        &self,
-        node: &Endpoint,
-        request: RecoveryRequest,
-    ) -> Result<RecoveryResponse, Error> {
-        let timeout = self.options.timeout;
-        retry_attempt(Some(timeout), async || node.call_recovery(request.clone(), timeout).await)
-            .await
-    }
-
-    fn connect(&self, address: &str) -> Result<Endpoint, Error> {
-        Endpoint::parse(address, self.options.credentials.clone())
-            .map_err(|error| Error::InvalidArgument(error.to_string()))
     }
 }

@@ -33,9 +33,8 @@ pub fn find_majority_losses(
             }
         }
     }
-    let has_majority = |RegionDescriptor { voters, .. }: &RegionDescriptor| {
-        2 * voters.iter().filter(|it| running_stores.contains(&it.store)).count() > voters.len()
-    };
+    let has_majority =
+        |it: &RegionDescriptor| it.has_majority(|store| running_stores.contains(&store));
     let ends = newest_by_start.keys().skip(1).cloned().chain([Key::new()]);
     let mut losses = Vec::<MajorityLoss>::new();
     for ((start, newest), end) in newest_by_start.iter().zip(ends) {

@@ -6,6 +6,7 @@
 //! In a cluster that was restored from copies, it first *rolls back* the stores: each region continues
 //! from its most recent replica, and the witnesses forget the abandoned history.
 
+mod calls;
 mod driver;
 mod majority;
 mod service;
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use torpor_proto::inventory::LossRecord;
 use torpor_proto::placement::{NodeAddresses, NodeInfo, NodeRole, Topology};
 use torpor_proto::{Timestamp, TxnId};
 
@@ -34,6 +36,8 @@ pub enum RecoveryRequest {
     /// Makes a store restart with this topology. It then accepts nothing from the previous members,
     /// and changes no replica until a new member answers. Gives `Done`.
     Fence { topology: Topology, awaits_rollback: bool },
+    /// Durably replaces a store's record, which its inventory returns. Gives `Done`.
+    RecordLosses(LossRecord),
     /// Makes a store that awaits a rollback restart with only the staged replicas. Gives `Done`.
     RollBack { checksum: u32 },
     /// Gives a `Page` of a store's encoded inventory, or of a member's image. Offset 0 takes a new one.

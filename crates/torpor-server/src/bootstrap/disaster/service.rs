@@ -16,6 +16,8 @@ use crate::node::RecoveredLog;
 use crate::process::{Process, StartupPhase};
 use crate::{clock, fatal};
 
+const LOSSES_FILE: &str = "losses";
+
 #[derive(Default)]
 pub struct RecoveryState {
     pub engine: OnceLock<Arc<dyn Engine>>,
@@ -58,6 +60,10 @@ pub async fn handle_request(
         RecoveryRequest::Fence { topology, awaits_rollback } => {
             fence_store(process, topology, awaits_rollback)?;
         }
+        RecoveryRequest::RecordLosses(record) => {
+            tokio::task::block_in_place(|| process.data_directory.write_file(LOSSES_FILE, &record))
+                .map_err(convert_file_error)?;
+        }
         RecoveryRequest::RollBack { checksum } => {
             tokio::task::block_in_place(|| roll_back_store(process, checksum))?;
         }
@@ -71,6 +77,10 @@ pub async fn handle_request(
         }
     }
     Ok(RecoveryResponse::Done)
+}
+
+fn convert_file_error(error: anyhow::Error) -> Error {
+    Error::InvalidArgument(format!("{error:#}"))
 }
 
 fn create_starting_error(process: &Process) -> Error {
@@ -127,7 +137,10 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
             CoreExport::Store(inventory) => inventory,
         },
         Err(_) => tokio::task::block_in_place(|| {
-            let inventory = state.replayed_store.lock().as_ref().map(|it| it.take_inventory());
+            let inventory = state.replayed_store.lock().as_ref().map(|it| Inventory {
+                last_dropped_replica: it.get_last_dropped_replica(),
+                ..it.take_inventory()
+            });
             inventory.ok_or_else(|| create_starting_error(process))
         })?,
     };
@@ -135,6 +148,8 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     inventory.collection_point = engine.get_collection_point();
     inventory.span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
     inventory.newest_ts = inventory.newest_ts.max(get_newest_timestamp(process));
+    inventory.loss_record =
+        process.data_directory.read_file(LOSSES_FILE).map_err(convert_file_error)?;
     Ok(codec::encode(&inventory))
 }
 
@@ -170,11 +185,13 @@ fn roll_back_store(process: &Process, checksum: u32) -> Result<(), Error> {
         let Some(fence) = identity.fence.as_mut().filter(|fence| fence.awaits_rollback) else {
             return Ok(());
         };
+        let store = identity.membership.ok_or_else(create_conflict_error)?.node;
+        // A restart drops the staged plan, so no plan is applied twice.
         let kept = take_staged_value(process, checksum)?;
         let mut offline_node = state.offline_node.lock();
         let node = offline_node.as_mut().ok_or_else(create_conflict_error)?;
         let recovery = state.replayed_store.lock().take().ok_or_else(create_conflict_error)?;
-        let record = recovery.roll_back(&kept).map_err(anyhow::Error::from);
+        let record = recovery.roll_back(store, &kept).map_err(anyhow::Error::from);
         let result = record.and_then(|record| node.log.commit_rollback(&record));
         result.unwrap_or_else(|error| fatal::stop_with_error(error));
         fence.awaits_rollback = false;
@@ -207,7 +224,7 @@ fn adopt_successor(process: &Process, successor: Successor, checksum: u32) -> Re
         }
         let records: Vec<Vec<u8>> = take_staged_value(process, checksum)?;
         (process.data_directory.write_successor_log(new.node, &records))
-            .map_err(|error| Error::InvalidArgument(format!("{error:#}")))?;
+            .map_err(convert_file_error)?;
         let old_node = identity.membership.map(|membership| membership.node).unwrap_or_default();
         identity.set_aside_name = Some(name_set_aside_directory(old_node));
         identity.successor = Some(successor);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use torpor_placement::RecoveredNodes;
+use torpor_placement::{RecoveredNodes, list_removed_stores};
 use torpor_proto::disaster::GENERATION_NODE_IDS;
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::{Error, NodeId};
@@ -20,6 +20,8 @@ pub struct Survey {
     pub topology: Topology,
     /// The client addresses of the members that serve, of any generation.
     pub survivor_addresses: BTreeSet<String>,
+    /// There has been a recovery, and no member of its generation survives.
+    pub may_lack_earlier_gaps: bool,
     /// How far the median of the nodes' clocks is ahead of this process's clock.
     pub clock_offset_ms: i64,
 }
@@ -46,7 +48,11 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
         false => check_majority_is_lost(&reports, &known)?,
     }
 
-    let (stores, lost_stores) = divide_stores(&reports, &known, options)?;
+    let survivor_addresses = survivors.iter().map(|it| it.addresses.client.clone()).collect();
+    let removed_stores = list_removed_stores(&options.fetch_images(&survivor_addresses).await?)?;
+    let (stores, lost_stores) = divide_stores(&reports, &known, &removed_stores, options)?;
+    let generations = survivors.iter().filter_map(|it| Some(it.membership?.node.get_generation()));
+    let may_lack_earlier_gaps = generations.max().unwrap_or(0) < known.get_generation();
     let mut addresses = options.members.clone();
     if addresses.is_empty() {
         addresses
@@ -57,7 +63,8 @@ pub async fn survey_cluster(options: &PlacementRecoveryOptions) -> Result<Survey
     Ok(Survey {
         topology: Topology { nodes: infos, ..known },
         nodes: RecoveredNodes { members, stores, lost_stores },
-        survivor_addresses: survivors.iter().map(|it| it.addresses.client.clone()).collect(),
+        survivor_addresses,
+        may_lack_earlier_gaps,
         clock_offset_ms,
     })
 }
@@ -166,6 +173,7 @@ type DividedStores = (Vec<(u64, NodeInfo)>, Vec<NodeInfo>);
 fn divide_stores(
     reports: &Reports,
     known: &Topology,
+    removed_stores: &BTreeSet<NodeId>,
     options: &PlacementRecoveryOptions,
 ) -> Result<DividedStores, Error> {
     let lost = &options.lost_stores;
@@ -173,12 +181,12 @@ fn divide_stores(
         // An interrupted recovery has already removed the store.
         let is_store =
             known.find_node(*id).map_or(known.is_removed(*id), |info| info.role == NodeRole::Store);
-        if !is_store {
+        if !is_store && !removed_stores.contains(id) {
             return Err(Error::InvalidArgument(format!("the cluster has no store with ID {id}")));
         }
     }
     let (mut stores, mut lost_stores) = (Vec::new(), Vec::new());
-    for info in known.list_nodes(NodeRole::Store) {
+    for info in known.list_nodes(NodeRole::Store).filter(|it| !removed_stores.contains(&it.id)) {
         let NodeInfo { id, addresses, .. } = info;
         match (find_report(reports, *id), lost.contains(id)) {
             (Some(report), true) if report.has_old_disk => lost_stores.push(info.clone()),

@@ -1,28 +1,24 @@
 //! Drives the recovery of the regions whose majority an operator has declared lost.
 
+mod survivors;
+
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, Survivor};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
-use torpor_proto::region::RegionDescriptor;
-use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Timestamp};
+use torpor_proto::{Error, KeyRange, NodeId, RegionId, Timestamp};
 
 use super::Router;
 use super::operate::PROGRESS_INTERVAL;
 use crate::Network;
 use crate::network::expect_response;
 
-const MAX_CONCURRENT_INSPECTIONS: usize = 64;
 /// The most regions in one order to the placement service.
 const MAX_REGIONS_PER_ORDER: usize = 256;
 /// Bounds one entry of the placement service's log. A larger recovery records several gaps.
 const MAX_GAP_BYTES: usize = 1 << 20;
-/// Lets the directory learn both halves of a split that was in the log of a survivor.
-const REPORT_DELAY: Duration = Duration::from_secs(1);
 
-/// A region that has at least two voters on the lost stores.
+/// A region that has no majority without the lost stores.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LostRegion {
     pub id: RegionId,
@@ -34,31 +30,21 @@ pub struct LostRegion {
 /// What a recovery has done.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecoveryReport {
+    /// In a repeated recovery, these begin with every gap that was recorded before.
     pub gaps: Vec<Gap>,
     /// The regions that still have no majority.
     pub refused_regions: Vec<LostRegion>,
 }
 
 impl<N: Network> Router<N> {
-    /// Lists what a recovery from the loss of the `lost` stores may lose. It changes nothing.
-    /// `timeout` applies to each request.
-    pub async fn plan_recovery(
+    /// Lists the gaps that an earlier recovery from the loss of the `lost` stores can have recorded.
+    pub async fn list_earlier_gaps(
         &self,
         lost: &[NodeId],
         timeout: Duration,
-    ) -> Result<Vec<LostRegion>, Error> {
-        self.refresh_topology(timeout).await?;
-        let (mut regions, mut next_key) = (Vec::new(), Some(Key::new()));
-        while let Some(start) = next_key {
-            let response = self.call_step(lost, RecoveryStep::ListRegions(start), timeout).await?;
-            let page = expect_response!(response, OperatorResponse::LostRegions)?;
-            next_key = page.next_key;
-            let inspections = stream::iter(page.regions)
-                .map(|region| self.inspect_survivor(lost, region, timeout))
-                .buffered(MAX_CONCURRENT_INSPECTIONS);
-            regions.extend(inspections.try_collect::<Vec<_>>().await?);
-        }
-        Ok(regions)
+    ) -> Result<Vec<Gap>, Error> {
+        let response = self.call_step(lost, RecoveryStep::ListEarlierGaps, timeout).await?;
+        expect_response!(response, OperatorResponse::Gaps)
     }
 
     /// Removes the `lost` stores, and recovers each of their regions that has a usable survivor. It
@@ -68,7 +54,8 @@ impl<N: Network> Router<N> {
         lost: &[NodeId],
         timeout: Duration,
     ) -> Result<RecoveryReport, Error> {
-        let (mut gaps, mut previous_survivors) = (Vec::new(), Vec::new());
+        let mut gaps = self.list_earlier_gaps(lost, timeout).await?;
+        let mut previous_survivors = Vec::new();
         loop {
             let regions = self.plan_recovery(lost, timeout).await?;
             let (spans, survivors) = select_survivors(&regions);
@@ -83,12 +70,13 @@ impl<N: Network> Router<N> {
             self.call_step(lost, RecoveryStep::RemoveStores, timeout).await?;
             let gap = Gap { spans, to_ts: self.get_timestamp(timeout).await? };
             self.call_step(lost, RecoveryStep::RecordGap(gap.clone()), timeout).await?;
-            for survivors in survivors.chunks(MAX_REGIONS_PER_ORDER) {
+            let phases =
+                survivors.chunk_by(|a, b| is_replica_replaced(a) == is_replica_replaced(b));
+            for survivors in phases.flat_map(|phase| phase.chunks(MAX_REGIONS_PER_ORDER)) {
                 self.replace_voters(lost, gap.to_ts, survivors, timeout).await?;
             }
             gaps.push(gap);
             previous_survivors = survivors;
-            self.get_network().sleep_until(self.compute_deadline(REPORT_DELAY)).await;
         }
     }
 
@@ -107,7 +95,7 @@ impl<N: Network> Router<N> {
         &self,
         lost: &[NodeId],
         gap_ts: Timestamp,
-        survivors: &[RegionDescriptor],
+        survivors: &[(KeyRange, Survivor)],
         timeout: Duration,
     ) -> Result<(), Error> {
         let (network, deadline) = (self.get_network(), self.compute_deadline(timeout));
@@ -126,40 +114,6 @@ impl<N: Network> Router<N> {
         }
     }
 
-    async fn inspect_survivor(
-        &self,
-        lost: &[NodeId],
-        known: RegionDescriptor,
-        timeout: Duration,
-    ) -> Result<LostRegion, Error> {
-        let RegionDescriptor { id, range, voters, .. } = known;
-        let Some(&voter) = voters.iter().find(|voter| !lost.contains(&voter.store)) else {
-            return Ok(LostRegion { id, range, survivor: Err("no replica survives".into()) });
-        };
-        let (store, operation) = (voter.store, RegionOperation::DescribeSurvivor);
-        let request = Request::Region(RegionRequest::new(id, operation));
-        let reply = self.get_network().call(store, request, self.compute_deadline(timeout)).await;
-        let reply = reply.map_err(|_| {
-            Error::Unavailable(format!(
-                "store {store}, which holds the last replica of region {id}, does not answer; start \
-                 it, or name it as lost"
-            ))
-        })?;
-        let survivor = match reply {
-            Err(Error::StaleRoute(_)) => Err(format!("store {store} has no replica of it")),
-            reply => match *expect_response!(reply?, Response::Survivor)? {
-                it if it.is_merging => Err(format!("the replica on store {store} is in a merge")),
-                it if it.descriptor.range != range
-                    || it.descriptor.find_peer(store) != Some(voter) =>
-                {
-                    Err(format!("the replica on store {store} has missed a split, merge or move"))
-                }
-                survivor => Ok(survivor),
-            },
-        };
-        Ok(LostRegion { id, range, survivor })
-    }
-
     async fn call_step(
         &self,
         lost: &[NodeId],
@@ -170,14 +124,28 @@ impl<N: Network> Router<N> {
     }
 }
 
-/// Returns the spans and the descriptors of as many survivors as one gap holds.
-fn select_survivors(regions: &[LostRegion]) -> (Vec<GapSpan>, Vec<RegionDescriptor>) {
+/// Returns whether the recovery of this range replaces the survivor, which releases its other keys.
+fn is_replica_replaced((range, survivor): &(KeyRange, Survivor)) -> bool {
+    range.start == survivor.descriptor.range.start
+}
+
+/// Returns the spans and the survivors of as many regions as one gap holds. Those that replace their
+/// survivor come last, since other regions can need its data.
+fn select_survivors(regions: &[LostRegion]) -> (Vec<GapSpan>, Vec<(KeyRange, Survivor)>) {
+    let mut survivors = Vec::from_iter(
+        regions.iter().filter_map(|it| Some((it.range.clone(), it.survivor.clone().ok()?))),
+    );
+    survivors.sort_by_key(is_replica_replaced);
     let mut byte_count = 0;
-    let survivors = regions.iter().filter_map(|region| region.survivor.as_ref().ok());
-    let selected = survivors.map_while(|Survivor { descriptor, complete_ts, .. }| {
-        let span = GapSpan { range: descriptor.range.clone(), from_ts: *complete_ts };
-        byte_count += span.range.start.len() + span.range.end.len() + size_of::<Timestamp>();
-        (byte_count <= MAX_GAP_BYTES).then(|| (span, descriptor.clone()))
+    survivors.retain(|(range, _)| {
+        byte_count += range.start.len() + range.end.len() + size_of::<Timestamp>();
+        byte_count <= MAX_GAP_BYTES
     });
-    selected.unzip()
+    let mut spans = Vec::from_iter(
+        survivors
+            .iter()
+            .map(|(range, it)| GapSpan { range: range.clone(), from_ts: it.complete_ts }),
+    );
+    spans.sort_by(|left, right| left.range.start.cmp(&right.range.start));
+    (spans, survivors)
 }

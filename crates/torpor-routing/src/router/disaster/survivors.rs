@@ -1,0 +1,215 @@
+//! Finds the most recent surviving copy of each region that has lost its majority.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use torpor_proto::disaster::{LostRegions, RecoveryStep, Survivor};
+use torpor_proto::inspection::Inspection;
+use torpor_proto::operator::OperatorResponse;
+use torpor_proto::placement::{NodeRole, PlacementResponse};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
+use torpor_proto::{Error, Key, NodeId, RegionId};
+
+use super::{LostRegion, PROGRESS_INTERVAL};
+use crate::network::expect_response;
+use crate::{Network, Router};
+
+const MAX_CONCURRENT_INSPECTIONS: usize = 64;
+
+/// A region of the directory, and the replicas that have been found for it.
+struct Search {
+    region: RegionDescriptor,
+    /// The stores of its replicas that are not lost.
+    stores: Vec<NodeId>,
+    survivor: Option<Survivor>,
+}
+
+impl<N: Network> Router<N> {
+    /// Lists what a recovery from the loss of the `lost` stores may lose. It changes nothing.
+    /// `timeout` applies to each request.
+    pub async fn plan_recovery(
+        &self,
+        lost: &[NodeId],
+        timeout: Duration,
+    ) -> Result<Vec<LostRegion>, Error> {
+        self.refresh_topology(timeout).await?;
+        let (mut searches, mut next_key) = (Vec::new(), Some(Key::new()));
+        while let Some(start) = next_key {
+            next_key = self.inspect_page(lost, start, &mut searches, timeout).await?;
+        }
+        inherit_survivors(&mut searches);
+        if searches.iter().any(|search| search.survivor.is_none()) {
+            let nodes = self.get_status(timeout).await?.nodes;
+            let stores = nodes.iter().filter(|it| it.is_up && it.info.role == NodeRole::Store);
+            let stores = Vec::from_iter(stores.map(|node| node.info.id));
+            let results = stream::iter(searches)
+                .map(|search| self.search_stores(search, &stores, timeout))
+                .buffered(MAX_CONCURRENT_INSPECTIONS);
+            searches = results.try_collect().await?;
+        }
+        Ok(searches.into_iter().map(Search::into_lost_region).collect())
+    }
+
+    /// Adds the lost regions of one page to `searches`, and returns the start of the next. It waits
+    /// until the directory has each survivor's descriptor, which can have another majority.
+    async fn inspect_page(
+        &self,
+        lost: &[NodeId],
+        start: Key,
+        searches: &mut Vec<Search>,
+        timeout: Duration,
+    ) -> Result<Option<Key>, Error> {
+        let (network, deadline) = (self.get_network(), self.compute_deadline(timeout));
+        loop {
+            let step = RecoveryStep::ListRegions(start.clone());
+            let response = self.call_step(lost, step, timeout).await?;
+            let LostRegions { regions, next_key, lost_stores } =
+                expect_response!(response, OperatorResponse::LostRegions)?;
+            let inspections = stream::iter(regions)
+                .map(|region| self.inspect_peers(region, &lost_stores, timeout))
+                .buffered(MAX_CONCURRENT_INSPECTIONS);
+            let page: Vec<Option<Search>> = inspections.try_collect().await?;
+            if page.iter().all(Option::is_some) {
+                searches.extend(page.into_iter().flatten());
+                return Ok(next_key);
+            }
+            if network.now() >= deadline {
+                return Err(Error::Unavailable(format!(
+                    "a region has changed, and has not reported within {timeout:?}; repeat the recovery"
+                )));
+            }
+            network.sleep_until(network.now() + PROGRESS_INTERVAL).await;
+        }
+    }
+
+    /// Every peer must answer, so that each run chooses the same one. Returns `None` if one of them
+    /// is ahead of the directory.
+    async fn inspect_peers(
+        &self,
+        region: RegionDescriptor,
+        lost: &[NodeId],
+        timeout: Duration,
+    ) -> Result<Option<Search>, Error> {
+        let stores = region.list_peers().map(|peer| peer.store);
+        let stores = Vec::from_iter(stores.filter(|store| !lost.contains(store)));
+        let calls = stores.iter().map(|store| self.describe_survivor(region.id, *store, timeout));
+        let replicas = Vec::from_iter(try_join_all(calls).await?.into_iter().flatten());
+        let is_unreported = replicas.iter().any(|Survivor { descriptor, .. }| {
+            descriptor.epoch > region.epoch && descriptor.range.overlaps(&region.range)
+        });
+        let survivor = choose_survivor(&region, replicas);
+        Ok((!is_unreported).then_some(Search { region, stores, survivor }))
+    }
+
+    /// Unless `search` has a survivor, asks `stores` for any replica with its keys: one that has been
+    /// moved away, or that has missed a split.
+    async fn search_stores(
+        &self,
+        search: Search,
+        stores: &[NodeId],
+        timeout: Duration,
+    ) -> Result<Search, Error> {
+        if search.survivor.is_some() {
+            return Ok(search);
+        }
+        let key = &search.region.range.start;
+        let calls = stores.iter().map(|store| self.describe_replicas_of_key(key, *store, timeout));
+        let survivor = choose_survivor(&search.region, try_join_all(calls).await?.concat());
+        Ok(Search { survivor, ..search })
+    }
+
+    async fn describe_replicas_of_key(
+        &self,
+        key: &Key,
+        store: NodeId,
+        timeout: Duration,
+    ) -> Result<Vec<Survivor>, Error> {
+        let request = Request::Inspect(Inspection::LocateKey(key.clone()));
+        let response = self.call_survivor(store, request, timeout).await?;
+        let response = *expect_response!(response, Response::Placement)?;
+        let regions = expect_response!(response, PlacementResponse::Regions)?;
+        let calls = regions.iter().map(|region| self.describe_survivor(region.id, store, timeout));
+        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns `None` if `store` has no data of `region`.
+    async fn describe_survivor(
+        &self,
+        region: RegionId,
+        store: NodeId,
+        timeout: Duration,
+    ) -> Result<Option<Survivor>, Error> {
+        let request = RegionRequest::new(region, RegionOperation::DescribeSurvivor);
+        match self.call_survivor(store, Request::Region(request), timeout).await {
+            Err(Error::StaleRoute(_)) => Ok(None),
+            reply => Ok(Some(*expect_response!(reply?, Response::Survivor)?)),
+        }
+    }
+
+    async fn call_survivor(
+        &self,
+        store: NodeId,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, Error> {
+        let reply = self.get_network().call(store, request, self.compute_deadline(timeout)).await;
+        reply.map_err(|_| {
+            Error::Unavailable(format!(
+                "store {store}, which may hold the last replica of a region, does not answer; start \
+                 it, or name it as lost"
+            ))
+        })?
+    }
+}
+
+impl Search {
+    fn into_lost_region(self) -> LostRegion {
+        let survivor = self.survivor.ok_or_else(|| match self.stores.first() {
+            Some(store) => format!("store {store} has no replica of it"),
+            None => "no replica survives".into(),
+        });
+        LostRegion { id: self.region.id, range: self.region.range, survivor }
+    }
+}
+
+/// The most recent log has every committed entry of the others.
+fn choose_survivor(region: &RegionDescriptor, replicas: Vec<Survivor>) -> Option<Survivor> {
+    let copies = replicas.into_iter().filter(|replica| {
+        let range = &replica.descriptor.range;
+        range.contains_range(&region.range)
+            || (range.contains(&region.range.start) && has_merged_keys(replica, region))
+    });
+    copies.max_by_key(|Survivor { descriptor, log_end, peer, .. }| {
+        let log_end = log_end.map(|end| (descriptor.epoch, end.term, end.index));
+        (log_end, region.has_voter(peer.replica), peer.store)
+    })
+}
+
+/// Returns whether `replica` has the keys of `region` through its prepared merge. `region` starts in
+/// the replica's range, or adjoins a region for which the replica has the keys.
+///
+/// The source keeps its start key for life, so the merge has committed if another region has that key.
+/// That took the report of every voter's store that it holds all of the source's data.
+fn has_merged_keys(replica: &Survivor, region: &RegionDescriptor) -> bool {
+    let Some((source, merged_range)) = &replica.prepared_merge else { return false };
+    *source != region.id
+        && merged_range.contains_range(&region.range)
+        && region.find_peer(replica.peer.store) == Some(replica.peer)
+}
+
+/// A replica that has missed a split also has the keys of the children, which follow it in `searches`.
+fn inherit_survivors(searches: &mut [Search]) {
+    for index in 1..searches.len() {
+        let [previous, search] = &mut searches[index - 1..=index] else { unreachable!() };
+        let is_adjacent = previous.region.range.end == search.region.range.start;
+        let has_keys = |replica: &Survivor| {
+            replica.descriptor.range.contains_range(&search.region.range)
+                || (is_adjacent && has_merged_keys(replica, &search.region))
+        };
+        if search.survivor.is_none() {
+            search.survivor = previous.survivor.clone().filter(has_keys);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The requests of a recovery to single nodes.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use torpor_proto::{Error, codec};
+
+use super::{PlacementRecoveryOptions, RecoveryRequest, RecoveryResponse};
+use crate::bootstrap::client::{Endpoint, create_unexpected_error, retry_attempt};
+
+impl PlacementRecoveryOptions {
+    /// Returns the image of each member in `addresses`.
+    pub(super) async fn fetch_images(
+        &self,
+        addresses: &BTreeSet<String>,
+    ) -> Result<Vec<Vec<Bytes>>, Error> {
+        let mut images = Vec::new();
+        for address in addresses {
+            images.push(self.fetch_export(&self.connect(address)?).await?);
+        }
+        Ok(images)
+    }
+
+    pub(super) async fn fetch_export<T: DeserializeOwned>(
+        &self,
+        node: &Endpoint,
+    ) -> Result<T, Error> {
+        let mut export = Vec::new();
+        loop {
+            let request = RecoveryRequest::Export { offset: export.len() };
+            match self.send_request(node, request).await? {
+                RecoveryResponse::Page { bytes, .. } if !bytes.is_empty() => export.extend(bytes),
+                RecoveryResponse::Page { checksum, .. } if checksum == crc32fast::hash(&export) => {
+                    return codec::decode(&export).map_err(|_| create_unexpected_error());
+                }
+                _ => {
+                    return Err(Error::Unavailable(format!(
+                        "the state of the node at {} has changed; repeat the recovery",
+                        node.address
+                    )));
+                }
+            }
+        }
+    }
+
+    pub(super) async fn send_request(
+        &self,
+        node: &Endpoint,
+        request: RecoveryRequest,
+    ) -> Result<RecoveryResponse, Error> {
+        let timeout = self.timeout;
+        retry_attempt(Some(timeout), async || node.call_recovery(request.clone(), timeout).await)
+            .await
+    }
+
+    pub(super) fn connect(&self, address: &str) -> Result<Endpoint, Error> {
+        Endpoint::parse(address, self.credentials.clone())
+            .map_err(|error| Error::InvalidArgument(error.to_string()))
+    }
+}

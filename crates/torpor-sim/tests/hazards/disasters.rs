@@ -1,0 +1,293 @@
+//! Two stores are lost at each moment of a split, a merge or a move, and their regions are recovered.
+//! The checkers do not model a recovery, so each script checks the outcome by itself.
+
+use std::time::Duration;
+
+use torpor_proto::region::{RegionAction, RegionDescriptor};
+use torpor_proto::{Key, NodeId, RegionId, Timestamp};
+use torpor_routing::{LostRegion, RecoveryReport};
+use torpor_sim::{Fault, get_key};
+
+use crate::fixture::*;
+use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
+
+/// Longer than a lost store must have been down.
+const LOSS_DURATION: Duration = Duration::from_secs(17);
+const STEP_COUNT: u32 = 32;
+
+/// One key in each half of both regions.
+fn list_keys() -> Vec<Key> {
+    let get_keys = |region| [0, SPLIT_KEY_INDEX].map(|index| get_key(region, index));
+    [REGION, NEXT_REGION].map(get_keys).concat()
+}
+
+/// Both regions are on the same three of six stores, and every key has the value "old".
+fn create_script() -> Script {
+    let mut config = create_config(6, 2);
+    config.settings.is_balancing_enabled = false;
+    let mut script = Script::new(config);
+    let stores = script.get_replica_stores(REGION);
+    for store in (script.get_replica_stores(NEXT_REGION) - stores).iter() {
+        let to = script.start_move(NEXT_REGION, store);
+        script.wait_for_move(NEXT_REGION, to);
+        script.advance(SECOND);
+    }
+    for key in list_keys() {
+        script.put(&key, "old").unwrap();
+    }
+    // This ends its feed, which does not expect a gap.
+    script.restart_node(script.consumer);
+    script.advance(MAX_LAG);
+    script
+}
+
+/// Returns the plan and the report, which must refuse nothing.
+fn recover_regions(script: &mut Script, lost: &[NodeId]) -> (Vec<LostRegion>, RecoveryReport) {
+    script.advance(LOSS_DURATION);
+    let (lost, client) = (lost.to_vec(), script.get_clients()[0]);
+    script.execute(client, async move |session| {
+        let (router, timeout) = (session.get_router(), 5 * SECOND);
+        let plan = router.plan_recovery(&lost, timeout).await.unwrap();
+        assert!(plan.iter().all(|region| region.survivor.is_ok()), "{plan:?}");
+        let report = router.recover_regions(&lost, timeout).await.unwrap();
+        assert_eq!(report.refused_regions, []);
+        assert_eq!(report.gaps.len(), plan.len().min(1));
+        assert_eq!(router.recover_regions(&lost, timeout).await.unwrap(), report);
+        (plan, report)
+    })
+}
+
+/// After the released ranges are deleted and the stores have restarted, each key takes a write, and
+/// has the value "old" at every voter. Only a region that kept its majority can have a lost one.
+fn assert_keys_are_served(script: &mut Script) {
+    script.advance(12 * SECOND);
+    let is_serving = |store: &NodeId| script.get_serving_nodes().contains(*store);
+    for store in Vec::from_iter(script.get_stores().iter().filter(is_serving)) {
+        script.restart_node(store);
+    }
+    script.advance(MAX_LAG);
+    for key in list_keys() {
+        let (mut region, live_nodes) = (script.find_region(&key), script.get_serving_nodes());
+        if !region.epoch.may_follow_recovery() {
+            region.voters.retain(|voter| live_nodes.contains(voter.store));
+        }
+        for voter in region.voters {
+            assert_eq!(script.get(&key, voter.store), Ok(Some("old".into())), "{key:?}");
+        }
+        script.put(&key, "recovered").unwrap();
+    }
+}
+
+fn assert_in_gap(report: &RecoveryReport, key: &Key, commit_ts: Timestamp) {
+    let span = report.gaps[0].spans.iter().find(|span| span.range.contains(key)).unwrap();
+    assert!(span.from_ts < commit_ts && commit_ts < report.gaps[0].to_ts, "{report:?}");
+}
+
+/// Loses the stores that `start_change` returns, each time one `step` later. Returns all plans.
+fn sweep_losses(
+    step: Duration,
+    start_change: impl Fn(&mut Script) -> [NodeId; 2],
+) -> Vec<LostRegion> {
+    let run_step = |step_index| {
+        println!("the stores are lost after {:?}", step * step_index);
+        let script = &mut create_script();
+        let lost = start_change(script);
+        script.advance(step * step_index);
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        let (plan, _) = recover_regions(script, &lost);
+        assert_keys_are_served(script);
+        plan
+    };
+    (0..STEP_COUNT).flat_map(run_step).collect()
+}
+
+/// Returns the stores of `REGION` other than its leader, or other than its first follower.
+fn choose_lost_stores(script: &Script, is_leader_lost: bool) -> [NodeId; 2] {
+    [if is_leader_lost { script.leader } else { script.followers[0] }, script.followers[1]]
+}
+
+fn get_survivor_descriptor(region: &LostRegion) -> &RegionDescriptor {
+    &region.survivor.as_ref().unwrap().descriptor
+}
+
+#[test]
+fn both_halves_are_recovered_at_each_moment_of_a_split() {
+    for is_leader_lost in [false, true] {
+        let plans = sweep_losses(MILLISECOND / 2, |script| {
+            script.start_split();
+            choose_lost_stores(script, is_leader_lost)
+        });
+        assert!(plans.iter().any(|region| region.id == CHILD));
+    }
+}
+
+#[test]
+fn both_regions_are_recovered_at_each_moment_of_a_merge() {
+    for is_leader_lost in [false, true] {
+        let plans = sweep_losses(MILLISECOND, |script| {
+            script.start_merge();
+            choose_lost_stores(script, is_leader_lost)
+        });
+        assert!(plans.iter().any(|it| it.survivor.as_ref().unwrap().prepared_merge.is_some()));
+        assert!(plans.iter().any(|region| region.range == Default::default()));
+    }
+}
+
+#[test]
+fn region_is_recovered_at_each_moment_of_a_move() {
+    let (probe, step) = (&mut create_script(), MILLISECOND / 2);
+    let start_time = probe.get_time();
+    probe.start_move(REGION, probe.followers[1]);
+    probe.wait_until(MAX_LAG, |it| it.get_descriptor(REGION).is_joint());
+    let learning_duration = probe.get_time() - start_time;
+    for lost_indexes in [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3]] {
+        let plans = sweep_losses(step, |script| {
+            let (leader, [follower, from]) = script.get_roles();
+            let to = script.start_move(REGION, from);
+            script.advance(learning_duration.saturating_sub(step * STEP_COUNT / 4));
+            lost_indexes.map(|index| [leader, follower, from, to][index])
+        });
+        assert!(plans.iter().any(|it| get_survivor_descriptor(it).is_joint()), "{lost_indexes:?}");
+    }
+}
+
+#[test]
+fn uncommitted_split_of_a_deposed_survivor_is_dropped() {
+    let script = &mut create_script();
+    let (survivor, lost) = script.get_roles();
+    script.cut_links(survivor, lost);
+    script.start_split();
+    let new_leader = script.wait_for_new_leader(MAX_LAG);
+    script.advance(SECOND);
+    for store in [lost[usize::from(lost[0] == new_leader)], new_leader] {
+        script.send_action(REGION, RegionAction::PreferLeader(store));
+        script.advance(SECOND);
+    }
+    let get_epoch = |store| script.inspect_replica(REGION, store).unwrap().0.epoch.0;
+    assert!(get_epoch(new_leader) > get_epoch(survivor) + 1);
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+
+    recover_regions(script, &lost);
+    assert_keys_are_served(script);
+}
+
+#[test]
+fn child_that_only_the_lost_stores_knew_gets_a_new_id() {
+    let script = &mut create_script();
+    let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
+    let absence = script.cut_power(survivor);
+    script.advance(SECOND);
+    // `CHILD` is on this worker and `REGION` is not, so only the parent reports.
+    lost.into_iter()
+        .for_each(|store| _ = script.inject(Fault::PauseWorker { store, worker_index: 0 }));
+    script.start_split();
+    script.wait_for_count("splits", SECOND);
+    script.advance(200 * MILLISECOND);
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.repair(absence);
+
+    let (plan, _) = recover_regions(script, &lost);
+    assert_eq!([plan[0].id, plan[1].id], [REGION; 2]);
+    assert_keys_are_served(script);
+}
+
+#[test]
+fn survivor_that_missed_splits_continues_every_part_that_has_no_majority() {
+    for moved_region in [None, Some(CHILD)] {
+        let script = &mut create_script();
+        let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
+        let absence = script.cut_power(survivor);
+        script.advance(SECOND);
+        for (key_index, child) in [(SPLIT_KEY_INDEX, RegionId(CHILD.0 + 1)), (2, CHILD)] {
+            let key = get_key(REGION, key_index);
+            script.send_action(REGION, RegionAction::Split { key, child });
+            script.advance(SECOND);
+        }
+        if let Some(region) = moved_region {
+            for store in [survivor, lost[1]] {
+                let to = script.start_move(region, store);
+                script.wait_for_move(region, to);
+                script.advance(SECOND);
+            }
+        }
+        let missed_key = get_key(REGION, SPLIT_KEY_INDEX);
+        let missed_ts = script.put(&missed_key, "missed").unwrap();
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        script.repair(absence);
+
+        let (plan, report) = recover_regions(script, &lost);
+        assert_eq!(plan.iter().any(|region| region.id == CHILD), moved_region.is_none());
+        assert_in_gap(&report, &missed_key, missed_ts);
+        assert_keys_are_served(script);
+    }
+}
+
+#[test]
+fn survivor_that_missed_a_merge_and_a_later_split_continues_the_regions() {
+    let split_keys = [get_key(REGION, 2), get_key(NEXT_REGION, 2)].map(Some);
+    let boundary = create_script().get_descriptor(NEXT_REGION).range.start;
+    for split_key in [None, Some(boundary)].into_iter().chain(split_keys) {
+        let script = &mut create_script();
+        let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
+        let held = script.merge_without_telling(survivor);
+        let absence = script.cut_power(survivor);
+        script.repair(held);
+        script.advance(SECOND);
+        if let Some(key) = split_key {
+            script.send_action(REGION, RegionAction::Split { key, child: CHILD });
+        }
+        let missed_key = get_key(NEXT_REGION, SPLIT_KEY_INDEX);
+        let missed_ts = script.put(&missed_key, "missed").unwrap();
+        script.advance(SECOND);
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        script.repair(absence);
+
+        let (plan, report) = recover_regions(script, &lost);
+        assert!(plan[0].survivor.as_ref().unwrap().prepared_merge.is_some(), "{plan:?}");
+        assert_in_gap(&report, &missed_key, missed_ts);
+        assert_keys_are_served(script);
+    }
+}
+
+#[test]
+fn replica_that_was_moved_away_stays_and_continues_if_it_is_the_last() {
+    let script = &mut create_script();
+    let (leader, [survivor, follower]) = script.get_roles();
+    let absence = script.cut_power(survivor);
+    script.advance(SECOND);
+    let to = script.start_move(REGION, survivor);
+    script.wait_for_move(REGION, to);
+    let missed_ts = script.put_value("missed");
+    script.advance(SECOND);
+    let lost = [leader, follower, to];
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.advance(MAX_LAG);
+    script.repair(absence);
+
+    let (_, report) = recover_regions(script, &lost);
+    assert_in_gap(&report, &script.key, missed_ts);
+    assert_keys_are_served(script);
+}
+
+#[test]
+fn recovery_is_repeatable_after_a_power_loss_of_the_survivor_before_its_sync() {
+    let script = &mut create_script();
+    let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.advance(LOSS_DURATION);
+    let client = script.get_clients()[0];
+    let first_run = script.spawn(client, async move |session| {
+        session.get_router().recover_regions(&lost, 5 * SECOND).await
+    });
+    let stall = script.inject(Fault::HangDisk(survivor));
+    script.wait_until(MAX_LAG, |it| {
+        it.inspect_replica(REGION, survivor).unwrap().0.epoch.may_follow_recovery()
+    });
+    script.advance(SECOND);
+    let crash = script.cut_power(survivor);
+    script.repair(stall);
+    script.repair(crash);
+
+    assert_eq!(script.wait_for_task(first_run).unwrap().unwrap().refused_regions, []);
+    assert_keys_are_served(script);
+}
