@@ -30,6 +30,8 @@ enum Position<'a> {
     Observation {
         key: &'a str,
         row: Option<&'a Row>,
+        /// For a failed condition: from then on, the commit had to get a conflict instead.
+        conflict_ts: Option<Timestamp>,
     },
 }
 
@@ -56,7 +58,7 @@ pub fn check_strict_serializability(ledger: &Ledger, report: &mut Report) -> Ser
     }
     for txn in ledger.txns.values() {
         if let Some(Reply::ConditionFailed { index, actual }) = txn.outcome {
-            let position = check_failed_condition(txn, *index, actual.as_ref());
+            let position = check_failed_condition(ledger, txn, *index, actual.as_ref());
             add_step(txn.start_us, txn.end_us, txn, position);
         }
     }
@@ -70,7 +72,7 @@ fn check_read<'a>(ledger: &Ledger, operation: &ReadOperation<'a>) -> Result<Posi
     if let (Target::Get(key), Freshness::Fresh, None) =
         (&read.target, read.freshness, result.read_ts)
     {
-        return Ok(Position::Observation { key, row: result.rows.first() });
+        return Ok(Position::Observation { key, row: result.rows.first(), conflict_ts: None });
     }
     let read_ts = result.read_ts.context("a snapshot read has no read_ts")?;
     let (keys, limit): (Vec<&String>, _) = match &read.target {
@@ -124,6 +126,7 @@ fn check_commit(
 }
 
 fn check_failed_condition<'a>(
+    ledger: &Ledger,
     txn: &TxnOperation<'a>,
     index: usize,
     row: Option<&'a Row>,
@@ -132,7 +135,12 @@ fn check_failed_condition<'a>(
         txn.commit.conditions.get(index).context("no condition has this index")?;
     let actual = row.map(|row| (row.value.as_str(), row.commit_ts));
     ensure!(!is_satisfied(expected, actual), "the failed condition is true for its actual value");
-    Ok(Position::Observation { key, row })
+    let conflict_ts = txn.commit.read_set.as_ref().and_then(|read_set| {
+        let indexes = read_set.spans.iter().flat_map(|span| find_key_indexes(ledger.keys, span));
+        let versions = indexes.flat_map(|index| ledger.get_versions(&ledger.keys[index]));
+        versions.map(|version| version.commit_ts).filter(|ts| *ts > read_set.read_ts).min()
+    });
+    Ok(Position::Observation { key, row, conflict_ts })
 }
 
 fn is_satisfied(expected: &Expected, actual: Option<(&str, Option<Timestamp>)>) -> bool {
@@ -171,7 +179,10 @@ fn check_real_time_order(
             Position::Commit(ts) => (ts > bound).then_some(ts),
             Position::FreshSnapshot(ts) => (ts >= bound).then_some(ts),
             Position::PastSnapshot(ts) => Some(ts),
-            Position::Observation { key, row } => find_earliest_point(ledger, key, row, bound),
+            Position::Observation { key, row, conflict_ts } => {
+                find_earliest_point(ledger, key, row, bound)
+                    .filter(|point| conflict_ts.is_none_or(|conflict_ts| *point < conflict_ts))
+            }
         };
         match point {
             Some(point) => {

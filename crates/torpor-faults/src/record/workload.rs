@@ -112,9 +112,19 @@ impl WorkloadClient {
         let mut spans: Vec<_> = keys.iter().map(|key| Span::from_key(key)).collect();
         let target = Target::MultiGet(keys.clone());
         let read = Read { target, freshness: Freshness::Fresh, store: None };
-        let Some(read_ts) = self.send_read(read).await.and_then(|result| result.read_ts) else {
+        let Some(ReadResult { read_ts: Some(read_ts), rows, .. }) = self.send_read(read).await
+        else {
             return;
         };
+        let mut conditions = Vec::new();
+        if keys.len() > 1 && self.rng.random_bool(0.3) {
+            spans.remove(0);
+            let row = rows.into_iter().find(|row| row.key == keys[0]);
+            conditions.push((
+                keys[0].clone(),
+                row.map_or(Expected::Absent, |it| Expected::Value(it.value)),
+            ));
+        }
         if self.rng.random_bool(0.3) {
             let index = self.recording.key_space.choose_skewed_index(&mut self.rng);
             let span = self.recording.key_space.build_span(index, KEYS_PER_RANGE);
@@ -131,7 +141,7 @@ impl WorkloadClient {
             _ => self.choose_keys(2),
         };
         let read_set = Some(ReadSet { read_ts, spans });
-        let commit = Commit { read_set, ..self.build_commit(keys, true) };
+        let commit = Commit { read_set, conditions, ..self.build_commit(keys, true) };
         self.send_commit(commit).await;
     }
 

@@ -51,6 +51,8 @@ enum Operation<'a> {
     Observation {
         key: &'a Key,
         row: Option<ObservedRow>,
+        /// For a failed condition: from then on, the transaction had to get a conflict instead.
+        conflict_ts: Option<Timestamp>,
     },
     Snapshot {
         key: &'a Key,
@@ -171,7 +173,8 @@ impl Checker<'_> {
                         value,
                         commit_ts: Some(commit_ts),
                     });
-                    Operation::Observation { key, row }
+                    let conflict_ts = self.model.find_next_write(&txn.read_spans, txn.read_ts);
+                    Operation::Observation { key, row, conflict_ts }
                 }
                 (None, _) => continue,
             };
@@ -183,7 +186,11 @@ impl Checker<'_> {
             let key = &read.spans[0].start;
             let operation = match read.read_ts {
                 Some(read_ts) => Operation::Snapshot { key, read_ts },
-                None => Operation::Observation { key, row: read.rows.first().cloned() },
+                None => Operation::Observation {
+                    key,
+                    row: read.rows.first().cloned(),
+                    conflict_ts: None,
+                },
             };
             operations.push((read.invoked, Some(read.completed), operation));
         }
@@ -225,9 +232,10 @@ impl Checker<'_> {
         match operation {
             Operation::Commit { commit_ts, .. } => (*commit_ts > floor).then_some(*commit_ts),
             Operation::Snapshot { read_ts, .. } => (*read_ts >= floor).then_some(*read_ts),
-            Operation::Observation { key, row } => {
-                self.model.find_snapshot(&[KeyRange::from_key(key)], row.as_slice(), floor)
-            }
+            Operation::Observation { key, row, conflict_ts } => self
+                .model
+                .find_snapshot(&[KeyRange::from_key(key)], row.as_slice(), floor)
+                .filter(|point| conflict_ts.is_none_or(|conflict_ts| *point < conflict_ts)),
         }
     }
 

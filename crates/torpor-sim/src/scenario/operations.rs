@@ -64,6 +64,8 @@ pub(super) enum Guard {
     ValueConditions,
     TimestampConditions,
     ReadSet,
+    /// The last key is the read set, and the others have value conditions.
+    ReadSetAndConditions,
 }
 
 impl Operation {
@@ -104,15 +106,20 @@ async fn create_draft<N: Network>(
         return Ok(draft);
     }
     let response = session.get_many(read_keys, ReadOptions::default()).await?;
-    if guard == Guard::ReadSet {
+    let condition_count = match guard {
+        Guard::ReadSet => 0,
+        Guard::ReadSetAndConditions => read_keys.len() - 1,
+        Guard::ValueConditions | Guard::TimestampConditions => read_keys.len(),
+    };
+    let (condition_keys, read_keys) = read_keys.split_at(condition_count);
+    if !read_keys.is_empty() {
         let spans = read_keys.iter().map(|key| KeyRange::from_key(key)).collect();
         draft.read_set = ReadSet { read_ts: response.read_ts, spans };
-        return Ok(draft);
     }
-    for (key, result) in read_keys.iter().zip(response.results).rev() {
+    for (key, result) in condition_keys.iter().zip(response.results).rev() {
         let expected = match result.row {
             None => Expected::Absent,
-            Some(row) if guard == Guard::ValueConditions => Expected::Value(row.value),
+            Some(row) if guard != Guard::TimestampConditions => Expected::Value(row.value),
             Some(row) => Expected::CommitTs(row.commit_ts),
         };
         draft.conditions.push(Condition { key: key.clone(), expected });
@@ -222,7 +229,10 @@ impl OperationGenerator {
         let (mut read_keys, mut guard) = (Vec::new(), Guard::ReadSet);
         match kind {
             OperationKind::Put => mutations.truncate(1),
-            OperationKind::ReadSetWrite => read_keys = self.draw_keys(scope),
+            OperationKind::ReadSetWrite => {
+                read_keys = self.draw_keys(scope);
+                guard = self.random.choose(&[Guard::ReadSet, Guard::ReadSetAndConditions]);
+            }
             OperationKind::ConditionalWrite => {
                 read_keys = self.draw_keys(scope);
                 guard = self.random.choose(&[Guard::ValueConditions, Guard::TimestampConditions]);
