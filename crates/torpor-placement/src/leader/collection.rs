@@ -19,8 +19,44 @@ const MAX_RETRY_EXTENSION: Duration = Duration::from_secs(24 * 3600);
 /// and the retry records of transactions in flight.
 #[derive(Default)]
 pub(super) struct CollectionClock {
-    /// The latest timestamp that no unconfirmed step precedes, and when it was observed.
-    confirmed: Option<(Timestamp, MonotonicTime)>,
+    history: StepFilter,
+    retry_records: StepFilter,
+}
+
+/// Ignores each step for one retention period, after which everything before it is old enough.
+#[derive(Default)]
+struct StepFilter {
+    /// The previous timestamp, and when it was observed.
+    previous: Option<(Timestamp, MonotonicTime)>,
+    /// The timestamp that was expected at each step that is still ignored, the oldest first.
+    steps: Vec<(Timestamp, MonotonicTime)>,
+}
+
+impl StepFilter {
+    /// `find_point` gives the point that an earlier leader has reached, so that a step stays ignored
+    /// across leader changes.
+    fn remove_steps(
+        &mut self,
+        (last_issued, now): (Timestamp, MonotonicTime),
+        retention: Duration,
+        find_point: impl FnOnce() -> Option<Timestamp>,
+    ) -> Timestamp {
+        let (previous_ts, previous_time) = *self.previous.get_or_insert_with(|| {
+            (find_point().map_or(last_issued, |point| point.saturating_add(retention)), now)
+        });
+        let expected_ts = previous_ts.saturating_add(now - previous_time);
+        if last_issued > expected_ts.saturating_add(MAX_COLLECTION_STEP) {
+            self.steps.push((expected_ts, now));
+        }
+        // A pause between two timestamps is no step.
+        if last_issued != previous_ts {
+            self.previous = Some((last_issued, now));
+        }
+        self.steps.retain(|(_, time)| now - *time < retention);
+        let oldest_step = self.steps.first();
+        oldest_step
+            .map_or(last_issued, |(ts, time)| last_issued.min(ts.saturating_add(now - *time)))
+    }
 }
 
 impl CollectionClock {
@@ -32,21 +68,11 @@ impl CollectionClock {
         last_issued: Timestamp,
         reading: ClockReading,
     ) -> CollectionPoint {
-        let (settings, now) = (&state.directory.settings, reading.monotonic);
-        let (confirmed_ts, confirmed_time) = *self.confirmed.get_or_insert_with(|| {
-            (find_previous_collection_ts(state).unwrap_or(last_issued), now)
-        });
-        let elapsed = now - confirmed_time;
-        let expected_ts = confirmed_ts.saturating_add(elapsed);
-        let is_step = last_issued > expected_ts.saturating_add(MAX_COLLECTION_STEP);
-        // Once `retention` has elapsed since the step, everything before the step is old enough.
-        let get_current_ts =
-            |retention| if is_step && elapsed < retention { expected_ts } else { last_issued };
-        let history_ts = get_current_ts(settings.history_retention);
-        let retry_ts = get_current_ts(settings.retry_window);
-        if history_ts.min(retry_ts) == last_issued {
-            self.confirmed = Some((last_issued, now));
-        }
+        let (settings, current) = (&state.directory.settings, (last_issued, reading.monotonic));
+        let history_ts = (self.history)
+            .remove_steps(current, settings.history_retention, || find_history_point(state));
+        let retry_ts = (self.retry_records)
+            .remove_steps(current, settings.retry_window, || find_retry_point(state));
         let retry_ts = Timestamp::from_physical_ms(reading.median_ms)
             .clamp(retry_ts.saturating_sub(MAX_RETRY_EXTENSION), retry_ts);
         CollectionPoint {
@@ -56,15 +82,20 @@ impl CollectionClock {
     }
 }
 
-/// Returns the time from which an earlier leader computed the stored point, if there is one. So a
-/// step stays unconfirmed across leader changes.
-fn find_previous_collection_ts(state: &State) -> Option<Timestamp> {
-    let (point, settings) = (state.store_collection_point, &state.directory.settings);
-    let retry_ts = Timestamp::from_physical_ms(point.first_try_ms);
-    (point.first_try_ms > 0).then(|| {
-        let history_ts = point.history_ts.saturating_add(settings.history_retention);
-        history_ts.max(retry_ts.saturating_add(settings.retry_window))
-    })
+fn find_retry_point(state: &State) -> Option<Timestamp> {
+    let first_try_ms = state.store_collection_point.first_try_ms;
+    (first_try_ms > 0).then(|| Timestamp::from_physical_ms(first_try_ms))
+}
+
+fn find_history_point(state: &State) -> Option<Timestamp> {
+    let (retry_point, settings) = (find_retry_point(state)?, &state.directory.settings);
+    let point = state.store_collection_point.history_ts.max(state.span_points.get_max_ts());
+    if point < state.feeds.limit_span_points(Timestamp::MAX).get_max_ts() {
+        return Some(point);
+    }
+    // Named feeds hold every key, so the stored point does not show the earlier leader's time.
+    let current_ts = retry_point.saturating_add(settings.retry_window);
+    Some(point.max(current_ts.saturating_sub(settings.history_retention)))
 }
 
 impl Leadership {

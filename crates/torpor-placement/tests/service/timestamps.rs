@@ -126,6 +126,25 @@ fn restart_with_wrong_clocks_collects_nothing_early() {
 }
 
 #[test]
+fn leader_change_after_the_retry_window_still_ignores_a_step_for_history() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let written_ts = get_timestamp(&mut cluster, MEMBER_IDS[0]);
+    cluster.run_for_ms(1000);
+    set_majority_clock_offset(&mut cluster, 2 * HOUR_MS);
+    for minute in 1..=20 {
+        if minute == 18 {
+            MEMBER_IDS.into_iter().for_each(|member| cluster.restart_member(member));
+        }
+        cluster.run_for_ms(60_000);
+        get_timestamp(&mut cluster, MEMBER_IDS[0]);
+        cluster.run_for_ms(100);
+    }
+    let point = cluster.get_node(MEMBER_IDS[0]).member.as_ref().unwrap().get_collection_point();
+    assert!(point.first_try_ms > written_ts.physical_ms() + HOUR_MS as u64);
+    assert!(point.history_ts < written_ts);
+}
+
+#[test]
 fn repeated_restarts_do_not_push_timestamps_further_ahead() {
     let mut cluster = Cluster::start(1, Tuning::default());
     for _ in 0..50 {
