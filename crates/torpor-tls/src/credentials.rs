@@ -29,6 +29,8 @@ pub struct Credentials(Arc<Shared>);
 struct Shared {
     directory: PathBuf,
     current: RwLock<Arc<Configuration>>,
+    /// The addresses for which every certificate must be valid.
+    addresses: RwLock<Vec<String>>,
     /// Counts the reload intervals, so that a connection needs no clock to know when to check.
     tick_count: AtomicU64,
 }
@@ -62,7 +64,12 @@ impl Credentials {
                 format!("cannot load the TLS credentials in {}", directory.display())
             })?;
         let current = RwLock::new(Arc::new(configuration));
-        let shared = Arc::new(Shared { directory, current, tick_count: AtomicU64::new(0) });
+        let shared = Arc::new(Shared {
+            directory,
+            current,
+            addresses: RwLock::default(),
+            tick_count: AtomicU64::new(0),
+        });
         let weak = Arc::downgrade(&shared);
         thread::Builder::new().name("tls-reload".into()).spawn(|| watch_files(weak, contents))?;
         Ok(Self(shared))
@@ -82,11 +89,11 @@ impl Credentials {
         self.get_configuration().own.expiry.as_secs()
     }
 
-    /// Checks that whoever dials `address`, a `host:port`, accepts the certificate's names.
+    /// Checks that whoever dials `address`, a `host:port`, accepts the certificate's names. A
+    /// reload keeps that so.
     pub fn check_address(&self, address: &str) -> Result<()> {
-        let configuration = self.get_configuration();
-        let certificate = ParsedCertificate::try_from(&configuration.chain[0])?;
-        Ok(verify_server_name(&certificate, &parse_server_name(address)?)?)
+        self.0.addresses.write().push(address.into());
+        self.get_configuration().check_address(address)
     }
 
     pub(crate) fn get_configuration(&self) -> Arc<Configuration> {
@@ -138,6 +145,11 @@ impl Shared {
                 role == expected_role,
                 "{CERTIFICATE_FILE} has role {role}, not {expected_role}"
             );
+            for address in self.addresses.read().iter() {
+                configuration
+                    .check_address(address)
+                    .with_context(|| format!("{CERTIFICATE_FILE} is not valid for {address}"))?;
+            }
             *self.current.write() = Arc::new(configuration);
             *loaded_contents = contents;
             tracing::info!(directory = %self.directory.display(), "reloaded the TLS credentials");
@@ -185,6 +197,11 @@ impl Configuration {
             .verify_chain(&configuration.chain)
             .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {CA_FILE}"))?;
         Ok(configuration)
+    }
+
+    fn check_address(&self, address: &str) -> Result<()> {
+        let certificate = ParsedCertificate::try_from(&self.chain[0])?;
+        Ok(verify_server_name(&certificate, &parse_server_name(address)?)?)
     }
 
     /// Checks the non-empty `chain` against the trusted authorities and the current time.
