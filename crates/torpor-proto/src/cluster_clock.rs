@@ -9,6 +9,9 @@ use crate::{MonotonicTime, Timestamp};
 /// A node that has seen no new timestamp for this long may have missed a step of the cluster's time.
 const OBSERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// An observation lowers the estimate by at most a fifth of the time since the previous one, and of this.
+const MAX_CORRECTION_INTERVAL_MS: u64 = 500;
+
 /// Returns by how much timestamps advance at least during `duration`. They run this slowly while
 /// they are ahead of the members' clocks, which therefore catch up.
 pub fn scale_to_slowest_rate(duration: Duration) -> Duration {
@@ -21,16 +24,35 @@ pub struct ClusterClock {
     /// The observed time minus each local clock, modulo 2^64. Zero before the first observation.
     monotonic_offset_ms: AtomicU64,
     wall_offset_ms: AtomicU64,
+    /// The monotonic time of the latest observation that counted.
+    recorded_at_ms: AtomicU64,
     /// The physical part of the latest argument of `observe_timestamp`.
     newest_ms: AtomicU64,
     confirmed_until_us: AtomicU64,
 }
 
 impl ClusterClock {
-    /// `now` and `unix_ms` are the local clocks when `cluster_ms` was observed.
-    pub fn record_time(&self, cluster_ms: u64, now: MonotonicTime, unix_ms: u64) {
+    /// `now` and `unix_ms` are the local clocks when `cluster_ms` was received. It can have waited in a
+    /// socket for any time, so it lowers the estimate only as far as slow timestamps explain.
+    pub fn record_time(&self, mut cluster_ms: u64, now: MonotonicTime, unix_ms: u64) {
+        let now_ms = now.0 / 1000;
+        let estimate_ms = self.monotonic_offset_ms.load(Acquire).wrapping_add(now_ms);
+        if self.has_observation() && cluster_ms < estimate_ms {
+            let interval_ms = now_ms.saturating_sub(self.recorded_at_ms.load(Relaxed));
+            match interval_ms.min(MAX_CORRECTION_INTERVAL_MS) / 5 {
+                0 => return,
+                correction_ms => {
+                    cluster_ms = cluster_ms.max(estimate_ms.saturating_sub(correction_ms))
+                }
+            }
+        }
+        self.recorded_at_ms.store(now_ms, Relaxed);
         self.wall_offset_ms.store(cluster_ms.wrapping_sub(unix_ms), Relaxed);
         self.monotonic_offset_ms.store(cluster_ms.wrapping_sub(now.0 / 1000), Release);
+    }
+
+    pub fn has_observation(&self) -> bool {
+        self.monotonic_offset_ms.load(Acquire) != 0
     }
 
     /// Takes the newest timestamp that a node knows. The first one can come from its disk, so only an
@@ -70,6 +92,25 @@ mod tests {
             assert_eq!(clock.find_confirmed_time_ms(now, 7), expected);
         }
         assert_eq!(clock.find_confirmed_time_ms(now + OBSERVATION_TIMEOUT, 7), None);
+    }
+
+    #[test]
+    fn observation_that_waited_during_a_pause_does_not_set_the_estimate_back() {
+        let (clock, get_time) = (ClusterClock::default(), |ms: u64| MonotonicTime(ms * 1000));
+        clock.record_time(50_000, get_time(0), 0);
+        clock.record_time(50_100, get_time(60_000), 0);
+        assert_eq!(clock.estimate_time_ms(get_time(60_000), 0), 109_900);
+    }
+
+    #[test]
+    fn estimate_follows_timestamps_that_run_at_their_slowest_rate() {
+        for interval_ms in [1, 100] {
+            let clock = ClusterClock::default();
+            for ms in (0..=100_000).step_by(interval_ms) {
+                clock.record_time(50_000 + ms * 9 / 10, MonotonicTime(ms * 1000), 0);
+            }
+            assert!(clock.estimate_time_ms(MonotonicTime(100_000_000), 0).abs_diff(140_000) <= 2);
+        }
     }
 
     #[test]

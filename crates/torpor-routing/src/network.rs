@@ -41,6 +41,16 @@ pub trait Network: Send + Sync + 'static {
         self.get_unix_ms()
     }
 
+    /// Is false while [`Self::get_cluster_ms`] is only the local wall clock.
+    fn has_cluster_time(&self) -> bool {
+        true
+    }
+
+    /// Returns when a part of a message last moved to or from `node`, as far as that is known.
+    fn get_transfer_time(&self, _node: NodeId) -> MonotonicTime {
+        MonotonicTime::default()
+    }
+
     /// Transaction IDs consist of these values, so no two processes may share a sequence.
     fn get_random(&self) -> u64;
 

@@ -35,6 +35,10 @@ pub fn get_cluster_ms() -> u64 {
     CLUSTER_CLOCK.estimate_time_ms(get_time(), get_unix_ms())
 }
 
+pub fn has_cluster_time() -> bool {
+    CLUSTER_CLOCK.has_observation()
+}
+
 pub fn find_confirmed_cluster_ms() -> Option<u64> {
     CLUSTER_CLOCK.find_confirmed_time_ms(get_time(), get_unix_ms())
 }

@@ -29,6 +29,10 @@ impl Clock {
         self.cluster.record_time(cluster_ms, self.get_time(), get_unix_ms());
     }
 
+    pub fn has_cluster_time(&self) -> bool {
+        self.cluster.has_observation()
+    }
+
     pub fn get_cluster_ms(&self) -> u64 {
         self.cluster.estimate_time_ms(self.get_time(), get_unix_ms())
     }

@@ -18,14 +18,15 @@ use tokio::time::MissedTickBehavior;
 use torpor_api::direct::{
     Coalescer, Envelope, Handshake, TARGET_BATCH_BYTES, append_entry, decode_batch,
 };
-use torpor_proto::Error;
 use torpor_proto::codec::DecodeError;
 use torpor_proto::request::{Reply, Request};
+use torpor_proto::{Error, MonotonicTime};
 use torpor_routing::CallError;
 
 use super::SILENCE_TIMEOUT;
 use super::clock::Clock;
 use super::dial::{DialError, OpenStream, Target, open_stream};
+use super::transfer::TransferTime;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 /// Silence is counted in sweeps, so that a pause of this process is not blamed on the node.
@@ -54,6 +55,7 @@ struct Shared {
     activity: Notify,
     health: watch::Sender<Health>,
     clock: Arc<Clock>,
+    transfer_time: TransferTime,
 }
 
 #[derive(Default)]
@@ -61,8 +63,9 @@ struct State {
     outbox: Outbox,
     pending_calls: FxHashMap<u64, PendingCall>,
     next_id: u64,
-    /// The sweeps since the last message from the node.
+    /// The sweeps since bytes last moved to or from the node.
     silent_sweep_count: u32,
+    swept_transfer_time: MonotonicTime,
     is_sweeping: bool,
     is_retired: bool,
     is_closed: bool,
@@ -132,15 +135,22 @@ impl Connection {
     /// Dials `target`, and returns once the node has accepted the stream.
     pub async fn open(target: &Target) -> Result<(Self, Handshake), DialError> {
         let shared = Arc::new(Shared {
+            transfer_time: TransferTime::default(),
             state: Mutex::default(),
             activity: Notify::new(),
             health: watch::Sender::new(Health::Responsive),
             clock: target.clock.clone(),
         });
-        let stream = open_stream(target, shared.clone().stream_batches()).await?;
+        let stream =
+            open_stream(target, shared.transfer_time.clone(), shared.clone().stream_batches())
+                .await?;
         let identity = stream.identity;
         tokio::spawn(shared.clone().run_receiver(stream));
         Ok((Self { shared }, identity))
+    }
+
+    pub fn get_transfer_time(&self) -> MonotonicTime {
+        self.shared.transfer_time.get_time()
     }
 
     pub fn watch_health(&self) -> watch::Receiver<Health> {
@@ -251,9 +261,7 @@ impl Shared {
         let mut state = self.state.lock();
         state.outbox.coalescer.requested_interval =
             Duration::from_micros(envelope.send_interval_us.into());
-        if std::mem::take(&mut state.silent_sweep_count) >= SILENCE_SWEEP_COUNT {
-            self.health.send_replace(Health::Responsive);
-        }
+        self.end_silence(&mut state);
         let calls: Vec<_> = replies.iter().map(|(id, _)| state.pending_calls.remove(id)).collect();
         drop(state);
 
@@ -287,7 +295,17 @@ impl Shared {
         }
     }
 
+    fn end_silence(&self, state: &mut State) {
+        if std::mem::take(&mut state.silent_sweep_count) >= SILENCE_SWEEP_COUNT {
+            self.health.send_replace(Health::Responsive);
+        }
+    }
+
     fn sweep_calls(&self, state: &mut State) {
+        let transfer_time = self.transfer_time.get_time();
+        if std::mem::replace(&mut state.swept_transfer_time, transfer_time) != transfer_time {
+            self.end_silence(state);
+        }
         // Silence keeps counting after the calls have expired, until the node answers the ping.
         state.is_sweeping = !state.pending_calls.is_empty() || state.silent_sweep_count > 0;
         if !state.is_sweeping {

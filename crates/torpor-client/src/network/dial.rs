@@ -3,17 +3,19 @@
 use std::error::Error as _;
 use std::sync::Arc;
 
-use futures::Stream;
 use futures::future::BoxFuture;
+use futures::{Stream, TryFutureExt};
+use hyper_util::rt::TokioIo;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::transport::Endpoint;
 use tonic::{Status, Streaming};
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, FEED_HEADER, Handshake};
-use torpor_tls::{ConnectFailure, Credentials, FailureKind, create_grpc_connector};
+use torpor_tls::{ConnectFailure, Credentials, FailureKind};
 
 use super::clock::Clock;
+use super::transfer::{ObservedConnection, TransferTime};
 
 /// Large enough that flow control never stalls a stream within one cross-zone round trip.
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -72,16 +74,21 @@ pub fn parse_address(address: &str) -> Option<Endpoint> {
 
 pub async fn open_stream(
     target: &Target,
+    transfer_time: TransferTime,
     requests: impl Stream<Item = Envelope> + Send + 'static,
 ) -> Result<OpenStream, DialError> {
     let cancellation = CancellationToken::new();
     let transport_guard = cancellation.clone().drop_guard();
+    let dialed_target = target.clone();
+    let connect = move |_| {
+        ObservedConnection::dial(dialed_target.clone(), transfer_time.clone()).map_ok(TokioIo::new)
+    };
     let channel = parse_address(&target.address)
         .ok_or_else(|| create_dial_error("the address is not host:port"))?
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .executor(CancellableExecutor(cancellation))
-        .connect_with_connector(create_grpc_connector(target.credentials.clone()))
+        .connect_with_connector(tower::service_fn(connect))
         .await
         .map_err(|error| DialError::classify(&error, target.credentials.as_ref()))?;
 

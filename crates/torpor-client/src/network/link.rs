@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
+use torpor_proto::MonotonicTime;
 use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;
 
@@ -60,6 +61,13 @@ impl Link {
             None => Box::pin(self.submit_after_dial(request, deadline)).await,
         };
         submission?.await.map_err(|_| CallError::NoReply)
+    }
+
+    pub fn get_transfer_time(&self) -> MonotonicTime {
+        match &*self.shared.state.borrow() {
+            LinkState::Connected(connection) => connection.get_transfer_time(),
+            LinkState::Disconnected | LinkState::Unreachable => MonotonicTime::default(),
+        }
     }
 
     /// Returns `None` if the call must wait for a dial.

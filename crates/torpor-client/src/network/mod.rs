@@ -12,6 +12,7 @@ mod discovery;
 mod link;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,6 +135,15 @@ impl Network for DirectNetwork {
 
     fn get_cluster_ms(&self) -> u64 {
         self.clock.get_cluster_ms()
+    }
+
+    fn has_cluster_time(&self) -> bool {
+        self.clock.has_cluster_time()
+    }
+
+    fn get_transfer_time(&self, node: NodeId) -> MonotonicTime {
+        let nodes = self.nodes.read();
+        nodes.get(&node).map(|links| links.requests.get_transfer_time()).unwrap_or_default()
     }
 
     fn get_random(&self) -> u64 {

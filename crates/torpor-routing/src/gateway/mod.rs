@@ -254,6 +254,10 @@ impl<H: Host> Network for GatewayNetwork<H> {
         self.host.get_cluster_ms()
     }
 
+    fn has_cluster_time(&self) -> bool {
+        self.host.has_cluster_time()
+    }
+
     fn get_random(&self) -> u64 {
         self.host.get_random()
     }

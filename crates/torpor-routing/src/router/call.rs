@@ -18,6 +18,8 @@ use crate::{CallError, Network};
 /// A store answers a region's request sooner than this, also after a wait for a key. So a request is
 /// sent again to a store that is not silent only if it or its reply was lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A large request gets longer: its transfer time at 3 Mbit/s.
+const LOSS_TIMEOUT_PER_COST: Duration = Duration::from_micros(250);
 /// An operation that overloaded stores have held for this long fails, or the backlog of an overload
 /// would return until its deadline.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(900);
@@ -325,7 +327,9 @@ impl<N: Network> Router<N> {
         request.set_client(self.caller.client);
         request.set_timeout(retry.deadline - send_time);
         let result = if matches!(request, Request::Region(_) | Request::Coordinate(_)) {
-            let call = self.call_path(path, request, retry.deadline.min(send_time + LOSS_TIMEOUT));
+            let loss_timeout =
+                LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32);
+            let call = self.call_path(path, request, retry.deadline.min(send_time + loss_timeout));
             match select(pin!(call), pin!(self.wait_for_silence(path, send_time, silence_timeout)))
                 .await
             {
@@ -373,9 +377,14 @@ impl<N: Network> Router<N> {
     ) {
         let (network, health) = (self.get_network(), self.shared.nodes.get_health(path.node));
         let breaker = health.get_breaker(path);
+        // On a slow link, a ping waits behind a large request or reply.
+        let get_contact_time = || match path.proxy {
+            None => breaker.get_reply_time().max(network.get_transfer_time(path.node)),
+            Some(_) => breaker.get_reply_time(),
+        };
         loop {
             network.sleep_until(silence_start + PING_DELAY).await;
-            if breaker.get_reply_time() <= silence_start {
+            if get_contact_time() <= silence_start {
                 // Counted from now, so that a pause of this process is not blamed on the node.
                 let ping_time = network.now();
                 let deadline = ping_time + timeout.saturating_sub(PING_DELAY);
@@ -387,10 +396,10 @@ impl<N: Network> Router<N> {
                     health.record_reply(path, ping_time, network.now());
                 }
             }
-            if breaker.get_reply_time() <= silence_start {
+            if get_contact_time() <= silence_start {
                 return;
             }
-            silence_start = breaker.get_reply_time();
+            silence_start = get_contact_time();
         }
     }
 

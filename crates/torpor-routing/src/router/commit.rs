@@ -37,7 +37,23 @@ impl<N: Network> Router<N> {
         request: CommitRequest,
         timeout: Duration,
     ) -> Result<Outcome, Error> {
-        self.commit_txn(&self.prepare_txn(request)?, timeout).await
+        let deadline = self.compute_deadline(timeout);
+        let txn = self.prepare_dated_txn(request, timeout).await?;
+        self.commit_txn(&txn, deadline - self.get_network().now()).await
+    }
+
+    /// Is [`Self::prepare_txn`], and first fetches the cluster's time if this process lacks it.
+    pub async fn prepare_dated_txn(
+        &self,
+        request: CommitRequest,
+        timeout: Duration,
+    ) -> Result<Txn, Error> {
+        let is_dated = request.first_try_ms.is_some() || self.get_network().has_cluster_time();
+        let mut txn = self.prepare_txn(request)?;
+        if !is_dated {
+            txn.first_try_ms = Box::pin(self.get_timestamp(timeout)).await?.physical_ms();
+        }
+        Ok(txn)
     }
 
     /// Returns the identity of a transaction whose first try is now.

@@ -20,6 +20,11 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Latencies are recorded in these units, so that a fast reply writes no shared memory.
 const LATENCY_UNIT: Duration = Duration::from_millis(4);
 
+/// The longest round trip between zones that is supported.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// The shortest latency counts as the round trip for this long.
+const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(2);
+
 /// A way to reach a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Path {
@@ -103,6 +108,9 @@ pub(super) struct NodeHealth {
     proxy: AtomicU32,
     /// Eight times the moving average of the silence before a reply, in `LATENCY_UNIT`.
     latency_sum: AtomicU32,
+    /// The shortest recent latency, in `LATENCY_UNIT`, and when it was measured.
+    round_trip: AtomicU32,
+    round_trip_time: AtomicU64,
 }
 
 impl NodeHealth {
@@ -133,10 +141,21 @@ impl NodeHealth {
         (reply_time.0 > 0 && !self.direct.is_suspected()).then_some(reply_time)
     }
 
-    /// Returns four times the average latency, so that a slow node's requests are not resent.
+    /// Returns four times the average latency, so that a slow node's requests are not resent. It always
+    /// leaves a ping its round trip, which exceeds that average while calls overlap.
     pub fn get_silence_timeout(&self) -> Duration {
+        let ping_timeout = PING_DELAY + LATENCY_UNIT * self.round_trip.load(Relaxed) * 5 / 4;
         (LATENCY_UNIT * self.latency_sum.load(Relaxed) / 2)
-            .clamp(SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT)
+            .clamp(SILENCE_TIMEOUT.max(ping_timeout), MAX_SILENCE_TIMEOUT)
+    }
+
+    fn record_round_trip(&self, latency: Duration, now: MonotonicTime) {
+        let sample = (latency.min(MAX_ROUND_TRIP).as_micros() / LATENCY_UNIT.as_micros()) as u32;
+        if sample < self.round_trip.load(Relaxed)
+            || claim_interval(&self.round_trip_time, now, ROUND_TRIP_LIFETIME)
+        {
+            self.round_trip.store(sample, Relaxed);
+        }
     }
 
     pub fn record_reply(&self, path: Path, send_time: MonotonicTime, now: MonotonicTime) {
@@ -146,6 +165,7 @@ impl NodeHealth {
         }
         // A request that has waited for a key says nothing about the node, which answered others meanwhile.
         self.record_latency(now - send_time.max(self.direct.get_reply_time()));
+        self.record_round_trip(now - send_time, now);
         self.preference.record_latency(now, now - send_time);
         self.record_contact(now);
     }

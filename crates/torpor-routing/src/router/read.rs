@@ -295,6 +295,9 @@ impl<N: Network> Router<N> {
             Freshness::Fresh => Consistency::Fresh,
             Freshness::FreshSnapshot => Consistency::FreshSnapshot,
             Freshness::At(read_ts) => Consistency::At(read_ts),
+            Freshness::MaxStaleness(_) if !self.get_network().has_cluster_time() => {
+                Consistency::FreshSnapshot
+            }
             Freshness::MaxStaleness(staleness) => {
                 // Either clock can be behind, and a bound that is too high only makes the read fresh.
                 let network = self.get_network();

@@ -79,17 +79,19 @@ impl<N: Network> Operations<N> {
         let request = CommitRequest::try_from(request)?;
         self.caller.check_commit(&request.mutations, &request.conditions, &request.read_set)?;
         let may_be_resent = request.id.is_some();
-        let txn = self.router.prepare_txn(request)?;
-        let commit = self.admit_and_commit(&txn);
+        let deadline = self.router.get_network().now() + self.timeout;
+        let txn = self.router.prepare_dated_txn(request, self.timeout).await?;
+        let timeout = deadline - self.router.get_network().now();
+        let commit = self.admit_and_commit(&txn, timeout);
         let outcome = match may_be_resent {
-            true => self.router.confirm_refusal(&txn, self.timeout, commit).await,
+            true => self.router.confirm_refusal(&txn, timeout, commit).await,
             false => commit.await,
         };
         outcome?.try_into()
     }
 
-    async fn admit_and_commit(&self, txn: &Txn) -> Result<Outcome, Error> {
-        let (cost, mut timeout) = (estimate_coordination_cost(txn, 0), self.timeout);
+    async fn admit_and_commit(&self, txn: &Txn, mut timeout: Duration) -> Result<Outcome, Error> {
+        let cost = estimate_coordination_cost(txn, 0);
         let (network, mut permit) = (self.router.get_network(), None);
         if cost.is_bulk() {
             let (window, deadline) = (&self.client.limits.bulk_writes, network.now() + timeout);

@@ -65,6 +65,10 @@ impl Network for StoreHost {
         clock::get_unix_ms()
     }
 
+    fn has_cluster_time(&self) -> bool {
+        clock::has_cluster_time()
+    }
+
     fn get_cluster_ms(&self) -> u64 {
         clock::get_cluster_ms()
     }

@@ -37,9 +37,9 @@ use crate::replica::{Activity, Replica};
 use crate::task::Job;
 use crate::worker::{Environment, Output, Replicas, TicketHolder};
 
-/// A read that has waited this many rounds is refused, so that the client tries another replica.
+/// A read that has waited this many rounds in one step is refused, so that the client tries another replica.
 const READ_TIMEOUT_ROUNDS: u32 = 4;
-/// The same while the read waits for a live leader, for which every other replica would wait too.
+/// The same while the read waits for a live leader or for decisions, as every other replica would.
 const CONFIRMATION_TIMEOUT_ROUNDS: u32 = 10;
 
 /// Joined gets count as one in the admission window, so their number is bounded.
@@ -82,6 +82,7 @@ struct PendingRead {
     region: RegionId,
     /// Several if gets of one key share this read.
     tokens: Tokens,
+    /// When the read began to wait for its timestamp, its read index or its decisions.
     started_at: MonotonicTime,
     lookup: Lookup,
     awaiting: Awaiting,
@@ -245,13 +246,14 @@ impl Reader<'_> {
         for lock in &locks {
             self.output.request_decision(Asker::Read(id), lock.attempt, DecisionIntent::Query);
         }
-        read.awaiting = Awaiting::Decisions(locks);
+        (read.awaiting, read.started_at) = (Awaiting::Decisions(locks), self.env.now);
         self.reads.pending.insert(id, read);
     }
 
     pub fn handle_read_timestamp(&mut self, replicas: &Replicas, id: ReadId, fresh_ts: Timestamp) {
         let Some(read) = self.reads.pending.get_mut(&id) else { return };
         let (region, token) = (read.region, read.tokens[0]);
+        read.started_at = self.env.now;
         let read_ts = *read.lookup.read_ts.get_or_insert(fresh_ts);
         if read_ts > fresh_ts {
             self.reads.pending.remove(&id);
@@ -326,7 +328,9 @@ impl Reader<'_> {
         };
         let is_confirming = matches!(read.awaiting, Awaiting::Confirmation(_))
             && read.find_replica(replicas).is_some_and(has_live_leader);
-        if is_confirming { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
+        let is_deciding = matches!(read.awaiting, Awaiting::Decisions(_))
+            && self.env.liveness.status.health != Health::NoTimestamps;
+        if is_confirming || is_deciding { CONFIRMATION_TIMEOUT_ROUNDS } else { READ_TIMEOUT_ROUNDS }
     }
 
     /// Once a round: refuses the reads that timed out, and repeats the requests of the others.
