@@ -90,7 +90,9 @@ fn find_retry_point(state: &State) -> Option<Timestamp> {
 fn find_history_point(state: &State) -> Option<Timestamp> {
     let (retry_point, settings) = (find_retry_point(state)?, &state.directory.settings);
     let point = state.store_collection_point.history_ts.max(state.span_points.get_max_ts());
-    if point < state.feeds.limit_span_points(Timestamp::MAX).get_max_ts() {
+    let mut highest_points = state.span_points.clone();
+    highest_points.apply_collection(state.feeds.limit_span_points(Timestamp::MAX));
+    if point < highest_points.get_max_ts() {
         return Some(point);
     }
     // Named feeds hold every key, so the stored point does not show the earlier leader's time.
