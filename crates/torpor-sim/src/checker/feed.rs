@@ -69,6 +69,19 @@ fn check_subscription(
     Ok(())
 }
 
+/// Returns whether the history of `time` can have passed the retention at `end_time`.
+pub(super) fn may_be_collected(
+    config: &ClusterConfig,
+    history: &History,
+    time: VirtualTime,
+    end_time: VirtualTime,
+) -> bool {
+    let connectivity = history.timeline.get_throughout(VirtualTime(0), end_time);
+    end_time - time >= config.settings.history_retention
+        || (config.settings.history_retention < MAX_CLOCK_LEAD
+            && (connectivity.members.get_nodes() - connectivity.correct_clocks).count_nodes() > 1)
+}
+
 /// Only an unnamed feed may fail, and only by falling behind the retention.
 fn check_ending(
     config: &ClusterConfig,
@@ -83,10 +96,7 @@ fn check_ending(
         _ => None,
     });
     let resolved_time = VirtualTime::from_timestamp(last_minimum.unwrap_or(subscription.start_ts));
-    let connectivity = history.timeline.get_throughout(VirtualTime(0), end_time);
-    let may_be_collected = end_time - resolved_time >= config.settings.history_retention
-        || (config.settings.history_retention < MAX_CLOCK_LEAD
-            && (connectivity.members.get_nodes() - connectivity.correct_clocks).count_nodes() > 1);
+    let may_be_collected = may_be_collected(config, history, resolved_time, end_time);
     if matches!(error, Error::TooOld(_)) && may_be_collected && !subscription.is_named {
         return Ok(());
     }

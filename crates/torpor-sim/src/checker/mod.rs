@@ -116,7 +116,7 @@ pub(crate) fn check_history(
             coverage,
         ),
         silence::check_silence(history, config, coverage),
-        serializability::check_serializability(history, audit, &model),
+        serializability::check_serializability(config, history, audit, &model),
         feed::check_feeds(config, history, &model),
         overload::check_overloads(history),
     ];

@@ -8,18 +8,22 @@ use std::slice;
 use torpor_proto::txn::{Condition, Expected, Outcome};
 use torpor_proto::{Error, Key, KeyRange, Timestamp, Value};
 
+use super::feed::may_be_collected;
 use super::model::{Model, are_rows_equal};
 use super::{Audit, CheckResult, Property, Violation};
+use crate::config::ClusterConfig;
 use crate::history::{
     History, Moment, ObservedRow, ReadExpectation, ReadRecord, TxnRecord, decode_origin,
 };
+use crate::time::VirtualTime;
 
 pub(super) fn check_serializability(
+    config: &ClusterConfig,
     history: &History,
     audit: &Audit,
     model: &Model,
 ) -> CheckResult {
-    let checker = Checker { history, model };
+    let checker = Checker { config, history, model };
     checker.check_unique_commits(audit)?;
     for (txn_index, txn) in history.txns.iter().enumerate() {
         checker.check_txn(txn, model.commit_timestamps[txn_index]).map_err(|message| {
@@ -37,6 +41,7 @@ pub(super) fn check_serializability(
 }
 
 struct Checker<'a> {
+    config: &'a ClusterConfig,
     history: &'a History,
     model: &'a Model,
 }
@@ -99,7 +104,8 @@ impl Checker<'_> {
             }
             (Some(commit_ts), _) => self.check_commit(txn, commit_ts),
             (None, Some(Outcome::Conflict))
-                if self.model.find_next_write(&txn.requested_spans, txn.read_ts).is_none() =>
+                if self.model.find_next_write(&txn.requested_spans, txn.read_ts).is_none()
+                    && !self.needs_collected_history(txn) =>
             {
                 Err("got a conflict, but no write to its read set committed above read_ts".into())
             }
@@ -112,6 +118,19 @@ impl Checker<'_> {
             }
             (None, _) => Ok(()),
         }
+    }
+
+    /// A scan that is older than the retained history gets a conflict, because the deletions in its
+    /// range can be gone. The read of an absent key is the scan of an empty range.
+    fn needs_collected_history(&self, txn: &TxnRecord) -> bool {
+        let is_scan = |span: &KeyRange| {
+            span.as_single_key().is_none() || self.model.get_rows(span, txn.read_ts).is_empty()
+        };
+        txn.requested_spans.iter().any(is_scan)
+            && txn.get_outcome().is_some_and(|(moment, _)| {
+                let read_time = VirtualTime::from_timestamp(txn.read_ts);
+                may_be_collected(self.config, self.history, read_time, moment.time)
+            })
     }
 
     fn check_commit(&self, txn: &TxnRecord, commit_ts: Timestamp) -> Result<(), String> {
