@@ -125,3 +125,33 @@ fn failed_condition_stores_no_large_value_on_a_full_disk() {
         }
     });
 }
+
+#[test]
+fn unchanged_key_gives_no_conflict_at_a_snapshot_below_the_collection_point() {
+    run_script_with_config(create_collection_config(), |script| {
+        let read_key = script.key.clone();
+        let draft = create_claim(script, &read_key, &[get_key(REGION, 1)]);
+        script.put(&get_key(REGION, 2), "other").unwrap();
+        script.advance(15 * SECOND);
+        let commit = start_draft(script, draft);
+        script.wait_for_commit(commit);
+    });
+}
+
+#[test]
+fn repeated_conditions_cost_one_read_of_their_value() {
+    run_script(|script| {
+        let keys = [get_key(REGION, 1)];
+        let put = start_draft(script, create_draft(&keys, vec![0; 500_000]));
+        let expected = Expected::CommitTs(script.wait_for_commit(put));
+        let conditions = vec![Condition { key: keys[0].clone(), expected }; 1000];
+        let draft = TxnDraft { conditions, ..create_draft(&[get_key(REGION, 2)], "v") };
+        let start_time = script.get_time();
+        // One read for each condition would spend the validation budget of eight rounds.
+        for _ in 0..2 {
+            let commit = start_draft(script, draft.clone());
+            script.wait_for_commit(commit);
+        }
+        assert!(script.get_time() - start_time < 200 * MILLISECOND);
+    });
+}

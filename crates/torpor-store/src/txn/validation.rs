@@ -157,12 +157,20 @@ impl Proposer<'_> {
         for span in merged_spans.as_deref().unwrap_or(&read_set.spans) {
             // A deletion below the collection point may be gone, so that counts as a conflict.
             if self.is_written_after(span, read_set.read_ts, meter)?
-                || read_set.read_ts < self.context.env.engine.get_collection_point().history_ts
+                || (read_set.read_ts < self.context.env.engine.get_collection_point().history_ts
+                    && !self.is_present_key(span, meter)?)
             {
                 return Ok(Some(span.clone()));
             }
         }
         Ok(None)
+    }
+
+    /// The newest version of such a key is never collected, so it shows every change.
+    fn is_present_key(&self, span: &KeyRange, meter: &mut CostMeter) -> Result<bool, Error> {
+        let value = span.as_single_key().and_then(|key| self.find_newest_version(key)?.value);
+        meter.add_cost(estimate_copy_cost(value.as_ref().map_or(0, |value| value.len())))?;
+        Ok(value.is_some())
     }
 
     /// A read is usually milliseconds old, so the few writes since then are still in memory.
