@@ -12,6 +12,8 @@ pub const ERROR_CODE_TRAILER: &str = "torpor-error-code";
 pub const CONTENDED_TRAILER: &str = "torpor-contended";
 /// In a placement member's refusal of a public call: some stores' addresses, separated by commas.
 pub const STORES_TRAILER: &str = "torpor-stores";
+/// Clients limit the trailers to 8 KiB, and percent-encoding can triple a message.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
 
 pub fn to_status(error: Error) -> Status {
     let code = error.get_code();
@@ -26,13 +28,23 @@ pub fn to_status(error: Error) -> Status {
         ErrorCode::TooOld => Code::OutOfRange,
         ErrorCode::TooLarge | ErrorCode::InvalidArgument => Code::InvalidArgument,
     };
-    let mut status = Status::new(grpc_code, format!("{code}: {error}"));
+    let mut status = Status::new(grpc_code, abbreviate_message(format!("{code}: {error}")));
     let trailer = MetadataValue::try_from(code.to_string()).expect("error codes are ASCII");
     status.metadata_mut().insert(ERROR_CODE_TRAILER, trailer);
     if let Error::Contended(_) = error {
         status.metadata_mut().insert(CONTENDED_TRAILER, MetadataValue::from_static("true"));
     }
     status
+}
+
+/// Keeps the start, which has the code, and the end, which has the remedy.
+fn abbreviate_message(mut message: String) -> String {
+    if message.len() > MAX_STATUS_MESSAGE_BYTES {
+        let start = message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES / 2);
+        let end = message.ceil_char_boundary(message.len() - MAX_STATUS_MESSAGE_BYTES / 4);
+        message.replace_range(start..end, "...");
+    }
+    message
 }
 
 impl From<Error> for v1::OperationError {
@@ -50,6 +62,14 @@ mod tests {
     use torpor_proto::limits::MAX_KEY_BYTES;
 
     use super::*;
+
+    #[test]
+    fn long_message_keeps_its_code_and_its_remedy_and_fits_the_trailers() {
+        let status = to_status(invalid_argument("é".repeat(10_000) + "; remedy"));
+        let message = status.message();
+        assert!(message.starts_with("invalid_argument: é") && message.ends_with("é; remedy"));
+        assert!(message.len() <= MAX_STATUS_MESSAGE_BYTES);
+    }
 
     #[test]
     fn status_of_the_longest_contended_key_is_marked_and_fits_the_trailers() {

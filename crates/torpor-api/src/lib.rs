@@ -11,7 +11,7 @@ pub mod feed_delivery;
 pub mod named_feed;
 pub mod pause;
 pub mod read;
-mod request_codec;
+pub mod request_codec;
 mod verify;
 pub mod write;
 

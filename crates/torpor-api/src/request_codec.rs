@@ -51,7 +51,7 @@ impl<Response, Request: Message + Default> Decoder for RequestCodec<Response, Re
     }
 }
 
-fn decode_request<Request: Message + Default>(source: impl Buf) -> Result<Request, Status> {
+pub fn decode_request<Request: Message + Default>(source: impl Buf) -> Result<Request, Status> {
     let mut input = CountingInput { source, read_count: 0 };
     let result = Request::decode(&mut input);
     if input.is_above_limit() {

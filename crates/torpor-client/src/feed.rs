@@ -94,8 +94,10 @@ async fn poll_stores(
     loop {
         let result = match consumer.read_events().await {
             Ok(events) => {
-                let byte_count = events.iter().map(count_bytes).sum::<usize>().min(BUFFER_BYTES);
-                let permit = free_bytes.clone().acquire_many_owned(byte_count as u32).await;
+                let byte_count =
+                    events.iter().map(FeedEvent::count_bytes).sum::<usize>().min(BUFFER_BYTES);
+                let permit = free_bytes.clone().acquire_many_owned(byte_count as u32);
+                let permit = consumer.finish_calls_during(permit).await;
                 Ok((events, permit.expect("the semaphore is never closed")))
             }
             Err(error) => Err(error),
@@ -105,15 +107,4 @@ async fn poll_stores(
             return;
         }
     }
-}
-
-fn count_bytes(event: &FeedEvent) -> usize {
-    let content_bytes = match event {
-        FeedEvent::Txn(write) => write.count_bytes(),
-        FeedEvent::ScanPage { rows, .. } | FeedEvent::RescanPage(rows) => {
-            rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len()).sum()
-        }
-        _ => 0,
-    };
-    size_of::<FeedEvent>() + content_bytes
 }

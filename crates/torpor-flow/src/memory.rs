@@ -28,6 +28,8 @@ pub fn measure_response(response: &ReadResponse) -> Option<usize> {
 pub struct MemoryBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    /// Counts the refusals that only the holdings of other accounts have caused.
+    starvation_count: AtomicUsize,
 }
 
 /// The share of one connection.
@@ -47,7 +49,7 @@ pub struct MemoryCharge {
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, used_bytes: 0.into() })
+        Arc::new(Self { limit_bytes, used_bytes: 0.into(), starvation_count: 0.into() })
     }
 
     pub fn get_limit_bytes(&self) -> usize {
@@ -61,8 +63,8 @@ impl MemoryBudget {
 }
 
 impl MemoryAccount {
-    pub fn get_limit_bytes(&self) -> usize {
-        self.budget.limit_bytes
+    pub fn count_free_bytes(&self) -> usize {
+        self.budget.limit_bytes.saturating_sub(self.budget.used_bytes.load(Relaxed))
     }
 
     /// Charges `bytes` that already exist, also above the limit.
@@ -87,23 +89,49 @@ impl MemoryAccount {
         {
             return Ok(());
         }
+        if own_bytes.saturating_sub(held_bytes) <= GUARANTEED_BYTES {
+            self.budget.starvation_count.fetch_add(1, Relaxed);
+        }
         Err(Error::Overloaded(format!(
             "requests and responses hold {total_bytes} of the store's {limit_bytes} bytes for them, \
              {own_bytes} on this connection; send fewer at once, or raise --memory"
         )))
     }
 
+    pub fn exceeds_guarantee(&self) -> bool {
+        self.used_bytes.load(Relaxed) > GUARANTEED_BYTES
+    }
+
+    fn is_budget_nearly_full(&self) -> bool {
+        self.count_free_bytes() <= self.budget.limit_bytes / 4
+    }
+
+    /// Returns a predicate that holds if the budget is nearly used up, or if it has been too full for
+    /// some connection's only large call since now.
+    pub fn watch_scarcity(&self) -> impl Fn() -> bool {
+        let get_count = || self.budget.starvation_count.load(Relaxed);
+        let initial_count = get_count();
+        move || self.is_budget_nearly_full() || get_count() != initial_count
+    }
+
+    /// Records that a part of a charged message has been transferred.
+    pub fn record_progress(&self) {
+        self.has_released.store(true, Relaxed);
+    }
+
     /// Returns whether the budget is nearly used up, and this connection holds more than its
-    /// guaranteed share and has released nothing since the previous call.
+    /// guaranteed share and has neither released nor transferred anything since the previous call.
     pub fn poll_stall(&self) -> bool {
-        let is_small = self.used_bytes.load(Relaxed) <= GUARANTEED_BYTES;
-        !self.has_released.swap(is_small, Relaxed)
-            && !is_small
-            && self.budget.used_bytes.load(Relaxed) >= self.budget.limit_bytes / 4 * 3
+        let is_small = !self.exceeds_guarantee();
+        !self.has_released.swap(is_small, Relaxed) && !is_small && self.is_budget_nearly_full()
     }
 }
 
 impl MemoryCharge {
+    pub fn get_bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
     /// Charges `bytes` ahead of the calls of [`Self::try_add_bytes`] that use them.
     pub fn try_reserve_bytes(&self, bytes: usize) -> Result<(), Error> {
         self.try_add_bytes(bytes).map(|()| _ = self.reserved_bytes.fetch_add(bytes, Relaxed))
@@ -185,5 +213,18 @@ mod tests {
         assert_eq!([account.poll_stall(), account.poll_stall()], [false, false]);
         charges[0] = account.create_charge(30 * MIB);
         assert_eq!([account.poll_stall(), account.poll_stall()], [false, true]);
+        account.record_progress();
+        assert_eq!([account.poll_stall(), account.poll_stall()], [false, true]);
+    }
+
+    #[test]
+    fn half_full_budget_is_scarce_only_for_the_sole_call_of_another_connection() {
+        let budget = MemoryBudget::new(64 * MIB);
+        let account = budget.open_account();
+        let is_scarce = account.watch_scarcity();
+        let _charges = fill_account(&account);
+        assert!(!is_scarce());
+        budget.open_account().check_capacity(40 * MIB).unwrap_err();
+        assert!(is_scarce());
     }
 }

@@ -14,7 +14,7 @@ mod verify;
 
 pub use feed::{
     Checkpoint, CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, FeedStatus,
-    NamedShard, RegionTable,
+    NamedShard, RegionTable, is_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};

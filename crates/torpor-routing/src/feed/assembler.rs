@@ -3,26 +3,31 @@
 //! A missing old value is read at the timestamp before the commit. The feed has not delivered a
 //! resolved timestamp at or above the commit, so whatever holds the feed's history holds that version.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use torpor_proto::limits::MAX_VALUE_BYTES;
+use torpor_proto::feed::FeedFrame;
 use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{Error, Key, Timestamp, Value};
+use torpor_proto::{Key, Timestamp, Value};
 
 use super::FeedEvent;
-use crate::{Freshness, Network, ReadOptions, Router};
+use super::old_values::replace_with_placeholder;
 
-/// This many values of the maximum size are within the response limit of `Router::get_many`.
-const MAX_KEYS_PER_READ: usize = 24;
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_KEYS_PER_READ: usize = 128;
+/// Each region of a transaction sends up to 4 MiB of old values. A feed that divides transactions keeps
+/// this many of them in total, and reads the others again.
+const MAX_KEPT_OLD_VALUE_BYTES: usize = 8 << 20;
+/// The smaller parts of one transaction have at most 10 MiB of old values.
+const MIN_COUNTED_OLD_VALUE_BYTES: usize = 1 << 10;
 /// Exceeds the encoding overhead of one change.
 const CHANGE_OVERHEAD_BYTES: usize = 16;
 
+#[derive(Default)]
 pub(super) struct TxnAssembler {
     max_txn_bytes: Option<usize>,
-    keys_per_read: usize,
+    pub has_placeholders: bool,
+    /// By the commit timestamp of each undelivered transaction.
+    received_old_value_bytes: BTreeMap<Timestamp, usize>,
     /// The commit timestamps of the undelivered writes that lack old values.
     incomplete_commits: BTreeSet<Timestamp>,
     /// The transaction that waits for old values, and the events that follow it.
@@ -43,24 +48,31 @@ struct OpenTxn {
 }
 
 pub(super) struct OldValueRequest {
-    keys: Vec<Key>,
-    read_ts: Timestamp,
+    pub keys: Vec<Key>,
+    pub commit_ts: Timestamp,
 }
 
 impl TxnAssembler {
     pub fn new(max_txn_bytes: Option<usize>) -> Self {
-        let (incomplete_commits, held_events) = Default::default();
-        Self {
-            max_txn_bytes,
-            keys_per_read: MAX_KEYS_PER_READ,
-            incomplete_commits,
-            open_txn: None,
-            held_events,
-        }
+        Self { max_txn_bytes, ..Self::default() }
     }
 
-    pub fn limit_read_bytes(&mut self, max_bytes: usize) {
-        self.keys_per_read = (max_bytes / MAX_VALUE_BYTES).clamp(1, MAX_KEYS_PER_READ);
+    /// Bounds the old values that wait for the rest of their transaction.
+    pub fn discard_excess_old_values(&mut self, frame: &mut FeedFrame) {
+        if self.max_txn_bytes.is_none() {
+            return;
+        }
+        for write in frame.batches.iter_mut().flat_map(|batch| &mut batch.writes) {
+            let byte_count: usize = write.old_values.iter().map(|(_, value)| value.len()).sum();
+            if byte_count >= MIN_COUNTED_OLD_VALUE_BYTES {
+                let total_bytes = self.received_old_value_bytes.entry(write.commit_ts).or_default();
+                *total_bytes += byte_count;
+                if *total_bytes > MAX_KEPT_OLD_VALUE_BYTES {
+                    self.incomplete_commits.insert(write.commit_ts);
+                    Arc::make_mut(write).old_values.clear();
+                }
+            }
+        }
     }
 
     /// Must precede the events of the frame that lists `commits`.
@@ -96,6 +108,7 @@ impl TxnAssembler {
                 }
                 Some(FeedEvent::Resolved(ts)) => {
                     self.incomplete_commits.retain(|commit_ts| *commit_ts > ts);
+                    self.received_old_value_bytes = self.received_old_value_bytes.split_off(&ts);
                     events.push(FeedEvent::Resolved(ts));
                 }
                 Some(event) => events.push(event),
@@ -103,12 +116,9 @@ impl TxnAssembler {
         }
     }
 
-    /// Returns the most memory that the open transaction's reads, its part and that part's encoding take.
-    pub fn estimate_peak_bytes(&self) -> usize {
-        let txn_bytes =
-            self.open_txn.as_ref().map_or(0, |txn| txn.source.mutations.len() * MAX_VALUE_BYTES);
-        2 * txn_bytes.min(self.max_txn_bytes.unwrap_or(usize::MAX))
-            + txn_bytes.min(self.keys_per_read * MAX_VALUE_BYTES)
+    pub fn count_held_bytes(&self) -> usize {
+        let open_bytes = self.open_txn.as_ref().map_or(0, |txn| txn.source.count_bytes());
+        open_bytes + self.held_events.iter().map(FeedEvent::count_bytes).sum::<usize>()
     }
 
     /// Returns the read that the open transaction waits for, unless it is in progress.
@@ -117,13 +127,15 @@ impl TxnAssembler {
         txn.is_loading = true;
         let keys = txn.source.mutations[txn.next_index..].iter().map(|mutation| mutation.key());
         let keys =
-            keys.filter(|key| txn.source.get_old_value(key).is_none()).take(self.keys_per_read);
-        let read_ts = txn.source.commit_ts.previous();
-        Some(OldValueRequest { keys: keys.cloned().collect(), read_ts })
+            keys.filter(|key| txn.source.get_old_value(key).is_none()).take(MAX_KEYS_PER_READ);
+        Some(OldValueRequest { keys: keys.cloned().collect(), commit_ts: txn.source.commit_ts })
     }
 
     /// `values` answers the latest request.
-    pub fn add_old_values(&mut self, values: Vec<Option<Value>>) {
+    pub fn add_old_values(&mut self, mut values: Vec<Option<Value>>) {
+        if self.has_placeholders {
+            values.iter_mut().flatten().for_each(replace_with_placeholder);
+        }
         let txn = self.open_txn.as_mut().expect("a transaction stays open during its read");
         (txn.loaded_values, txn.is_loading) = (values.into(), false);
     }
@@ -171,31 +183,10 @@ fn create_empty_part(source: &CommittedWrite) -> CommittedWrite {
     CommittedWrite::new(source.commit_ts, source.header.clone(), Vec::new())
 }
 
-impl OldValueRequest {
-    /// Outlasts every failure of a node. A replica refuses collected history with `TooOld`.
-    pub async fn read_values<N: Network>(
-        self,
-        router: Router<N>,
-    ) -> Result<Vec<Option<Value>>, Error> {
-        let options = ReadOptions { freshness: Freshness::At(self.read_ts), store: None };
-        loop {
-            match router.get_many(&self.keys, options, READ_TIMEOUT).await {
-                Ok(snapshot) => {
-                    return Ok(snapshot
-                        .results
-                        .into_iter()
-                        .map(|it| Some(it.row?.value))
-                        .collect());
-                }
-                Err(error) if error.is_retryable() => router.wait_for_feed_retry().await,
-                Err(error) => return Err(error),
-            }
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use torpor_proto::RegionId;
+    use torpor_proto::feed::FeedBatch;
     use torpor_proto::txn::Mutation;
 
     use super::*;
@@ -220,8 +211,8 @@ mod tests {
         assembler.add_incomplete_commits(&[COMMIT_TS]);
         let mut events = vec![FeedEvent::Txn(incomplete.into()), FeedEvent::Resolved(COMMIT_TS)];
         assembler.assemble_events(&mut events, 0);
-        while let Some(OldValueRequest { keys, read_ts }) = assembler.take_request() {
-            assert_eq!(read_ts, Timestamp(19));
+        while let Some(OldValueRequest { keys, commit_ts }) = assembler.take_request() {
+            assert_eq!(commit_ts, COMMIT_TS);
             assert!(events.iter().all(|event| matches!(event, FeedEvent::TxnPart(_))));
             assembler.add_old_values(
                 keys.iter().map(|key| complete.get_old_value(key).cloned()).collect(),
@@ -240,6 +231,23 @@ mod tests {
             assemble_incomplete_write(None),
             [FeedEvent::Txn(build_complete_write().into())]
         );
+    }
+
+    #[test]
+    fn old_values_of_a_transaction_over_many_regions_are_kept_only_up_to_the_limit() {
+        let old_values = vec![(Key::from("k"), vec![0; 1 << 20].into())];
+        let write = Arc::new(CommittedWrite { old_values, ..build_complete_write() });
+        let batch = FeedBatch {
+            region: RegionId(1),
+            from: Timestamp::ZERO,
+            to: COMMIT_TS,
+            writes: vec![write],
+        };
+        let mut frame = FeedFrame { batches: vec![batch; 100], ..FeedFrame::default() };
+        let mut assembler = TxnAssembler::new(Some(1));
+        assembler.discard_excess_old_values(&mut frame);
+        assert_eq!(frame.batches.iter().flat_map(|it| &it.writes[0].old_values).count(), 8);
+        assert!(assembler.incomplete_commits.contains(&COMMIT_TS));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp};
 
-use super::Checkpoint;
+use super::{Checkpoint, is_placeholder};
 use crate::ranges::{find_overlapping, subtract_range};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +36,24 @@ pub enum FeedEvent {
     Gap { gap: Box<Gap>, is_accepted: bool },
     /// The next rows of an accepted gap's spans, as of its end, in key order.
     RescanPage(Vec<Row>),
+}
+
+impl FeedEvent {
+    /// Returns the memory that the event holds.
+    pub fn count_bytes(&self) -> usize {
+        let content_bytes = match self {
+            Self::Txn(write) | Self::TxnPart(write) => {
+                let placeholders = write.old_values.iter().filter(|(_, it)| is_placeholder(it));
+                write.count_bytes() - placeholders.map(|(_, value)| value.len()).sum::<usize>()
+            }
+            Self::ScanPage { rows, .. } | Self::RescanPage(rows) => {
+                rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len()).sum()
+            }
+            Self::Region { range, .. } => range.start.len() + range.end.len(),
+            Self::Resolved(_) | Self::GroupResolved { .. } | Self::Gap { .. } => 0,
+        };
+        size_of::<Self>() + content_bytes
+    }
 }
 
 /// Each region's resolved timestamp, rebuilt from the events of per-region delivery.

@@ -2,7 +2,6 @@
 
 mod alignment;
 mod assembler;
-mod assembly_memory;
 mod checkpoint;
 mod connection;
 mod event;
@@ -10,6 +9,7 @@ mod frontier;
 mod gap_filter;
 mod initial_scan;
 mod named;
+mod old_values;
 mod options;
 mod order;
 mod polling;
@@ -17,8 +17,9 @@ mod route_loads;
 mod status;
 mod timeline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -26,17 +27,15 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::disaster::Gap;
-use torpor_proto::feed::{FeedFilter, FeedFrame};
+use torpor_proto::feed::{FeedBatch, FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::request::{Reply, Response};
 use torpor_proto::timeline::{TimelineId, TimelineStatus};
 use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
 use self::alignment::RegionAlignment;
-use self::assembler::TxnAssembler;
-use self::assembly_memory::AssemblyMemory;
+use self::assembler::{OldValueRequest, TxnAssembler};
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
 pub use self::event::{FeedEvent, RegionTable};
@@ -44,6 +43,7 @@ use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
 use self::initial_scan::{Page, PageRequest};
 pub use self::named::CreateFeedOptions;
+pub use self::old_values::is_placeholder;
 use self::options::Subscription;
 pub use self::options::{Delivery, FeedOptions, FeedStart, NamedShard};
 use self::order::OrderBuffer;
@@ -67,7 +67,8 @@ const ORDER_BUFFER_BYTES: usize = 128 << 20;
 /// A subscription to the change feed.
 ///
 /// It polls the stores only while [`Feed::read_events`] is awaited. After a long pause it
-/// subscribes again by itself, with no gap and no duplicate.
+/// subscribes again by itself, with no gap and no duplicate. A consumer that shares its router with
+/// other work must pause inside [`Feed::finish_calls_during`].
 pub struct Feed<N> {
     router: Router<N>,
     cluster: ClusterId,
@@ -89,7 +90,6 @@ pub struct Feed<N> {
     /// Set for per-region delivery.
     alignment: Option<RegionAlignment>,
     assembler: TxnAssembler,
-    assembly_memory: AssemblyMemory,
     gap_filter: GapFilter,
     /// The latest generation of the placement service in which the gaps have been listed.
     generation: u32,
@@ -98,6 +98,10 @@ pub struct Feed<N> {
     /// When the next report is due, or `None` while one is in progress.
     report_time: Option<MonotonicTime>,
     calls: FuturesUnordered<BoxFuture<'static, Completion>>,
+    /// The results that have arrived while the consumer was not reading.
+    deferred_completions: VecDeque<Completion>,
+    /// It starts when the consumer asks for more, so that one that has paused holds a single page.
+    next_page_read: Option<BoxFuture<'static, Completion>>,
     events: Vec<FeedEvent>,
     error: Option<Error>,
 }
@@ -121,7 +125,6 @@ enum Completion {
     Discovery,
     ScanPage(Result<Page, Error>),
     RescanPage(Result<Page, Error>),
-    AssemblyMemory(MemoryCharge),
     OldValues(Result<Vec<Option<Value>>, Error>),
     Report(Result<(), Error>),
 }
@@ -166,7 +169,6 @@ impl<N: Network> Feed<N> {
             frontier,
             order_buffer: OrderBuffer::new(start_ts, delivery, ORDER_BUFFER_BYTES),
             alignment,
-            assembly_memory: AssemblyMemory::default(),
             assembler: TxnAssembler::new(max_txn_bytes),
             gap_filter: GapFilter::new(delivery, accepted_gaps),
             generation: 0,
@@ -174,6 +176,8 @@ impl<N: Network> Feed<N> {
             route_loads: RouteLoads::default(),
             report_time: Some(now),
             calls: FuturesUnordered::new(),
+            deferred_completions: VecDeque::new(),
+            next_page_read: None,
             events: Vec::new(),
             error: None,
         };
@@ -190,15 +194,45 @@ impl<N: Network> Feed<N> {
         poll_fn(|context| self.poll_events(context)).await
     }
 
+    /// Waits for `pause`. Meanwhile the feed starts no call, but those in progress run to their end: a
+    /// suspended one would keep the router's locks and its reply's memory from other requests.
+    pub async fn finish_calls_during<F: Future>(&mut self, pause: F) -> F::Output {
+        let mut pause = pin!(pause);
+        poll_fn(|context| {
+            while let Poll::Ready(Some(completion)) = self.calls.poll_next_unpin(context) {
+                self.deferred_completions.push_back(completion);
+            }
+            pause.as_mut().poll(context)
+        })
+        .await
+    }
+
     /// Makes the feed aim to hold at most `max_bytes`, if that is less than by default.
     pub fn limit_order_buffer(&mut self, max_bytes: usize) {
-        self.assembler.limit_read_bytes(max_bytes);
         self.order_buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
     }
 
-    /// Makes a transaction with large old values wait until `account` has memory for it.
-    pub fn set_memory_account(&mut self, account: Arc<MemoryAccount>) {
-        self.assembly_memory.account = Some(account);
+    /// Makes the events hold [placeholders](is_placeholder) for the old values that no frame has
+    /// carried. The caller must replace each with the result of [`Router::read_old_values`].
+    pub fn defer_old_values(&mut self) {
+        self.assembler.has_placeholders = true;
+    }
+
+    /// Returns the memory of the changes that have been received and not yet returned.
+    pub fn count_buffered_bytes(&self) -> usize {
+        let batches = self.deferred_completions.iter().flat_map(|completion| match completion {
+            Completion::Poll(
+                _,
+                Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })),
+            ) => &frame.batches[..],
+            _ => &[],
+        });
+        let frame_bytes: usize = batches.map(FeedBatch::count_bytes).sum();
+        frame_bytes + self.order_buffer.byte_count + self.assembler.count_held_bytes()
+    }
+
+    pub fn is_scanning(&self) -> bool {
+        self.is_scanning
     }
 
     pub fn get_start_ts(&self) -> Timestamp {
@@ -230,7 +264,8 @@ impl<N: Network> Feed<N> {
             self.start_route_loads();
             self.start_polls();
             self.start_old_value_read();
-            let Poll::Ready(Some(completion)) = self.calls.poll_next_unpin(context) else {
+            self.calls.extend(self.next_page_read.take_if(|_| self.events.is_empty()));
+            let Poll::Ready(Some(completion)) = self.poll_completion(context) else {
                 is_idle = true;
                 break;
             };
@@ -253,6 +288,13 @@ impl<N: Network> Feed<N> {
             context.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn poll_completion(&mut self, context: &mut Context) -> Poll<Option<Completion>> {
+        match self.deferred_completions.pop_front() {
+            None => self.calls.poll_next_unpin(context),
+            completion => Poll::Ready(completion),
+        }
     }
 
     fn handle_completion(&mut self, completion: Completion) -> Result<(), Error> {
@@ -285,7 +327,6 @@ impl<N: Network> Feed<N> {
                     None => self.gap_filter.finish_rescan(&mut self.events),
                 }
             }
-            Completion::AssemblyMemory(charge) => self.assembly_memory.hold_charge(charge),
             Completion::OldValues(values) => self.assembler.add_old_values(values?),
             // An unreachable placement service does not end the feed.
             Completion::Report(Err(error)) if !error.is_retryable() => return Err(error),
@@ -363,18 +404,11 @@ impl<N: Network> Feed<N> {
         if !self.events.is_empty() || self.gap_filter.get_rescan().is_some() {
             return;
         }
-        if !self.assembler.is_waiting() {
-            return self.assembly_memory.release_charge();
-        }
-        let peak_bytes = self.assembler.estimate_peak_bytes();
-        if let Some(wait) = self.assembly_memory.request_charge(peak_bytes, &self.router) {
-            self.calls.push(wait.map(Completion::AssemblyMemory).boxed());
-        }
-        if self.assembly_memory.is_granted()
-            && let Some(request) = self.assembler.take_request()
-        {
-            let read = request.read_values(self.router.clone());
-            self.calls.push(read.map(Completion::OldValues).boxed());
+        if let Some(OldValueRequest { keys, commit_ts }) = self.assembler.take_request() {
+            let router = self.router.clone();
+            self.calls.push(Box::pin(async move {
+                Completion::OldValues(router.read_old_values(&keys, commit_ts).await)
+            }));
         }
     }
 
@@ -391,7 +425,8 @@ impl<N: Network> Feed<N> {
     fn continue_rescan(&mut self, scan_key: &Key) {
         let rescan = self.gap_filter.get_rescan().expect("a rescan is in progress");
         let request = PageRequest::new(&rescan.ranges, scan_key, self.filter.shard, rescan.read_ts);
-        self.calls.push(request.read_page(self.router.clone()).map(Completion::RescanPage).boxed());
+        self.next_page_read =
+            Some(request.read_page(self.router.clone()).map(Completion::RescanPage).boxed());
     }
 
     fn get_ceiling(&self) -> Timestamp {
@@ -429,7 +464,8 @@ impl<N: Network> Feed<N> {
             self.filter.shard,
             self.start_ts,
         );
-        self.calls.push(request.read_page(self.router.clone()).map(Completion::ScanPage).boxed());
+        self.next_page_read =
+            Some(request.read_page(self.router.clone()).map(Completion::ScanPage).boxed());
     }
 
     fn start_report(&mut self, now: MonotonicTime) {

@@ -19,7 +19,7 @@ pub(super) struct OrderBuffer {
     delivery: Delivery,
     /// By the physical millisecond of their commit timestamps.
     buckets: BTreeMap<u64, Bucket>,
-    byte_count: usize,
+    pub byte_count: usize,
     pub target_bytes: usize,
     minimum: Timestamp,
     window_ms: u64,

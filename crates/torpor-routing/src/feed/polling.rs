@@ -100,7 +100,7 @@ impl<N: Network> Feed<N> {
                 }));
                 return Ok(());
             }
-            Ok(Ok(Response::Feed(frame) | Response::FeedAfterRecovery { frame, .. })) => {
+            Ok(Ok(Response::Feed(mut frame) | Response::FeedAfterRecovery { mut frame, .. })) => {
                 if !self.timeline_guard.admit_frame(&frame) {
                     self.hold_frame(store, frame);
                     return Ok(());
@@ -108,6 +108,9 @@ impl<N: Network> Feed<N> {
                 let ceiling = connection.handle_frame(&frame, self.router.get_network().now());
                 if connection.is_direct() {
                     self.router.record_contact(store);
+                }
+                if self.filter.has_old_values {
+                    self.assembler.discard_excess_old_values(&mut frame);
                 }
                 self.assembler.add_incomplete_commits(&frame.incomplete_commits);
                 return self.frontier.apply_frame(store, *frame, ceiling);

@@ -11,6 +11,7 @@ mod delete_prefix;
 mod disaster;
 mod health;
 mod hedge;
+mod isolation;
 mod locate;
 mod nodes;
 mod operate;

@@ -10,7 +10,7 @@ use torpor_proto::cluster_clock::scale_to_slowest_rate;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key, check_limit};
 use torpor_proto::read::{Consistency, ReadRequest, ReadResponse, ReadTarget, Row};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp, Value};
 
 use super::{Retry, Router, Target};
 use crate::Network;
@@ -132,6 +132,19 @@ impl<N: Network> Router<N> {
             GetResult::from_response(response, key)
         });
         Ok(MultiGetResult { results: results.collect(), read_ts: get_read_ts(&responses[0].1)? })
+    }
+
+    /// Returns the values of the first of the ascending `keys`: as many as one response holds.
+    pub(crate) async fn get_first_values(
+        &self,
+        keys: &[Key],
+        read_ts: Timestamp,
+        timeout: Duration,
+    ) -> Result<Vec<Option<Value>>, Error> {
+        let (consistency, deadline) = (Consistency::At(read_ts), self.compute_deadline(timeout));
+        let (_, response, rest) = self.read_key_prefix(keys, consistency, None, deadline).await?;
+        let get_value = |key| Some(GetResult::from_response(&response, key).row?.value);
+        Ok(keys[..keys.len() - rest.len()].iter().map(get_value).collect())
     }
 
     /// Returns responses that cover `keys`, each with the first key that it covers, in key order.

@@ -1,95 +1,154 @@
 //! The `Batch` call. It reads an operation only once there is capacity for it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::mpsc;
+use futures::channel::oneshot;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, timeout};
 use tonic::{Status, Streaming};
 use torpor_api::v1;
 use torpor_api::v1::operation::Request;
+use torpor_api::v1::operation_result::Response;
 use torpor_flow::MemoryCharge;
+use torpor_proto::Error;
 use torpor_routing::Network;
 
-use super::operations::Operations;
-use super::streams::split_by_size;
-use crate::grpc::ClientConnection;
+use super::operations::{DecodedSize, Operations};
+use super::streams::{spawn_stream, split_by_size};
+use crate::grpc::{ClientConnection, MEMORY_POLL_INTERVAL};
 
 const MAX_CONCURRENT_OPERATIONS: usize = 512;
 const OPERATIONS_PER_TURN: usize = 128;
 /// The future and a small result of one operation.
 const OPERATION_BYTES: usize = 6 << 10;
-const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Overload refuses an operation sooner. A slower one waits for a region or a key, and no longer
+/// counts toward `MAX_CONCURRENT_OPERATIONS`.
+const SLOW_OPERATION_DURATION: Duration = Duration::from_secs(1);
+/// How long the only operation of a stream waits for memory.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What an operation holds until the transport takes its result.
 struct Admitted {
     memory: Arc<MemoryCharge>,
-    _permit: Option<OwnedSemaphorePermit>,
+    permit: Option<OwnedSemaphorePermit>,
+    _marker: Arc<()>,
 }
 
-async fn admit_operation(
-    client: &ClientConnection,
+struct Admission {
+    client: Arc<ClientConnection>,
     permits: Arc<Semaphore>,
-    index: usize,
-    operation: &v1::Operation,
-) -> Admitted {
-    if (index + 1).is_multiple_of(OPERATIONS_PER_TURN) {
-        client.limits.call_turns.wait_for_turn().await;
+    /// Each admitted operation holds a clone.
+    marker: Arc<()>,
+    operation_count: usize,
+}
+
+impl Admission {
+    async fn admit_operation(&mut self, operation: &v1::Operation) -> Result<Admitted, Error> {
+        self.operation_count += 1;
+        if self.operation_count.is_multiple_of(OPERATIONS_PER_TURN) {
+            self.client.limits.call_turns.wait_for_turn().await;
+        }
+        let permit = match &operation.request {
+            // It can wait for a commit that comes later in this stream.
+            Some(Request::MultiGet(request)) if request.reserve_for.is_some() => None,
+            _ => self.permits.clone().acquire_owned().await.ok(),
+        };
+        let decoded_bytes = OPERATION_BYTES + operation.estimate_decoded_bytes();
+        let (memory, bytes) = (&self.client.batch_memory, decoded_bytes + operation.encoded_len());
+        while memory.check_capacity(bytes).is_err() && Arc::strong_count(&self.marker) > 1 {
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        // The operation's own message may hold the memory, so its encoded bytes must not be waited for.
+        let mut deadline = None;
+        while let Err(error) = memory.check_capacity(decoded_bytes) {
+            if Instant::now() > *deadline.get_or_insert(Instant::now() + MEMORY_TIMEOUT) {
+                return Err(error);
+            }
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        Ok(Admitted {
+            memory: memory.create_charge(bytes).into(),
+            permit,
+            _marker: self.marker.clone(),
+        })
     }
-    let permit = match &operation.request {
-        // It can wait for a commit that comes later in this stream.
-        Some(Request::MultiGet(request)) if request.reserve_for.is_some() => None,
-        _ => permits.acquire_owned().await.ok(),
+}
+
+async fn run_operation<N: Network>(
+    operations: Arc<Operations<N>>,
+    operation: v1::Operation,
+    admission: Result<Admitted, Error>,
+) -> (v1::OperationResult, Option<Admitted>) {
+    let mut admitted = match admission {
+        Ok(admitted) => admitted,
+        Err(error) => {
+            let response = Some(Response::Error(error.into()));
+            return (v1::OperationResult { id: operation.id, response }, None);
+        }
     };
-    let bytes = OPERATION_BYTES + operation.encoded_len();
-    while client.memory.check_capacity(bytes).is_err() {
-        tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
-    }
-    Admitted { memory: Arc::new(client.memory.create_charge(bytes)), _permit: permit }
+    let operations = operations.with_memory(admitted.memory.clone());
+    let mut run = pin!(operations.run_operation(operation));
+    let result = match timeout(SLOW_OPERATION_DURATION, &mut run).await {
+        Ok(result) => result,
+        Err(_) => {
+            admitted.permit = None;
+            run.await
+        }
+    };
+    (result, Some(admitted))
 }
 
 pub fn serve_batches<N: Network>(
     operations: Operations<N>,
     requests: Streaming<v1::BatchRequest>,
 ) -> BoxStream<'static, Result<v1::BatchResponse, Status>> {
-    // Each result holds its admission, which bounds the channel.
-    let (sender, receiver) = mpsc::unbounded();
-    // A task, so that rows are charged when they arrive, also while the client reads nothing.
-    let task = AbortOnDropHandle::new(tokio::spawn(async move {
-        let (operations, permits) =
-            (&operations, &Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)));
-        let admitted_operations = requests
-            .map_ok(|batch| stream::iter(batch.operations).map(Ok::<_, Status>))
-            .try_flatten()
-            .enumerate()
-            .then(|(index, operation)| async move {
-                let operation = operation?;
-                let admitted =
-                    admit_operation(&operations.client, permits.clone(), index, &operation).await;
-                Ok::<_, Status>((operation, admitted))
-            });
-        let results = admitted_operations.boxed().map_ok(|(operation, admitted)| async move {
-            let operations = operations.with_memory(admitted.memory.clone());
-            Ok((operations.run_operation(operation).await, admitted))
+    let admission = Admission {
+        client: operations.client.clone(),
+        permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS).into(),
+        marker: Arc::default(),
+        operation_count: 0,
+    };
+    let requests = requests.map_ok(|batch| stream::iter(batch.operations).map(Ok)).try_flatten();
+    // The status of a refused message follows the results of the earlier ones, which may have committed.
+    let (status_sender, status) = oneshot::channel::<Status>();
+    let state = (requests.boxed(), admission, status_sender);
+    let admitted =
+        stream::unfold(state, async |(mut requests, mut admission, status_sender)| match requests
+            .next()
+            .await?
+        {
+            Ok(operation) => {
+                let admitted = admission.admit_operation(&operation).await;
+                Some(((operation, admitted), (requests, admission, status_sender)))
+            }
+            Err(status) => {
+                _ = status_sender.send(status);
+                None
+            }
         });
-        results.try_buffer_unordered(usize::MAX).map(Ok).boxed().forward(sender).await
-    }));
-    receiver
+    let operations = Arc::new(operations);
+    let results = (admitted.boxed())
+        .map(move |(operation, admitted)| run_operation(operations.clone(), operation, admitted))
+        .buffer_unordered(usize::MAX)
+        .map(Ok)
+        .chain(stream::once(status).filter_map(async |status| status.ok().map(Err)));
+    // Each result holds its admission, which bounds the results that wait.
+    spawn_stream(results.boxed())
         .try_ready_chunks(MAX_CONCURRENT_OPERATIONS)
-        .map_err(|error| error.1)
-        .map_ok(move |results| {
-            let _task = &task;
+        .flat_map(|chunk| {
+            let (results, status) = chunk.map_or_else(|it| (it.0, Some(it.1)), |it| (it, None));
             let (results, admissions): (Vec<_>, Vec<_>) = results.into_iter().unzip();
             let mut admissions = admissions.into_iter();
-            stream::iter(split_by_size(results)).map(move |results| {
+            let responses = split_by_size(results).map(move |results| {
                 admissions.by_ref().take(results.len()).for_each(drop);
                 Ok(v1::BatchResponse { results })
-            })
+            });
+            stream::iter(responses.chain(status.map(Err)))
         })
-        .try_flatten()
         .boxed()
 }

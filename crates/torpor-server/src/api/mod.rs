@@ -2,6 +2,8 @@
 
 mod admin;
 mod batch;
+mod feed_encoding;
+mod feed_source;
 mod operations;
 mod request_clock;
 mod streams;
@@ -9,7 +11,7 @@ mod streams;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::to_status;
@@ -21,10 +23,10 @@ use torpor_flow::MemoryCharge;
 use torpor_proto::{Error, Timestamp};
 use torpor_routing::{Network, Router};
 
-use self::operations::Operations;
+use self::operations::{DecodedSize, Operations};
 use self::request_clock::RequestClock;
 use crate::access::Caller;
-use crate::grpc::ClientConnection;
+use crate::grpc::{ClientConnection, ResponseAccount};
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -72,6 +74,15 @@ impl<N: Network> PublicService<N> {
     }
 }
 
+fn get_call_charge<T>(request: &Request<T>) -> &MemoryCharge {
+    request.extensions().get::<Arc<MemoryCharge>>().expect("every call but Batch has one")
+}
+
+fn charge_decoded_bytes(request: &Request<impl DecodedSize>) -> Result<(), Status> {
+    let bytes = request.get_ref().estimate_decoded_bytes();
+    get_call_charge(request).try_add_bytes(bytes).map_err(to_status)
+}
+
 /// Parses the `grpc-timeout` header: a number, then a unit.
 fn parse_grpc_timeout(header: &str) -> Option<Duration> {
     let (number, unit) = header.split_at_checked(header.len().checked_sub(1)?)?;
@@ -104,6 +115,7 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::MultiGetRequest>,
     ) -> GrpcResult<v1::MultiGetResponse> {
+        charge_decoded_bytes(&request)?;
         let (operations, request) = self.begin_read(request);
         let permit = request.reserve_for.as_ref().map(|_| operations.client.admit_reservation());
         let _permit = permit.transpose().map_err(to_status)?;
@@ -137,6 +149,7 @@ impl<N: Network> Torpor for PublicService<N> {
     }
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
+        charge_decoded_bytes(&request)?;
         let (operations, request) = self.begin_call(request);
         build_response(operations.commit(request).await)
     }
@@ -149,17 +162,24 @@ impl<N: Network> Torpor for PublicService<N> {
     ) -> GrpcResult<Self::BatchStream> {
         let (operations, requests) = self.begin_call(request);
         let operations = Operations { timeout: DEFAULT_TIMEOUT, ..operations };
-        Ok(Response::new(batch::serve_batches(operations, requests)))
+        let account = ResponseAccount(operations.client.batch_memory.clone());
+        let mut response = Response::new(batch::serve_batches(operations, requests));
+        response.extensions_mut().insert(account);
+        Ok(response)
     }
 
-    type FeedStream = BoxStream<'static, Result<v1::FeedResponse, Status>>;
+    /// The messages are in an extension of the response, because the codec encodes only whole ones.
+    type FeedStream = stream::Empty<Result<v1::FeedResponse, Status>>;
 
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
+        let request_bytes = get_call_charge(&request).get_bytes();
         let (operations, mut request) = self.begin_call(request);
         if !request.name.is_empty() && request.session == 0 {
             request.request_ts = self.date_call(&operations, request.request_ts).await?.0;
         }
-        build_response(streams::serve_feed(operations, request).await)
+        let extensions =
+            streams::serve_feed(operations, request, request_bytes).await.map_err(to_status)?;
+        Ok(Response::from_parts(Default::default(), stream::empty(), extensions))
     }
 
     async fn create_feed(

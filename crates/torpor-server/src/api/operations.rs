@@ -10,11 +10,45 @@ use torpor_api::v1::operation_result::Response;
 use torpor_api::write::parse_identity;
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::Error;
+use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS};
 use torpor_proto::txn::{Outcome, Txn};
 use torpor_routing::{CommitRequest, Network, ReadOptions, Router};
 
 use crate::access::{Caller, Role};
 use crate::grpc::ClientConnection;
+
+/// The handles of one key in a decoded request, in its copies for retries, and in its result.
+const ENTRY_BYTES: usize = 256;
+
+pub trait DecodedSize {
+    /// Returns the memory of the running request, apart from its keys and values. One with more entries
+    /// than the limits allow is refused before it waits for anything.
+    fn estimate_decoded_bytes(&self) -> usize;
+}
+
+impl DecodedSize for v1::MultiGetRequest {
+    fn estimate_decoded_bytes(&self) -> usize {
+        self.keys.len().min(MAX_READ_KEYS) * ENTRY_BYTES
+    }
+}
+
+impl DecodedSize for v1::CommitRequest {
+    fn estimate_decoded_bytes(&self) -> usize {
+        let read_count = self.read_set.as_ref().map_or(0, |it| it.keys.len() + it.ranges.len());
+        (self.mutations.len() + self.conditions.len() + read_count).min(2 * MAX_TXN_KEYS)
+            * ENTRY_BYTES
+    }
+}
+
+impl DecodedSize for v1::Operation {
+    fn estimate_decoded_bytes(&self) -> usize {
+        match &self.request {
+            Some(Request::MultiGet(request)) => request.estimate_decoded_bytes(),
+            Some(Request::Commit(request)) => request.estimate_decoded_bytes(),
+            _ => 0,
+        }
+    }
+}
 
 pub struct Operations<N: Network> {
     pub router: Router<N>,

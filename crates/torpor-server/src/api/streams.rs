@@ -1,56 +1,46 @@
-//! The streaming calls. Each advances only as fast as the client reads, which bounds its memory.
+//! The streaming calls. Each does its work in a task, since a response is polled only while its
+//! client reads.
 
 use std::sync::Arc;
 
+use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
-use tonic::Status;
+use futures::{StreamExt, TryStreamExt};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Extensions, Status};
 use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::v1;
+use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::{Error, KeyRange, Timestamp};
-use torpor_routing::{DeletePrefixOptions, Feed, FeedEvent, Network};
+use torpor_routing::{DeletePrefixOptions, Network};
 
+use super::feed_encoding::FeedEncoder;
+use super::feed_source::FeedSource;
 use super::operations::Operations;
 use crate::access::Role;
-use crate::clock;
-use crate::grpc::SharedLimits;
+use crate::grpc::{EncodedMessages, ResponseAccount};
 
 /// Well below the 4 MiB that gRPC clients accept by default. A stream that is not read holds a few.
 const TARGET_MESSAGE_BYTES: usize = 256 << 10;
-/// Feeds with less lag hold the same writes as the store's own buffer of recent ones.
-const MAX_LIVE_LAG_MS: u64 = 1000;
+/// The copies of one range's handle that a feed and its subscription keep.
+const FEED_RANGE_BYTES: usize = 384;
 
-/// Feeds that are behind share one memory budget, and take turns so that they delay no live one.
-fn read_feed<N: Network>(
-    feed: Feed<N>,
-    limits: Arc<SharedLimits>,
-) -> impl Stream<Item = Result<Vec<FeedEvent>, Error>> {
-    stream::unfold((feed, limits, None), |(mut feed, limits, mut lag_marker)| async move {
-        let lag_ms = clock::get_cluster_ms().saturating_sub(feed.get_resolved_ts().physical_ms());
-        let mut buffer_bytes = limits.memory.get_limit_bytes();
-        if lag_ms > MAX_LIVE_LAG_MS {
-            lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
-            limits.catch_up_turns.wait_for_turn().await;
-            // The count includes the original, so a single feed gets a quarter.
-            buffer_bytes /= 2 * Arc::strong_count(&limits.lagging_feeds);
-        } else {
-            lag_marker = None;
-        }
-        feed.limit_order_buffer(buffer_bytes);
-        Some((feed.read_events().await, (feed, limits, lag_marker)))
-    })
-}
-
+/// Returns the extensions of the call's response, which hold its messages. The keys of `request` are
+/// slices of its `request_bytes`.
 pub async fn serve_feed<N: Network>(
     operations: Operations<N>,
     request: v1::FeedRequest,
-) -> Result<BoxStream<'static, Result<v1::FeedResponse, Status>>, Error> {
+    request_bytes: usize,
+) -> Result<Extensions, Error> {
     let (Operations { router, timeout, caller, client }, is_auto_ack) =
         (operations, request.auto_ack);
     let permit = request.old_values.then(|| client.limits.admit_old_value_feed()).transpose()?;
     let (options, format) = parse_feed_request(request)?;
+    let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
+    let range_count = options.ranges.len().min(MAX_READ_KEYS);
+    request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
     let name = options.named.as_ref().map(|named| named.name.clone());
     match &name {
         Some(name) => caller.check_named_feed_consumer(name)?,
@@ -58,26 +48,49 @@ pub async fn serve_feed<N: Network>(
     }
     let mut feed =
         router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout).await?;
-    feed.set_memory_account(client.memory.clone());
-    let recorder = name.map(|name| DeliveryRecorder { router, name, is_auto_ack, timeout });
+    feed.defer_old_values();
+    let recorder =
+        name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });
     let start = feed.get_checkpoint(feed.get_start_ts());
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);
+    let encoder = Arc::new(FeedEncoder { router: router.clone(), session });
     // A consumer needs its session even if the call fails before the first checkpoint.
-    let first_events = stream::iter(start.consumer.map(|_| Ok(Vec::new())));
-    let source = read_feed(feed, client.limits.clone());
-    let later_events = record_delivery(convert_feed(source, start, format)?, recorder)
-        .map_err(to_status)
+    let empty_response = encoder.clone().encode_response(Vec::new()).await;
+    let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
+    let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
+    let source = FeedSource { feed, router, limits, memory: memory.clone() }.spawn_reader();
+    let later_chunks = record_delivery(convert_feed(source, start, format)?, recorder)
         .map_ok(move |mut events| {
+            let _held = (&permit, &request_charge);
             events.iter_mut().for_each(|event| caller.mask_feed_event(event));
-            events.into_iter().map(|event| v1::FeedEvent { event: Some(event) })
+            encoder.clone().encode_events(events)
         })
-        .map_ok(|events| stream::iter(split_by_size(events)).map(Ok))
         .try_flatten();
-    let build_response = move |events| {
-        let _held_permit = &permit;
-        v1::FeedResponse { events, session }
-    };
-    Ok(first_events.chain(later_events).map_ok(build_response).boxed())
+    let mut extensions = Extensions::new();
+    extensions.insert(EncodedMessages::new(first_chunks.chain(later_chunks).boxed()));
+    extensions.insert(ResponseAccount(memory));
+    Ok(extensions)
+}
+
+/// Runs `source` to its end or its first error, unless the result is dropped. The items wait without
+/// a limit, so they must be small or charged.
+pub fn spawn_stream<T: Send + 'static>(
+    mut source: BoxStream<'static, Result<T, Status>>,
+) -> BoxStream<'static, Result<T, Status>> {
+    let (sender, receiver) = mpsc::unbounded();
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Some(item) = source.next().await {
+            let is_last = item.is_err();
+            if sender.unbounded_send(item).is_err() || is_last {
+                return;
+            }
+        }
+    }));
+    receiver
+        .inspect(move |_| {
+            let _task = &task;
+        })
+        .boxed()
 }
 
 pub fn serve_delete_prefix<N: Network>(
@@ -96,7 +109,7 @@ pub fn serve_delete_prefix<N: Network>(
         deleted_count += key_count;
         v1::DeletePrefixResponse { deleted_count }
     };
-    Ok(key_counts.map_ok(build_response).map_err(to_status).boxed())
+    Ok(spawn_stream(key_counts.map_ok(build_response).map_err(to_status).boxed()))
 }
 
 /// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.

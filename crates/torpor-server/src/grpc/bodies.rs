@@ -1,21 +1,44 @@
-//! Counts the bodies of requests and responses against their connection's memory.
+//! Receives the bodies of requests, within their connection's memory.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::response::Response;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use http_body_util::BodyExt;
+use h2::RecvStream;
 use tonic::Status;
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::error::to_status;
 use torpor_flow::{MemoryAccount, MemoryCharge};
+use torpor_proto::Error;
+use torpor_proto::limits::check_limit;
 
 /// The task, the headers and the codec's buffers of one call.
 const CALL_BYTES: usize = 16 << 10;
-const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
+/// A gRPC message begins with a compression flag and its length.
+pub const PREFIX_BYTES: usize = 5;
+
+pub fn encode_prefix(message_bytes: usize) -> [u8; PREFIX_BYTES] {
+    let mut prefix = [0; PREFIX_BYTES];
+    prefix[1..].copy_from_slice(&(message_bytes as u32).to_be_bytes());
+    prefix
+}
+
+/// Returns the length of the message. The codec's own refusal would have the status of `too_old`.
+pub fn parse_prefix([_, length @ ..]: [u8; PREFIX_BYTES]) -> Result<usize, Error> {
+    let byte_count = u32::from_be_bytes(length) as usize;
+    check_limit("message size in bytes", byte_count, MAX_MESSAGE_BYTES).map(|()| byte_count)
+}
+
+pub fn open_request_body(mut stream: RecvStream) -> Body {
+    Body::from_stream(stream::poll_fn(move |context| {
+        let chunk = std::task::ready!(stream.poll_data(context)?);
+        let mut release =
+            |chunk: Bytes| stream.flow_control().release_capacity(chunk.len()).map(|()| chunk);
+        std::task::Poll::Ready(chunk.map(|chunk| release(chunk).map_err(Status::from)))
+    }))
+}
 
 /// Receives the single message of a call. A refused one is still read to its end and discarded,
 /// since many streams that are reset in mid-transfer can end their connection.
@@ -24,13 +47,14 @@ pub async fn receive_body(
     memory: &Arc<MemoryAccount>,
 ) -> Result<(Body, MemoryCharge), Status> {
     let mut received = Ok((Vec::new(), memory.create_charge(0)));
-    let (mut body, mut byte_count) = (body.into_data_stream(), 0);
-    // The codec refuses a longer message by its length prefix.
+    let (mut body, mut byte_count, mut prefix) = (body.into_data_stream(), 0, [0; PREFIX_BYTES]);
     while byte_count <= MAX_MESSAGE_BYTES + CALL_BYTES
         && let Some(chunk) = body.try_next().await.map_err(|it| Status::from_error(it.into()))?
     {
+        prefix.iter_mut().skip(byte_count).zip(&chunk).for_each(|(target, byte)| *target = *byte);
         byte_count += chunk.len();
-        received = received.and_then(|(mut chunks, charge)| {
+        memory.record_progress();
+        received = parse_prefix(prefix).and(received).and_then(|(mut chunks, charge)| {
             charge.try_add_bytes(size_of::<Bytes>() + chunk.len())?;
             chunks.push(Ok::<_, Infallible>(chunk));
             Ok((chunks, charge))
@@ -39,6 +63,11 @@ pub async fn receive_body(
     let (chunks, charge) = received.map_err(to_status)?;
     charge.try_add_bytes(CALL_BYTES).map_err(to_status)?;
     Ok((Body::from_stream(stream::iter(chunks)), charge))
+}
+
+/// Returns `chunk`, whose last slice releases `charge`.
+pub fn attach_charge(chunk: Bytes, charge: MemoryCharge) -> Bytes {
+    Bytes::from_owner(ChargedChunk { chunk, _charge: charge })
 }
 
 struct ChargedChunk {
@@ -52,22 +81,9 @@ impl AsRef<[u8]> for ChargedChunk {
     }
 }
 
-/// Charges each encoded chunk until the socket has taken it. The call's own charge, an extension of
-/// `response`, ends with the first one.
-pub fn charge_response(mut response: Response, memory: Arc<MemoryAccount>) -> Response {
-    let mut call_charge = response.extensions_mut().remove::<Arc<MemoryCharge>>();
-    let mut charge_chunk = move |chunk: Bytes| {
-        drop(call_charge.take());
-        if chunk.len() < MIN_CHARGED_CHUNK_BYTES {
-            return chunk;
-        }
-        Bytes::from_owner(ChargedChunk { _charge: memory.create_charge(chunk.len()), chunk })
-    };
-    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&mut charge_chunk))))
-}
-
 #[cfg(test)]
 mod tests {
+    use http_body_util::BodyExt;
     use torpor_flow::MemoryBudget;
 
     use super::*;
@@ -76,11 +92,11 @@ mod tests {
     async fn unsent_response_keeps_a_large_request_out_until_it_is_dropped() {
         let memory = MemoryBudget::new(2 << 20).open_account();
         let create_body = || Body::from(vec![0; 1 << 20]);
-        let mut response = charge_response(Response::new(create_body()), memory.clone());
-        let unsent_frame = response.frame().await;
+        let unsent_slice =
+            attach_charge(vec![0; 1 << 20].into(), memory.create_charge(1 << 20)).slice(..1);
         let status = receive_body(create_body(), &memory).await.err().unwrap();
         assert_eq!(status.code(), tonic::Code::ResourceExhausted);
-        drop(unsent_frame);
+        drop(unsent_slice);
         let (body, _) = receive_body(create_body(), &memory).await.unwrap();
         assert_eq!(body.collect().await.unwrap().to_bytes().len(), 1 << 20);
     }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use torpor_flow::{Cost, MemoryAccount, MemoryBudget, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
 
 use super::pacing::TurnQueue;
+use super::window::ReceiveWindow;
 
 /// The unary calls of one connection that wait for a reservation.
 pub const MAX_RESERVING_CALLS: usize = 1024;
@@ -22,6 +23,13 @@ const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
+    /// The events that `Feed` calls have not sent. No other call uses this budget or the next.
+    pub feed_event_memory: Arc<MemoryBudget>,
+    /// The requests that `Feed` calls keep for their lifetime.
+    pub feed_request_memory: Arc<MemoryBudget>,
+    /// Orders the `Feed` calls that wait for `feed_event_memory`.
+    pub feed_memory_queue: Mutex<()>,
+    window_memory: Arc<MemoryBudget>,
     pub call_turns: TurnQueue,
     pub catch_up_turns: TurnQueue,
     pub bulk_writes: AsyncWindow,
@@ -36,7 +44,14 @@ pub struct SharedLimits {
 pub struct ClientConnection {
     pub id: ClientId,
     pub limits: Arc<SharedLimits>,
+    /// Unary calls and `Direct` streams. With its own account, no kind of call can block another.
     pub memory: Arc<MemoryAccount>,
+    pub(super) acknowledgement_memory: Arc<MemoryAccount>,
+    /// The operations of `Batch` streams, from their start until their results are sent.
+    pub batch_memory: Arc<MemoryAccount>,
+    /// The messages whose operations have not all started.
+    pub(super) batch_input_memory: Arc<MemoryAccount>,
+    pub(super) window: ReceiveWindow,
     reserving_calls: Semaphore,
     /// Each public call holds a clone until its response begins.
     pub(super) pending_calls: Arc<()>,
@@ -51,6 +66,10 @@ impl SharedLimits {
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
         Arc::new(Self {
             memory: MemoryBudget::new(memory_bytes),
+            feed_event_memory: MemoryBudget::new(2 * memory_bytes),
+            feed_request_memory: MemoryBudget::new(memory_bytes),
+            feed_memory_queue: Mutex::default(),
+            window_memory: MemoryBudget::new(memory_bytes / 2),
             call_turns: TurnQueue::new(thread_count),
             catch_up_turns: TurnQueue::new(thread_count),
             bulk_writes: AsyncWindow::new(Cost::of_bytes(bulk_bytes), WorkClass::BulkWrite),
@@ -76,6 +95,13 @@ impl SharedLimits {
             id: ClientId(self.next_client_id.fetch_add(1, Ordering::Relaxed).into()),
             limits: self.clone(),
             memory: self.memory.open_account(),
+            acknowledgement_memory: self.memory.open_account(),
+            batch_memory: self.memory.open_account(),
+            batch_input_memory: self.memory.open_account(),
+            window: ReceiveWindow::new(
+                self.memory.get_limit_bytes(),
+                self.window_memory.open_account(),
+            ),
             reserving_calls: Semaphore::new(MAX_RESERVING_CALLS),
             pending_calls: Arc::default(),
             is_feed: AtomicBool::new(false),

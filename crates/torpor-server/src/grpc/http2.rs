@@ -1,77 +1,129 @@
 //! Runs one HTTP/2 connection. Feeds have their own threads, so that no frame waits behind a call.
+//!
+//! It uses h2 without hyper, which hides the flow control that backpressure and stall detection need.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::Request;
+use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryFutureExt};
-use hyper::Request;
-use hyper::body::Incoming;
-use hyper::server::conn::http2::Builder;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use h2::server::{Builder, SendResponse};
+use h2::{Ping, PingPong, RecvStream};
 use torpor_api::direct::FEED_HEADER;
 use tower::ServiceExt;
 
-use super::bodies::charge_response;
+use super::batch_body::open_batch_body;
+use super::bodies::open_request_body;
 use super::clients::MAX_RESERVING_CALLS;
-use super::{ClientConnection, ReadPacer, SharedLimits};
+use super::response::send_response;
+use super::{ACKNOWLEDGE_PATH, BATCH_PATH, ClientConnection, ReadPacer, SharedLimits};
 use crate::connection::AcceptedConnection;
 
-/// A stream that is held back can fill its window, so the window follows the node's memory.
-const STREAM_WINDOWS_PER_MEMORY_LIMIT: usize = 128;
-const MAX_STREAM_WINDOW_BYTES: usize = 4 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// h2 closes a connection whose unread frames exceed a budget, and counts each as 256 bytes. With this
+/// factor, a window of the shortest operations fits until their calls' tasks have read it.
+const FRAME_BUDGET_PER_WINDOW_BYTE: usize = 32;
 /// The holder of a reservation finds a stream for its commit, however many callers wait for it.
 const MAX_STREAMS: usize = MAX_RESERVING_CALLS + 256;
-/// Frees the streams of a client that has vanished without closing its connection.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The server spawns each call directly after the service has selected its runtime.
-#[derive(Clone)]
-struct CallExecutor(Arc<ClientConnection>);
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for CallExecutor {
-    fn execute(&self, call: F) {
-        self.0.get_runtime().spawn(call);
-    }
-}
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn serve_connection(
     mut socket: AcceptedConnection,
     router: Router,
     limits: &Arc<SharedLimits>,
 ) {
-    let (client, peer) = (limits.register_connection(), socket.get_peer());
+    let client = limits.register_connection();
     socket.read_pacer = Some(ReadPacer::new(client.clone()));
-    let caller = client.clone();
-    let service = hyper::service::service_fn(move |mut request: Request<Incoming>| {
-        match request.uri().path() {
-            "/torpor.v1.Torpor/AcknowledgeFeed" => {}
-            "/torpor.v1.Direct/Exchange" => {
-                caller.select_runtime(request.headers().contains_key(FEED_HEADER))
-            }
-            path => caller.select_runtime(path == "/torpor.v1.Torpor/Feed"),
-        }
-        request.extensions_mut().insert(peer.clone());
-        request.extensions_mut().insert(caller.clone());
-        let memory = caller.memory.clone();
-        router.clone().oneshot(request).map_ok(|response| charge_response(response, memory))
-    });
-    let window_bytes = (limits.memory.get_limit_bytes() / STREAM_WINDOWS_PER_MEMORY_LIMIT)
-        .min(MAX_STREAM_WINDOW_BYTES) as u32;
-    let connection = Builder::new(CallExecutor(client.clone()))
-        .timer(TokioTimer::new())
-        .initial_stream_window_size(window_bytes)
-        .initial_connection_window_size(4 * window_bytes)
+    spawn_connection(accept_calls(socket, router, client.clone()).map(drop).boxed(), client);
+}
+
+async fn accept_calls(
+    socket: AcceptedConnection,
+    router: Router,
+    client: Arc<ClientConnection>,
+) -> Result<(), h2::Error> {
+    let (peer, window) = (socket.get_peer(), &client.window);
+    let mut connection = Builder::new()
+        .initial_window_size(window.stream_bytes as u32)
+        .initial_connection_window_size(window.get_base_bytes() as u32)
+        .data_frame_budget(FRAME_BUDGET_PER_WINDOW_BYTE * window.get_base_bytes())
         .max_frame_size(MAX_FRAME_BYTES)
+        .max_header_list_size(MAX_HEADER_BYTES)
         .max_concurrent_streams(MAX_STREAMS as u32)
         // After a pause of this process, every call of a connection may have timed out.
         .max_pending_accept_reset_streams(MAX_STREAMS)
-        .keep_alive_interval(KEEPALIVE_INTERVAL)
-        .serve_connection(TokioIo::new(socket), service);
-    spawn_connection(connection.map(drop).boxed(), client);
+        .handshake(socket)
+        .await?;
+    let pings = connection.ping_pong().expect("it is taken once");
+    let accept = async {
+        while let Some(call) = poll_fn(|context| {
+            if let Some(window_bytes) = window.poll_resize(context) {
+                connection.set_target_window_size(window_bytes as u32);
+            }
+            connection.poll_accept(context)
+        })
+        .await
+        {
+            let (mut request, responder) = call?;
+            select_runtime(&client, &request);
+            request.extensions_mut().insert(peer.clone());
+            request.extensions_mut().insert(client.clone());
+            client.get_runtime().spawn(serve_call(
+                request,
+                responder,
+                router.clone(),
+                client.clone(),
+            ));
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = accept => result,
+        result = send_pings(pings) => result,
+        () = wait_for_stall(&client) => Ok(()),
+    }
+}
+
+/// The answers keep an idle connection open. That of a client that has vanished ends for its silence.
+async fn send_pings(mut pings: PingPong) -> Result<(), h2::Error> {
+    loop {
+        tokio::time::sleep(KEEPALIVE_INTERVAL).await;
+        pings.ping(Ping::opaque()).await?;
+    }
+}
+
+fn select_runtime(client: &ClientConnection, request: &Request<RecvStream>) {
+    match request.uri().path() {
+        ACKNOWLEDGE_PATH => {}
+        "/torpor.v1.Direct/Exchange" => {
+            client.select_runtime(request.headers().contains_key(FEED_HEADER))
+        }
+        path => client.select_runtime(path == "/torpor.v1.Torpor/Feed"),
+    }
+}
+
+async fn serve_call(
+    request: Request<RecvStream>,
+    mut responder: SendResponse<Bytes>,
+    router: Router,
+    client: Arc<ClientConnection>,
+) -> Result<(), h2::Error> {
+    let request = match request.uri().path() {
+        BATCH_PATH => request.map(|stream| open_batch_body(stream, client.clone())),
+        _ => request.map(open_request_body),
+    };
+    let Ok(response) = tokio::select! {
+        biased;
+        response = router.oneshot(request) => response,
+        reason = poll_fn(|context| responder.poll_reset(context)) => return Err(reason?.into()),
+    };
+    send_response(response, responder, &client).await
 }
 
 fn spawn_connection(mut connection: BoxFuture<'static, ()>, client: Arc<ClientConnection>) {
@@ -79,19 +131,23 @@ fn spawn_connection(mut connection: BoxFuture<'static, ()>, client: Arc<ClientCo
         tokio::select! {
             () = &mut connection => {}
             () = client.runtime_changed.notified() => spawn_connection(connection, client.clone()),
-            () = wait_for_stall(&client) => tracing::warn!(
-                "closing a gRPC connection that has read no response for {STALL_TIMEOUT:?}, because \
-                 other clients need its memory"
-            ),
         }
     });
 }
 
+/// Covers what no single call can release: the bytes that wait for a socket that is not read.
 async fn wait_for_stall(client: &ClientConnection) {
-    loop {
+    let accounts = [
+        &client.memory,
+        &client.acknowledgement_memory,
+        &client.batch_memory,
+        &client.batch_input_memory,
+    ];
+    while !accounts.iter().any(|account| account.poll_stall()) {
         tokio::time::sleep(STALL_TIMEOUT).await;
-        if client.memory.poll_stall() {
-            return;
-        }
     }
+    tracing::warn!(
+        "closing a gRPC connection that has read no response for {STALL_TIMEOUT:?}, because other \
+         clients need its memory"
+    );
 }

@@ -1,5 +1,6 @@
 //! The gRPC server: the `Direct` service, health, reflection and a store's public services.
 
+mod batch_body;
 mod bodies;
 mod clients;
 mod cluster_check;
@@ -8,14 +9,17 @@ mod http2;
 mod pacing;
 mod redirect;
 mod reply_queue;
+mod response;
+mod stream_buffer;
+mod window;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use tokio::net::TcpListener;
-use tonic::Status;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_health::server::HealthService;
@@ -27,14 +31,20 @@ use torpor_proto::placement::NodeRole;
 use torpor_tls::Service;
 use tower::ServiceExt;
 
+pub use self::bodies::encode_prefix;
 pub use self::clients::{ClientConnection, SharedLimits};
 use self::cluster_check::check_cluster;
 use self::direct::DirectService;
 pub use self::pacing::ReadPacer;
 pub use self::reply_queue::ReplyQueue;
+pub use self::response::{EncodedMessages, ResponseAccount};
 use crate::acceptor::Acceptor;
 use crate::access::paths::authorize_grpc;
 use crate::process::Process;
+
+const ACKNOWLEDGE_PATH: &str = "/torpor.v1.Torpor/AcknowledgeFeed";
+const BATCH_PATH: &str = "/torpor.v1.Torpor/Batch";
+pub const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub async fn serve_grpc(
     listener: TcpListener,
@@ -83,13 +93,17 @@ fn create_refusal_router(process: Arc<Process>) -> Router {
 
 async fn admit_public_call(routes: Routes, request: Request) -> Response {
     // It admits each of its operations.
-    if request.uri().path() == "/torpor.v1.Torpor/Batch" {
+    if request.uri().path() == BATCH_PATH {
         return routes.oneshot(request).await.into_response();
     }
     let client = ClientConnection::from_extensions(request.extensions());
     let _pending_call = client.pending_calls.clone();
     let (mut parts, body) = request.into_parts();
-    let (body, charge) = match bodies::receive_body(body, &client.memory).await {
+    let memory = match parts.uri.path() {
+        ACKNOWLEDGE_PATH => &client.acknowledgement_memory,
+        _ => &client.memory,
+    };
+    let (body, charge) = match bodies::receive_body(body, memory).await {
         Ok((body, charge)) => (body, Arc::new(charge)),
         Err(status) => return status.into_http(),
     };
@@ -106,7 +120,7 @@ async fn call_public_service(process: Arc<Process>, request: Request) -> Respons
         _ if process.get_identity().role == NodeRole::Placement => {
             redirect::redirect_to_stores(&process)
         }
-        _ => Status::unavailable(process.get_phase().to_string()),
+        _ => to_status(Error::Unavailable(process.get_phase().to_string())),
     };
     status.into_http()
 }

@@ -1,0 +1,123 @@
+//! Receives the messages of a `Batch` stream, each once its connection has memory for it.
+//!
+//! A decoded operation takes twenty times its encoded size or more. So a large message stays encoded,
+//! and the codec gets it as a sequence of small ones, at the pace at which operations start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::{Buf, Bytes};
+use futures::{TryStreamExt, stream};
+use h2::RecvStream;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+use tokio::time::Instant;
+use tonic::Status;
+use torpor_api::error::to_status;
+use torpor_api::request_codec::decode_request;
+use torpor_api::v1;
+use torpor_flow::MemoryCharge;
+use torpor_proto::Error;
+
+use super::bodies::{PREFIX_BYTES, attach_charge, encode_prefix, parse_prefix};
+use super::stream_buffer::StreamBuffer;
+use super::{ClientConnection, MEMORY_POLL_INTERVAL};
+
+/// A message for the codec ends with the operation that takes it to this size.
+const SMALL_MESSAGE_BYTES: usize = 512;
+const EXHAUSTED_WINDOW_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn open_batch_body(stream: RecvStream, client: Arc<ClientConnection>) -> Body {
+    let state = (StreamBuffer::new(stream, client.clone()), client);
+    let messages = stream::try_unfold(state, async |(mut buffer, client)| {
+        let message = receive_message(&mut buffer, &client).await?;
+        Ok::<_, Status>(message.map(|message| (message, (buffer, client))))
+    });
+    let chunks =
+        messages.map_ok(|message| stream::iter(divide_message(message).map(Ok::<_, Status>)));
+    Body::from_stream(chunks.try_flatten())
+}
+
+async fn receive_message(
+    buffer: &mut StreamBuffer,
+    client: &ClientConnection,
+) -> Result<Option<Bytes>, Status> {
+    let report_truncation = || Status::internal("the stream ends inside a message");
+    let mut prefix = Vec::with_capacity(PREFIX_BYTES);
+    if !buffer.read_bytes(&mut prefix, PREFIX_BYTES).await? && prefix.is_empty() {
+        return Ok(None);
+    }
+    if prefix[0] != 0 {
+        return Err(Status::unimplemented("the message is compressed; turn compression off"));
+    }
+    let length =
+        parse_prefix(prefix.try_into().map_err(|_| report_truncation())?).map_err(to_status)?;
+    let charge = match length > SMALL_MESSAGE_BYTES {
+        true => Some(wait_for_memory(client, length).await.map_err(to_status)?),
+        false => None,
+    };
+    let mut message = Vec::with_capacity(length);
+    while message.len() < length {
+        let next_length = length.min(message.len() + (64 << 10));
+        if !buffer.read_bytes(&mut message, next_length).await? {
+            return Err(report_truncation());
+        }
+        client.batch_input_memory.record_progress();
+    }
+    let message = Bytes::from(message);
+    let Some(charge) = charge else { return Ok(Some(message)) };
+    // No operation of a malformed or oversized message may run.
+    decode_request::<v1::BatchRequest>(message.clone())?;
+    Ok(Some(attach_charge(message, charge)))
+}
+
+/// Gives up if the waiting streams have filled the connection's window while none of its operations
+/// runs. The messages that hold the memory can then never be completed.
+async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> Result<MemoryCharge, Error> {
+    let mut progress_time = Instant::now();
+    while let Err(error) = client.batch_input_memory.check_capacity(bytes) {
+        if !client.window.is_exhausted() || client.batch_memory.exceeds_guarantee() {
+            progress_time = Instant::now();
+        } else if progress_time.elapsed() > EXHAUSTED_WINDOW_TIMEOUT {
+            return Err(error);
+        }
+        tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+    }
+    Ok(client.batch_input_memory.create_charge(bytes))
+}
+
+/// Yields messages, with their prefixes, whose concatenated fields are those of `message`. It must be
+/// well-formed unless it is small.
+fn divide_message(mut message: Bytes) -> impl Iterator<Item = Bytes> {
+    let take_fields = move || {
+        let mut rest = if message.len() > SMALL_MESSAGE_BYTES { &message[..] } else { &[] };
+        while rest.has_remaining() && message.len() - rest.len() < SMALL_MESSAGE_BYTES {
+            decode_key(&mut rest)
+                .and_then(|(tag, kind)| skip_field(kind, tag, &mut rest, DecodeContext::default()))
+                .expect("the message has been decoded");
+        }
+        let length = message.len() - rest.len();
+        (length > 0).then(|| [Bytes::from_iter(encode_prefix(length)), message.split_to(length)])
+    };
+    std::iter::from_fn(take_fields).flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn small_messages_hold_the_operations_of_a_large_one() {
+        let operations = Vec::from_iter((0..10_000).map(|id| v1::Operation { id, request: None }));
+        let message = v1::BatchRequest { operations: operations.clone() }.encode_to_vec();
+        let chunks = Vec::from_iter(divide_message(message.into()));
+        let actual = chunks.chunks(2).flat_map(|pair| {
+            assert_eq!(pair[0], encode_prefix(pair[1].len())[..]);
+            assert!(pair[1].len() < SMALL_MESSAGE_BYTES + 10);
+            v1::BatchRequest::decode(&pair[1][..]).unwrap().operations
+        });
+        assert!(actual.eq(operations));
+    }
+}
