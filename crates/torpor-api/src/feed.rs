@@ -12,7 +12,7 @@ use torpor_proto::read::Row;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Error, KeyRange, Timestamp};
 use torpor_routing::{
-    Checkpoint, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, RegionTable,
+    CheckpointTable, Delivery, FeedEvent, FeedOptions, FeedStart, NamedShard, RegionTable,
 };
 
 use crate::error::invalid_argument;
@@ -79,15 +79,15 @@ pub(crate) fn join_ranges(prefixes: &[Bytes], ranges: Vec<v1::KeyRange>) -> Vec<
     prefix_ranges.chain(ranges.into_iter().map(KeyRange::from)).collect()
 }
 
-/// Converts `source`, a feed that starts after `start`. An item can be empty.
+/// Converts `source`, the feed of `checkpoints`. An item can be empty.
 pub fn convert_feed<S: Stream<Item = Result<Vec<FeedEvent>, Error>>>(
     source: S,
-    start: Checkpoint,
+    checkpoints: CheckpointTable,
     format: FeedFormat,
 ) -> Result<impl Stream<Item = Result<Vec<Event>, Error>> + use<S>, Error> {
-    check_feed_end(start.timestamp, format.until_ts)?;
+    check_feed_end(checkpoints.get_start_ts(), format.until_ts)?;
     let converter =
-        Converter { start, format, regions: RegionTable::default(), is_finished: false };
+        Converter { checkpoints, format, regions: RegionTable::default(), is_finished: false };
     let first_report = Instant::now() + FIRST_REGION_REPORT_DELAY;
     let mut reports = tokio::time::interval_at(first_report, REGION_REPORT_INTERVAL);
     reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -115,7 +115,7 @@ pub fn convert_feed<S: Stream<Item = Result<Vec<FeedEvent>, Error>>>(
 
 /// Drops the changes above `until_ts`, and therefore reports no resolved timestamp above it.
 struct Converter {
-    start: Checkpoint,
+    checkpoints: CheckpointTable,
     format: FeedFormat,
     regions: RegionTable,
     is_finished: bool,
@@ -171,7 +171,7 @@ impl Converter {
     }
 
     fn build_resolved(&self, timestamp: Timestamp) -> Event {
-        let checkpoint = Checkpoint { timestamp, ..self.start.clone() }.to_string();
+        let checkpoint = self.checkpoints.get_checkpoint(timestamp).to_string();
         Event::Resolved(v1::Resolved { ts: timestamp.0, checkpoint })
     }
 

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 use futures::Stream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
+use torpor_routing::CheckpointTable;
 
 use crate::{
     Checkpoint, Client, DirectNetwork, Error, FeedEvent, HistoryPosition, TimelineId, Timestamp,
@@ -22,7 +23,7 @@ type BufferedEvents = Result<(Vec<FeedEvent>, OwnedSemaphorePermit), Error>;
 /// A task keeps polling the stores while the application is busy, until 64 MiB of events are
 /// waiting. It then pauses, and later catches up with no gap. Writes never wait for a feed.
 pub struct Feed {
-    start: Checkpoint,
+    checkpoints: CheckpointTable,
     receiver: mpsc::UnboundedReceiver<BufferedEvents>,
     current_events: std::vec::IntoIter<FeedEvent>,
     _polling_task: AbortOnDropHandle<()>,
@@ -41,7 +42,7 @@ impl Feed {
         // The permits that travel with the events bound this channel.
         let (sender, receiver) = mpsc::unbounded_channel();
         Self {
-            start: consumer.get_checkpoint(consumer.get_start_ts()),
+            checkpoints: consumer.get_checkpoint_table(),
             receiver,
             current_events: Default::default(),
             _polling_task: AbortOnDropHandle::new(tokio::spawn(poll_stores(consumer, sender))),
@@ -50,13 +51,18 @@ impl Feed {
 
     /// Returns the timestamp that the feed starts after.
     pub fn get_start_ts(&self) -> Timestamp {
-        self.start.timestamp
+        self.checkpoints.get_start_ts()
     }
 
     /// Returns the checkpoint of a [`FeedEvent::Resolved`]. A feed that starts from it has no gap
-    /// and no duplicate.
+    /// and no duplicate. In per-region delivery, request checkpoints in the order of their events.
     pub fn get_checkpoint(&self, resolved_ts: Timestamp) -> Checkpoint {
-        Checkpoint { timestamp: resolved_ts, ..self.start.clone() }
+        self.checkpoints.get_checkpoint(resolved_ts)
+    }
+
+    /// Returns a handle that builds this feed's checkpoints while the feed is read elsewhere.
+    pub fn get_checkpoint_table(&self) -> CheckpointTable {
+        self.checkpoints.clone()
     }
 
     /// Returns the next events, at least one. It is cancel safe.

@@ -13,8 +13,8 @@ mod transaction;
 mod verify;
 
 pub use feed::{
-    Checkpoint, CreateFeedOptions, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, FeedStatus,
-    NamedShard, RegionTable, is_placeholder,
+    Checkpoint, CheckpointTable, CreateFeedOptions, DeliveredSpan, Delivery, Feed, FeedEvent,
+    FeedOptions, FeedStart, FeedStatus, NamedShard, RegionTable, is_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
 pub use network::{CallError, Network};

@@ -1,23 +1,19 @@
-//! Makes the checkpoints of per-region delivery exact.
+//! Keeps the checkpoints of per-region delivery short.
 //!
-//! A checkpoint is one timestamp, so no change above it may precede it. While the minimum advances,
-//! the regions are *aligned*: a change waits until the minimum passes it. When the minimum stalls,
-//! changes flow as they arrive. The next checkpoint then waits until the minimum has passed them all.
+//! A checkpoint must list every region that has delivered a change above its timestamp. So while the
+//! minimum advances, the regions are *aligned*: a change waits until the minimum passes it, and the
+//! list is empty. When the minimum stalls, changes flow as they arrive.
 
 use std::time::Duration;
 
 use torpor_proto::Timestamp;
 
-use super::FeedEvent;
 use super::frontier::Frontier;
 use super::order::OrderBuffer;
+use super::{DeliveredSpan, FeedEvent};
 
 /// A minimum that has not advanced for 400 ms has stalled.
 const STALL_TICKS: u32 = 16;
-/// In history, where a stall costs the checkpoints of the whole catch-up, it takes 1.5 s.
-const HISTORY_STALL_TICKS: u32 = 60;
-/// A minimum that is further behind is in history.
-const MAX_LIVE_LAG: Duration = Duration::from_secs(3);
 /// After a stall, the other regions wait for one that is at most this far behind.
 const MAX_ALIGNMENT_LAG: Duration = Duration::from_secs(1);
 
@@ -32,13 +28,11 @@ enum State {
 
 pub(super) struct RegionAlignment {
     state: State,
-    /// Later changes are dropped, so that they cannot delay the checkpoint at this timestamp.
+    /// Later changes are dropped, as the caller drops them, so that no checkpoint lists them.
     until_ts: Timestamp,
     minimum: Timestamp,
     /// Exactly the received changes at or below this timestamp have been released.
     release_ts: Timestamp,
-    /// The highest commit timestamp that has been released.
-    released_commit_ts: Timestamp,
     ticks_until_stall: u32,
 }
 
@@ -46,25 +40,24 @@ impl RegionAlignment {
     pub fn new(frontier: &mut Frontier, until_ts: Timestamp) -> Self {
         let start_ts = frontier.get_minimum();
         frontier.limit_published_ts(start_ts);
-        let mut alignment = Self {
-            state: State::Aligned,
-            until_ts,
-            minimum: start_ts,
-            release_ts: start_ts,
-            released_commit_ts: start_ts,
-            ticks_until_stall: 0,
-        };
-        alignment.record_minimum(start_ts, frontier.get_newest_ts());
-        alignment
+        let (state, ticks_until_stall) = (State::Aligned, STALL_TICKS);
+        Self { state, until_ts, minimum: start_ts, release_ts: start_ts, ticks_until_stall }
     }
 
     pub fn is_aligned(&self) -> bool {
         self.state == State::Aligned
     }
 
-    /// Returns whether a feed that resumes after `minimum` repeats no released change.
-    pub fn is_exact_checkpoint(&self, minimum: Timestamp) -> bool {
-        self.released_commit_ts <= minimum
+    /// Lists the released changes above the minimum.
+    pub fn list_delivered_spans(&self, frontier: &Frontier) -> Vec<DeliveredSpan> {
+        let max_ts = self.release_ts.min(self.until_ts);
+        if max_ts <= self.minimum {
+            return Vec::new();
+        }
+        let spans = frontier.list_emitted_spans().filter(|span| span.timestamp > self.minimum);
+        spans
+            .map(|span| DeliveredSpan { timestamp: span.timestamp.min(max_ts), ..span.clone() })
+            .collect()
     }
 
     pub fn handle_tick(&mut self) {
@@ -82,7 +75,6 @@ impl RegionAlignment {
         events: &mut Vec<FeedEvent>,
     ) {
         let (minimum, newest_ts) = (frontier.get_minimum(), frontier.get_newest_ts());
-        let first_index = events.len();
         if !self.is_aligned() {
             self.release_ts = newest_ts;
             buffer.release_writes(newest_ts, newest_ts, events);
@@ -101,11 +93,6 @@ impl RegionAlignment {
         }
         self.release_ts = self.release_ts.max(minimum);
         buffer.release_writes(self.release_ts, newest_ts, events);
-        for event in &events[first_index..] {
-            if let FeedEvent::Txn(write) = event {
-                self.released_commit_ts = self.released_commit_ts.max(write.commit_ts);
-            }
-        }
         // A region's published timestamp must not cover a change that waits. The limit lowers no
         // published timestamp, because `release_ts` has followed `newest_ts` while there was none.
         let may_hold_changes = self.is_aligned() && self.release_ts < self.until_ts;
@@ -124,9 +111,7 @@ impl RegionAlignment {
         if matches!(self.state, State::Recovering(target_ts) if minimum >= target_ts) {
             self.state = State::Aligned;
         }
-        let is_history =
-            (self.release_ts..newest_ts.saturating_sub(MAX_LIVE_LAG)).contains(&minimum);
-        self.ticks_until_stall = if is_history { HISTORY_STALL_TICKS } else { STALL_TICKS };
+        self.ticks_until_stall = STALL_TICKS;
         self.minimum = minimum;
     }
 }

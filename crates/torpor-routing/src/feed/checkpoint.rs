@@ -8,6 +8,8 @@ use torpor_proto::named_feed::{ConsumerId, FeedPosition, FeedTarget};
 use torpor_proto::timeline::{HistoryPosition, TimelineId};
 use torpor_proto::{ClusterId, Error, Key, Timestamp};
 
+use super::DeliveredSpan;
+
 const FORMAT_PREFIX: &str = "cp1-";
 /// An error message quotes at most this many characters of a malformed checkpoint.
 const MAX_QUOTED_LENGTH: usize = 120;
@@ -23,15 +25,46 @@ pub struct Checkpoint {
     pub scan_key: Option<Key>,
     /// In a named feed, the consumer that received the checkpoint.
     pub consumer: Option<ConsumerId>,
+    /// What per-region delivery has delivered above `timestamp`, while a region had stalled.
+    pub delivered_spans: Vec<DeliveredSpan>,
 }
 
 impl Checkpoint {
     pub fn new(cluster: ClusterId, timestamp: Timestamp) -> Self {
-        Self { cluster, timeline: TimelineId::UNKNOWN, timestamp, scan_key: None, consumer: None }
+        Self {
+            cluster,
+            timeline: TimelineId::UNKNOWN,
+            timestamp,
+            scan_key: None,
+            consumer: None,
+            delivered_spans: Vec::new(),
+        }
+    }
+
+    /// Returns whether the change of `key` at `commit_ts` precedes this checkpoint.
+    pub fn contains_change(&self, key: &Key, commit_ts: Timestamp) -> bool {
+        commit_ts <= self.timestamp
+            || self.delivered_spans.iter().any(|span| {
+                commit_ts <= span.timestamp && (&span.first_key..=&span.last_key).contains(&key)
+            })
+    }
+
+    /// Refuses a checkpoint that a named feed cannot store, since that would repeat changes.
+    pub fn check_has_one_timestamp(&self) -> Result<(), Error> {
+        if self.delivered_spans.is_empty() {
+            return Ok(());
+        }
+        Err(Error::InvalidArgument(format!(
+            "the checkpoint is from per-region delivery during a stall, and only an unnamed feed can \
+             resume it; use a later checkpoint, or timestamp {}, which repeats some changes",
+            self.timestamp
+        )))
     }
 
     pub fn get_history_position(&self) -> HistoryPosition {
-        HistoryPosition { timeline: self.timeline, timestamp: self.timestamp }
+        let timestamp =
+            self.delivered_spans.iter().fold(self.timestamp, |ts, span| ts.max(span.timestamp));
+        HistoryPosition { timeline: self.timeline, timestamp }
     }
 
     /// Returns the position, if the checkpoint is from `cluster`. Only
@@ -62,6 +95,12 @@ impl Checkpoint {
             let session = Timestamp(parse_number(fields.next())?);
             checkpoint.consumer = Some(ConsumerId { shard, session });
         }
+        while let Some(field) = fields.next_if(|field| field.starts_with('r')) {
+            let timestamp = Timestamp(parse_number(field.get(1..))?);
+            let mut parse_key = || hex::decode(fields.next()?).ok().map(Key::from);
+            let span = DeliveredSpan { first_key: parse_key()?, last_key: parse_key()?, timestamp };
+            checkpoint.delivered_spans.push(span);
+        }
         if let Some(digits) = fields.next()?.strip_prefix('k') {
             checkpoint.scan_key = Some(hex::decode(digits).ok()?.into());
         }
@@ -71,11 +110,21 @@ impl Checkpoint {
 
 impl fmt::Display for Checkpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, timeline: TimelineId(timeline), timestamp, scan_key, consumer } = self;
+        let Self { cluster, timeline: TimelineId(timeline), timestamp, scan_key, consumer, .. } =
+            self;
         let mut fields = format!("{:x}-{:x}-{:x}", cluster.0, timeline.0, timestamp.0);
         if let Some(ConsumerId { shard, session }) = consumer {
             let (index, encoded_count): (u32, u32) = (*shard).into();
             write!(fields, "-s{index:x}-{encoded_count:x}-{:x}", session.0)?;
+        }
+        for DeliveredSpan { first_key, last_key, timestamp } in &self.delivered_spans {
+            write!(
+                fields,
+                "-r{:x}-{}-{}",
+                timestamp.0,
+                hex::encode(first_key),
+                hex::encode(last_key)
+            )?;
         }
         if let Some(scan_key) = scan_key {
             write!(fields, "-k{}", hex::encode(scan_key))?;
@@ -117,7 +166,13 @@ mod tests {
                 ..Checkpoint::new(ClusterId(0xabc), Timestamp(0x123))
             })
         });
-        variants.collect()
+        let span = DeliveredSpan {
+            first_key: "a".into(),
+            last_key: "b".into(),
+            timestamp: Timestamp(0x200),
+        };
+        let plain = Checkpoint::new(ClusterId(0xabc), Timestamp(0x123));
+        variants.chain([Checkpoint { delivered_spans: vec![span; 2], ..plain }]).collect()
     }
 
     #[test]

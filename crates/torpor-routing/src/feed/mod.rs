@@ -4,6 +4,7 @@ mod alignment;
 mod assembler;
 mod checkpoint;
 mod connection;
+mod delivered;
 mod event;
 mod frontier;
 mod gap_filter;
@@ -31,13 +32,14 @@ use torpor_proto::disaster::Gap;
 use torpor_proto::feed::{FeedBatch, FeedFilter, FeedFrame};
 use torpor_proto::named_feed::ConsumerId;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::timeline::{TimelineId, TimelineStatus};
-use torpor_proto::{ClusterId, Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
+use torpor_proto::timeline::TimelineStatus;
+use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, Timestamp, Value};
 
 use self::alignment::RegionAlignment;
 use self::assembler::{OldValueRequest, TxnAssembler};
 pub use self::checkpoint::Checkpoint;
 use self::connection::Connection;
+pub use self::delivered::{CheckpointTable, DeliveredSpan};
 pub use self::event::{FeedEvent, RegionTable};
 use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
@@ -71,8 +73,7 @@ const ORDER_BUFFER_BYTES: usize = 128 << 20;
 /// other work must pause inside [`Feed::finish_calls_during`].
 pub struct Feed<N> {
     router: Router<N>,
-    cluster: ClusterId,
-    start_timeline: TimelineId,
+    checkpoints: CheckpointTable,
     timeline_guard: TimelineGuard,
     start_ts: Timestamp,
     /// The latest minimum that has been passed to `assembler`.
@@ -149,14 +150,19 @@ impl<N: Network> Feed<N> {
             session,
             max_txn_bytes,
             until_ts,
+            delivered_spans,
         } = subscription;
         let (start_ts, now) = (start.timestamp, router.get_network().now());
         let mut frontier = Frontier::new(ranges.clone(), start_ts, fresh_ts, delivery);
         let alignment = (delivery == Delivery::PerRegion)
             .then(|| RegionAlignment::new(&mut frontier, until_ts));
         let mut feed = Self {
-            cluster: router.get_topology().cluster,
-            start_timeline: timeline_status.timeline,
+            checkpoints: CheckpointTable::new(Checkpoint {
+                consumer: session.as_ref().map(|(_, consumer)| *consumer),
+                timeline: timeline_status.timeline,
+                delivered_spans,
+                ..Checkpoint::new(router.get_topology().cluster, start_ts)
+            }),
             timeline_guard: TimelineGuard::new(timeline_status),
             router,
             start_ts,
@@ -246,12 +252,11 @@ impl<N: Network> Feed<N> {
 
     /// Returns the checkpoint from which a feed continues above `timestamp`.
     pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
-        let consumer = self.session.as_ref().map(|(_, consumer)| *consumer);
-        Checkpoint {
-            consumer,
-            timeline: self.start_timeline,
-            ..Checkpoint::new(self.cluster, timestamp)
-        }
+        self.checkpoints.get_checkpoint(timestamp)
+    }
+
+    pub fn get_checkpoint_table(&self) -> CheckpointTable {
+        self.checkpoints.clone()
     }
 
     fn poll_events(&mut self, context: &mut Context) -> Poll<Result<Vec<FeedEvent>, Error>> {
@@ -362,7 +367,7 @@ impl<N: Network> Feed<N> {
     fn collect_events(&mut self) {
         let minimum = self.frontier.get_minimum();
         let newest_ts = self.frontier.get_newest_ts();
-        let buffer = &mut self.order_buffer;
+        let (buffer, released_count) = (&mut self.order_buffer, self.events.len());
         match &mut self.alignment {
             Some(alignment) => {
                 alignment.release_events(&mut self.frontier, buffer, &mut self.events)
@@ -376,9 +381,12 @@ impl<N: Network> Feed<N> {
                 buffer.release_writes(minimum, newest_ts, &mut self.events);
             }
         }
+        self.checkpoints.remove_delivered_changes(&mut self.events, released_count);
         let minimum = self.timeline_guard.exclude_outage(minimum);
-        let is_exact = self.alignment.as_ref().is_none_or(|it| it.is_exact_checkpoint(minimum));
-        if minimum > self.collected_ts && is_exact {
+        let record_spans = |alignment: &RegionAlignment| {
+            self.checkpoints.record_spans(minimum, alignment.list_delivered_spans(&self.frontier))
+        };
+        if minimum > self.collected_ts && self.alignment.as_ref().is_none_or(record_spans) {
             self.collected_ts = minimum;
             self.events.push(FeedEvent::Resolved(minimum));
         }

@@ -50,6 +50,7 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<Timestamp, Error> {
         let shard = checkpoint.validate_for_cluster(self.get_topology().cluster)?.shard;
+        checkpoint.check_has_one_timestamp()?;
         let start_ts = checkpoint.timestamp;
         if let Some(shard) = shard.filter(|shard| shard.count > 1) {
             return Err(Error::InvalidArgument(format!(
@@ -151,6 +152,9 @@ impl<N: Network> Router<N> {
     ) -> Result<NamedFeed, Error> {
         let deadline = self.compute_deadline(timeout);
         let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
+        if let FeedStart::Checkpoint(checkpoint) = &target {
+            checkpoint.check_has_one_timestamp()?;
+        }
         let target = (self.resolve_start(&target, deadline).await?.0)
             .unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
         let update = FeedUpdate::Seek { request_ts, shard_index, target };

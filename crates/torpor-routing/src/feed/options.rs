@@ -11,7 +11,7 @@ use torpor_proto::named_feed::{ConsumeRequest, ConsumerId, FeedPosition, FeedTar
 use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, Timestamp};
 
-use super::{Checkpoint, Feed};
+use super::{Checkpoint, DeliveredSpan, Feed};
 use crate::ranges::merge_ranges;
 use crate::{Network, Router};
 
@@ -94,6 +94,7 @@ pub(super) struct Subscription {
     pub session: Option<(String, ConsumerId)>,
     pub max_txn_bytes: Option<usize>,
     pub until_ts: Timestamp,
+    pub delivered_spans: Vec<DeliveredSpan>,
 }
 
 impl FeedOptions {
@@ -112,6 +113,9 @@ impl FeedOptions {
                  changes of the other shards; give the feed's name and shard, or start at the lowest \
                  timestamp of all shards"
             )));
+        }
+        if let (Some(_), FeedStart::Checkpoint(checkpoint)) = (&self.named, &self.start) {
+            checkpoint.check_has_one_timestamp()?;
         }
         let message = if self.skipped_origins.iter().any(Bytes::is_empty) {
             "a skipped origin is empty, which would skip every transaction without an origin"
@@ -172,6 +176,10 @@ impl<N: Network> Router<N> {
             session: None,
             max_txn_bytes: options.max_txn_bytes,
             until_ts: options.until_ts.unwrap_or(Timestamp::MAX),
+            delivered_spans: match options.start {
+                FeedStart::Checkpoint(checkpoint) => checkpoint.delivered_spans,
+                FeedStart::Now | FeedStart::After(_) => Vec::new(),
+            },
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
             let request = ConsumeRequest {

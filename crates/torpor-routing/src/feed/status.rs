@@ -86,6 +86,7 @@ impl<N: Network> Router<N> {
             session: None,
             max_txn_bytes: None,
             until_ts: Timestamp::MAX,
+            delivered_spans: Vec::new(),
         };
         let mut feed = Feed::new(self.clone(), subscription);
         // The filter selects no transaction, so the first event is a resolved timestamp.

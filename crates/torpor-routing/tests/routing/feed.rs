@@ -26,6 +26,8 @@ struct Consumer {
     /// The commit timestamp of each key's latest delivered change.
     delivered: BTreeMap<Key, Timestamp>,
     last_commit_ts: Timestamp,
+    /// With `delivered` as it was at that event.
+    last_checkpoint: Option<(Checkpoint, BTreeMap<Key, Timestamp>)>,
     table: RegionTable,
     /// The highest resolved timestamp published for each key.
     published: BTreeMap<Key, Timestamp>,
@@ -50,6 +52,7 @@ impl Consumer {
             ranges,
             published: delivered.clone(),
             delivered,
+            last_checkpoint: None,
             table: RegionTable::default(),
             history: BTreeMap::new(),
             indexed_count: 0,
@@ -95,12 +98,18 @@ impl Consumer {
                     let model = &self.cluster.lock().model;
                     let expected = model.list_writes(&KeyRange::default(), &self.ranges, from, to);
                     assert_eq!(expected, std::slice::from_ref(write));
+                    self.last_commit_ts = to;
                 }
-                self.last_commit_ts = self.last_commit_ts.max(write.commit_ts);
             }
             FeedEvent::Resolved(ts) => {
-                assert!(self.last_commit_ts <= *ts, "resuming at {ts:?} would repeat a change");
-                self.delivered.keys().for_each(|k| self.check_complete(k, *ts))
+                let checkpoint = self.feed.get_checkpoint(*ts);
+                for (key, delivered_ts) in &self.delivered {
+                    self.check_complete(key, *ts);
+                    let next_ts = self.find_next_change(key).unwrap_or(Timestamp::MAX);
+                    assert!(checkpoint.contains_change(key, *delivered_ts), "{key:?} would repeat");
+                    assert!(!checkpoint.contains_change(key, next_ts), "{key:?} would be skipped");
+                }
+                self.last_checkpoint = Some((checkpoint, self.delivered.clone()));
             }
             FeedEvent::Region { .. } | FeedEvent::GroupResolved { .. } => self.check_regions(),
             FeedEvent::Gap { .. } | FeedEvent::RescanPage(_) => panic!("no region was recovered"),
@@ -306,6 +315,33 @@ fn stalled_region_holds_back_no_other_in_per_region_delivery() {
         assert_eq!(Vec::from_iter(stalled), [2, 8, 14, 20]);
         assert_eq!(consumer.feed.get_resolved_ts(), consumer.feed.get_start_ts());
     });
+}
+
+#[test]
+fn per_region_feed_resumes_exactly_from_every_checkpoint_under_random_faults() {
+    for seed in 0..20 {
+        run_test(seed, REGION_COUNT, async move |cluster| {
+            start_writer(&cluster);
+            cluster.spawn(inject_faults(cluster.clone(), 30 * SECOND));
+            let mut options = FeedOptions { delivery: Delivery::PerRegion, ..Default::default() };
+            let (mut consumer, mut span_count) =
+                (Consumer::subscribe(&cluster, options.clone()).await, 0);
+            let deadline = cluster.now() + 32 * SECOND;
+            while cluster.now() < deadline {
+                consumer.read_events(Duration::from_micros(1)).await;
+                let Some((checkpoint, delivered)) =
+                    consumer.last_checkpoint.take().filter(|it| !it.0.delivered_spans.is_empty())
+                else {
+                    continue;
+                };
+                span_count += checkpoint.delivered_spans.len();
+                options.start = FeedStart::Checkpoint(checkpoint.to_string().parse().unwrap());
+                consumer =
+                    Consumer { delivered, ..Consumer::subscribe(&cluster, options.clone()).await };
+            }
+            assert!(span_count > 0, "seed {seed}: no checkpoint followed a stall");
+        });
+    }
 }
 
 #[test]

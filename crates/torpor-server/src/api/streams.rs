@@ -51,6 +51,7 @@ pub async fn serve_feed<N: Network>(
     feed.defer_old_values();
     let recorder =
         name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });
+    let checkpoints = feed.get_checkpoint_table();
     let start = feed.get_checkpoint(feed.get_start_ts());
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);
     let encoder = Arc::new(FeedEncoder { router: router.clone(), session });
@@ -59,7 +60,7 @@ pub async fn serve_feed<N: Network>(
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
     let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
     let source = FeedSource { feed, router, limits, memory: memory.clone() }.spawn_reader();
-    let later_chunks = record_delivery(convert_feed(source, start, format)?, recorder)
+    let later_chunks = record_delivery(convert_feed(source, checkpoints, format)?, recorder)
         .map_ok(move |mut events| {
             let _held = (&permit, &request_charge);
             events.iter_mut().for_each(|event| caller.mask_feed_event(event));

@@ -105,11 +105,11 @@ pub async fn run(args: Args) -> Result<()> {
         is_auto_ack: args.auto_ack,
         timeout,
     });
-    let start = feed.get_checkpoint(feed.get_start_ts());
+    let checkpoints = feed.get_checkpoint_table();
     let source =
         futures::stream::unfold(feed, |mut feed| async { Some((feed.read_events().await, feed)) });
     let mut batches =
-        std::pin::pin!(record_delivery(convert_feed(source, start, format)?, recorder));
+        std::pin::pin!(record_delivery(convert_feed(source, checkpoints, format)?, recorder));
     while let Some(events) = batches.try_next().await? {
         let mut output = Vec::new();
         for event in events {

@@ -70,6 +70,8 @@ impl Frontier {
             self.recent_ceilings.pop_front();
         }
         self.recent_ceilings.push_back(ceiling);
+        let minimum = self.get_minimum();
+        self.emitted_spans.retain(|_, span| span.timestamp > minimum);
         self.hedge_stalled_groups();
         self.hedge_silent_streams();
         if self.tick.count_since(Tick::default()).is_multiple_of(STALL_ROUTE_CHECK_INTERVAL_TICKS) {

@@ -117,6 +117,7 @@ impl Frontier {
                 if write.commit_ts > resolved_ts
                     && let Some(write) = self.remove_emitted_mutations(id, write)
                 {
+                    self.record_emitted_write(id, &write);
                     self.events.push(FeedEvent::Txn(write));
                 }
             }

@@ -25,11 +25,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::feed::{FeedPoll, GroupId, RegionSubscription};
-use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
+use torpor_proto::txn::CommittedWrite;
+use torpor_proto::{Epoch, Key, KeyRange, NodeId, RegionId, Timestamp};
 
 use self::span_set::{SpanId, SpanRing, SpanSet};
 use self::state::{Floor, Group, Slot, SpanTable, Stream, Tick, TimestampCounts};
-use super::{Delivery, FeedEvent};
+use super::{DeliveredSpan, Delivery, FeedEvent};
 
 /// The frontier's only clock is the number of calls to `handle_tick`, one in this interval.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(25);
@@ -75,6 +76,8 @@ pub(super) struct Frontier {
     max_published_ts: Timestamp,
     /// The spans whose own timestamps were published at `max_published_ts`.
     limited_spans: SpanSet,
+    /// In per-region delivery, the emitted changes of each region that has some above the minimum.
+    emitted_spans: BTreeMap<(RegionId, Epoch), DeliveredSpan>,
     new_stores: Vec<NodeId>,
     events: Vec<FeedEvent>,
 }
@@ -106,6 +109,7 @@ impl Frontier {
             next_group_number: 1,
             max_published_ts: Timestamp::MAX,
             limited_spans: SpanSet::default(),
+            emitted_spans: BTreeMap::new(),
             new_stores: Vec::new(),
             events: Vec::new(),
         };
@@ -139,6 +143,31 @@ impl Frontier {
     /// Yields each region's part of each transaction, and in per-region delivery the group events.
     pub fn drain_events(&mut self) -> impl Iterator<Item = FeedEvent> {
         self.events.drain(..)
+    }
+
+    pub fn list_emitted_spans(&self) -> impl Iterator<Item = &DeliveredSpan> {
+        self.emitted_spans.values()
+    }
+
+    /// A region is one range whose writes are emitted in commit order. So all keys between its emitted
+    /// ones are complete up to the latest write.
+    fn record_emitted_write(&mut self, id: SpanId, write: &CommittedWrite) {
+        let (Delivery::PerRegion, Some(first), Some(last)) =
+            (self.delivery, write.mutations.first(), write.mutations.last())
+        else {
+            return;
+        };
+        let (route, timestamp) = (self.spans[id].get_route(), write.commit_ts);
+        let mut span = DeliveredSpan {
+            first_key: first.key().clone(),
+            last_key: last.key().clone(),
+            timestamp,
+        };
+        if let Some(earlier) = self.emitted_spans.remove(&(route.region, route.epoch)) {
+            span.first_key = span.first_key.min(earlier.first_key);
+            span.last_key = span.last_key.max(earlier.last_key);
+        }
+        self.emitted_spans.insert((route.region, route.epoch), span);
     }
 
     /// Limits the timestamps of later group events to `max_ts`, which is at least every published one.
