@@ -19,6 +19,8 @@ struct Subscription<'a> {
     key_resolved_ts: Vec<Timestamp>,
     /// For each key, the index of the version that must be delivered next.
     next_version_indexes: Vec<usize>,
+    /// The same at the latest checkpoint.
+    checkpoint_indexes: Vec<usize>,
 }
 
 pub fn check_feeds(records: &[Record], ledger: &Ledger, report: &mut Report) {
@@ -30,7 +32,14 @@ pub fn check_feeds(records: &[Record], ledger: &Ledger, report: &mut Report) {
         match event {
             FeedEvent::Subscribe { from_ts, is_ordered } => {
                 report.add_count("feed subscriptions");
-                *subscription = Some(Subscription::new(ledger, *from_ts, *is_ordered));
+                let mut resumed = Subscription::new(ledger, *from_ts, *is_ordered);
+                if let Some(previous) =
+                    subscription.take().filter(|it| it.min_resolved_ts == *from_ts)
+                {
+                    resumed.next_version_indexes.clone_from(&previous.checkpoint_indexes);
+                    resumed.checkpoint_indexes = previous.checkpoint_indexes;
+                }
+                *subscription = Some(resumed);
             }
             FeedEvent::Txn { .. } => report.add_count("feed transactions"),
             FeedEvent::OldValues(_) => report.add_count("feed transactions with old values"),
@@ -60,8 +69,9 @@ pub fn check_feeds(records: &[Record], ledger: &Ledger, report: &mut Report) {
 
 impl<'a> Subscription<'a> {
     fn new(ledger: &'a Ledger<'a>, from_ts: Timestamp, is_ordered: bool) -> Self {
-        let next_version_indexes = (ledger.versions.iter())
-            .map(|versions| versions.partition_point(|version| version.commit_ts <= from_ts));
+        let next_version_indexes: Vec<_> = (ledger.versions.iter())
+            .map(|versions| versions.partition_point(|version| version.commit_ts <= from_ts))
+            .collect();
         Self {
             ledger,
             is_ordered,
@@ -69,7 +79,8 @@ impl<'a> Subscription<'a> {
             min_resolved_ts: from_ts,
             last_commit_ts: from_ts,
             key_resolved_ts: vec![from_ts; ledger.keys.len()],
-            next_version_indexes: next_version_indexes.collect(),
+            checkpoint_indexes: next_version_indexes.clone(),
+            next_version_indexes,
         }
     }
 
@@ -92,15 +103,15 @@ impl<'a> Subscription<'a> {
                     "it follows a commit at {:?}",
                     self.last_commit_ts
                 );
+                self.checkpoint_indexes.clone_from(&self.next_version_indexes);
                 (0..self.ledger.keys.len())
                     .try_for_each(|index| self.check_is_delivered(index, *ts))
             }
             FeedEvent::Txn { commit_ts, changes, .. } => {
                 let txn = self.ledger.identify_feed_txn(event).context("no client sent it")?;
                 ensure!(changes.is_sorted_by(|a, b| a.0 < b.0), "the keys are not ascending");
-                let previous_ts = self.last_commit_ts;
-                self.last_commit_ts = previous_ts.max(*commit_ts);
                 if self.is_ordered {
+                    let previous_ts = std::mem::replace(&mut self.last_commit_ts, *commit_ts);
                     ensure!(*commit_ts > previous_ts, "it follows a commit at {previous_ts:?}");
                     let write_count = self.ledger.txns[&txn].commit.writes.len();
                     ensure!(changes.len() == write_count, "it has {write_count} writes");

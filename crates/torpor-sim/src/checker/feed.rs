@@ -33,11 +33,7 @@ fn check_subscription(
     } else {
         model.spans.iter().map(create_stream).collect()
     };
-    let mut max_commit_ts = Timestamp::ZERO;
     for (moment, event) in &subscription.events {
-        if let FeedRecord::Write(write) = event {
-            max_commit_ts = max_commit_ts.max(write.commit_ts);
-        }
         let result = match event {
             FeedRecord::Write(write) if subscription.is_ordered => {
                 streams[0].accept_write(write, &write.mutations)
@@ -48,10 +44,6 @@ fn check_subscription(
                     write.mutations.chunk_by(|left, right| find_index(left) == find_index(right));
                 parts.try_for_each(|part| streams[find_index(&part[0])].accept_write(write, part))
             }
-            FeedRecord::Resolved(ts) if *ts < max_commit_ts => Err((
-                None,
-                format!("received checkpoint {ts:?} after a write at {max_commit_ts:?}"),
-            )),
             FeedRecord::Resolved(ts) => {
                 streams.iter().try_for_each(|stream| stream.accept_resolved(*ts))
             }

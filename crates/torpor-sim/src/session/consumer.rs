@@ -98,6 +98,7 @@ impl<N: Network> Session<N> {
                     .read_events()
                     .await
                     .inspect_err(|error| subscription.record_error(error))?;
+                subscription.check_checkpoints(&feed, &events);
                 events.into_iter().for_each(|event| subscription.record_event(event));
                 let checkpoint = feed.get_checkpoint(feed.get_resolved_ts());
                 match feed_name {
@@ -151,6 +152,8 @@ struct Subscription<'a> {
     group_values: FxHashMap<u64, Timestamp>,
     /// Each group holds from its key to the next one.
     range_groups: BTreeMap<Key, Option<u64>>,
+    /// The delivered changes above the latest minimum.
+    unresolved_changes: Vec<(Key, Timestamp)>,
 }
 
 impl<'a> Subscription<'a> {
@@ -162,6 +165,24 @@ impl<'a> Subscription<'a> {
             record_index: history.subscriptions.len() - 1,
             group_values: FxHashMap::default(),
             range_groups: BTreeMap::from([(Key::new(), None)]),
+            unresolved_changes: Vec::new(),
+        }
+    }
+
+    fn check_checkpoints<N: Network>(&mut self, feed: &Feed<N>, events: &[FeedEvent]) {
+        for event in events {
+            if let FeedEvent::Txn(write) = event {
+                let changes = write.mutations.iter().map(|it| (it.key().clone(), write.commit_ts));
+                self.unresolved_changes.extend(changes);
+            } else if let FeedEvent::Resolved(resolved_ts) = *event {
+                self.unresolved_changes.retain(|(_, commit_ts)| *commit_ts > resolved_ts);
+                let checkpoint = feed.get_checkpoint(resolved_ts);
+                let repeated = self
+                    .unresolved_changes
+                    .iter()
+                    .find(|it| !checkpoint.contains_change(&it.0, it.1));
+                assert_eq!(repeated, None, "resuming from {checkpoint:?} repeats a change");
+            }
         }
     }
 
