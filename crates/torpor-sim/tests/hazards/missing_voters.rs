@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_proto::region::RegionAction;
-use torpor_sim::{filters, get_key};
+use torpor_sim::{NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
@@ -138,5 +138,46 @@ fn parent_that_is_cut_from_its_leader_vacates_the_range_of_a_child_with_another_
 
         script.repair(cut);
         script.wait_until(4 * SECOND, |script| script.inspect_replica(CHILD, missing).is_some());
+    });
+}
+
+/// The first follower is cut from the leader during `change`, and then is the only store with timestamps.
+/// It receives no chunk at first, so the bound holds for a region of any size.
+fn check_lag_after_missed_change(store_count: usize, change: impl Fn(&mut Script)) {
+    run_script_with_config(create_config(store_count, 1), |script| {
+        let (leader, [outdated, other]) = script.get_roles();
+        script.cut_links(outdated, script.get_stores() - other);
+        script.advance(SECOND);
+        script.put_value("missed");
+        change(script);
+        script.advance(10 * SECOND);
+        assert_eq!(script.find_leader(REGION), Some(leader));
+
+        script.hold_messages(NodeSet::ALL, outdated, filters::SNAPSHOT_CHUNKS);
+        script.cut_links(script.get_stores() - outdated, NodeSet::MEMBERS);
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < MAX_LAG, "the lag is {lag:?}");
+        script.put_value("new");
+    });
+}
+
+#[test]
+fn region_advances_if_its_only_voter_with_timestamps_has_missed_a_split() {
+    check_lag_after_missed_change(3, Script::start_split);
+}
+
+#[test]
+fn region_advances_if_its_only_voter_with_timestamps_has_missed_a_move() {
+    check_lag_after_missed_change(6, |script| {
+        let (leader, [outdated, other]) = script.get_roles();
+        // The second follower's replica leaves its store and returns, with another ID.
+        let spare = script.start_move(REGION, other);
+        let cut = script.cut_links(outdated, other);
+        script.wait_for_move(REGION, spare);
+        script.advance(SECOND);
+        script.start_move(REGION, spare);
+        script.wait_for_move(REGION, other);
+        script.repair(cut);
+        assert_eq!(script.find_leader(REGION), Some(leader));
     });
 }

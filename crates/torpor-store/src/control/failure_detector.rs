@@ -20,6 +20,8 @@ const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
 /// A session is established when it has carried all of the neighbor's claims, and the neighbor has
 /// answered a message that was sent this many intervals after the session began.
 const ESTABLISHMENT_ROUNDS: u32 = 2;
+/// Bounds the probation of a store whose leaders stall again whenever they return.
+const MAX_PROBATION_DOUBLINGS: u32 = 6;
 
 /// All times are running times.
 #[derive(Default)]
@@ -74,6 +76,10 @@ pub(super) struct FailureDetector {
     stable_since: Duration,
     probation: Option<Probation>,
     probation_end: Duration,
+    /// The probations in a row that each began with a stall soon after the previous one had ended.
+    stall_count: u32,
+    /// A stall before this time continues that series.
+    stall_series_end: Duration,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub is_stopping: bool,
@@ -96,6 +102,8 @@ impl FailureDetector {
             stable_since: Duration::ZERO,
             probation: None,
             probation_end: Duration::ZERO,
+            stall_count: 0,
+            stall_series_end: Duration::ZERO,
             disk_state: DiskState::Normal,
             holding_feed: None,
             is_stopping: false,
@@ -231,9 +239,20 @@ impl FailureDetector {
         (self.round_started_at, self.sync_wait) = (None, sync_wait);
     }
 
+    /// Only a leader can show that the cause of a stall is gone, and each failed try delays its region.
+    /// So the probation doubles from the third stall of a series on.
     pub fn start_probation(&mut self, probation: Probation) {
+        let (now, mut duration) = (self.running_time, self.tuning.leader_return_delay);
+        if probation == Probation::AfterStall {
+            if now >= self.stall_series_end {
+                self.stall_count = 0;
+            }
+            self.stall_count += u32::from(self.find_probation() != Some(probation));
+            duration *= 1 << self.stall_count.saturating_sub(2).min(MAX_PROBATION_DOUBLINGS);
+            self.stall_series_end = now + 3 * duration;
+        }
         self.probation = self.find_probation().max(Some(probation));
-        self.probation_end = self.running_time + self.tuning.leader_return_delay;
+        self.probation_end = self.probation_end.max(now + duration);
     }
 
     pub fn find_probation(&self) -> Option<Probation> {

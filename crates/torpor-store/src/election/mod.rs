@@ -15,6 +15,7 @@ mod voter_sets;
 
 pub(crate) use self::lists::ListPhase;
 use self::lists::Lists;
+pub(crate) use self::stall::UncommittedRounds;
 use self::timers::Timers;
 pub(crate) use self::view::Fitness;
 use self::voter_sets::VoterSets;
@@ -35,6 +36,7 @@ pub(crate) struct Elections {
 impl Worker {
     /// Once a round, and after each change of liveness.
     pub(crate) fn reconcile_regions(&mut self) {
+        self.context.check_own_links();
         let mut regions =
             self.context.elections.voter_sets.take_stale_regions(MAX_RECONCILED_REGIONS);
         if regions.len() == MAX_RECONCILED_REGIONS {

@@ -3,11 +3,15 @@
 //! When two voters do not hear each other, only the third can tell that neither leads. If it has
 //! missed the split or the move that made it a voter, nobody would campaign. So a replica without a
 //! claim asks it, through the check session, and campaigns if it lacks a current replica.
+//!
+//! The same holds when the leader and this replica lack timestamps, and the voter that has them is cut
+//! from the leader.
 
 use torpor_proto::NodeId;
 use torpor_proto::check::ReplicaQuery;
 use torpor_proto::message::{RegionBody, RegionMessage};
 
+use super::view::{Step, Trigger};
 use crate::replica::Replica;
 use crate::worker::{Context, Worker};
 
@@ -21,7 +25,9 @@ impl Replica {
 
     /// Each campaign repeats the offer of a snapshot, until the voter exists.
     pub(crate) fn handle_missing_voter(&mut self, context: &mut Context) {
-        if self.may_campaign() && self.get_claim().is_none() {
+        let step = self.get_view(context).reconcile(self.get_claimant(), Trigger::Change);
+        let is_voter_needed = self.get_claim().is_none() || matches!(step, Step::QueryVoter(_));
+        if self.may_campaign() && is_voter_needed {
             let deadline = context.env.now + context.env.config.tuning.election_duration;
             context.elections.timers.require_campaign(self.get_region_id(), deadline);
         }

@@ -1,11 +1,41 @@
-//! A leader that cannot commit steps down, and its store goes on probation.
+//! A leader that commits nothing, or commits late, steps down, and its store goes on probation.
 
-use torpor_proto::check::Probation;
+use std::time::Duration;
 
-use super::ListPhase;
+use thin_vec::ThinVec;
+use torpor_proto::LogIndex;
+use torpor_proto::check::{Congestion, LinkState, Probation};
+
+use super::{Fitness, ListPhase};
 use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
+
+/// A leader's last index and the running time, for each round whose entries are not all committed.
+#[derive(Default)]
+pub(crate) struct UncommittedRounds(ThinVec<(LogIndex, Duration)>);
+
+impl UncommittedRounds {
+    /// Returns how long the oldest uncommitted entry has waited.
+    fn record_round(&mut self, commit: LogIndex, last: LogIndex, now: Duration) -> Duration {
+        self.0.retain(|(index, _)| *index > commit);
+        if last > self.0.last().map_or(commit, |(index, _)| *index) {
+            self.0.push((last, now));
+        }
+        self.0.first().map_or(Duration::ZERO, |(_, time)| now - *time)
+    }
+}
+
+impl Context {
+    /// Treats slow links as a stall. If the leaders' own traffic saturates them, they recover as soon as
+    /// the store leads nothing, and only a growing probation keeps the leaderships from cycling.
+    pub(super) fn check_own_links(&mut self) {
+        let liveness = &self.env.liveness;
+        self.elections.has_stalled_leader |= !liveness.is_suspected(liveness.store)
+            && liveness.status.links.iter().any(|(_, link)| *link == LinkState::Slow)
+            && self.elections.voter_sets.get_fitness(liveness.store) == Fitness::Unfit;
+    }
+}
 
 impl Replica {
     /// Once a round. A leader that commits nothing although a follower could acknowledge has a fault
@@ -33,13 +63,35 @@ impl Replica {
         } else {
             context.env.config.tuning.get_stall_timeout()
         };
-        if context.env.running_time - awake.commit_progress.1 > timeout {
+        let now = context.env.running_time;
+        if !is_waiting {
+            return awake.uncommitted_rounds.0.clear();
+        }
+        let commit_wait =
+            awake.uncommitted_rounds.record_round(commit_index, awake.group.get_last_index(), now);
+        if now - awake.commit_progress.1 > timeout
+            || (commit_wait > timeout && self.has_faster_majority(context))
+        {
             context.output.counters.increment(Counter::StalledLeaders);
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
             context.output.needs_extra_round = true;
             self.update_group(context, |group| group.step_down());
             self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
         }
+    }
+
+    /// Returns whether two other voters can be expected to commit sooner than this leader. Under a load
+    /// that is too high for every store, the followers are congested, or all end up on probation.
+    fn has_faster_majority(&self, context: &Context) -> bool {
+        let (view, liveness) = (self.get_view(context), &context.env.liveness);
+        let followers = self.state.descriptor.voters.iter().map(|voter| voter.store).filter(|it| {
+            liveness.find_answering(*it).is_some_and(|it| it.congestion < Congestion::Storage)
+        });
+        followers.clone().any(|successor| {
+            let is_fast = |voter| liveness.find_link(voter, successor) == Some(LinkState::Good);
+            view.get_fitness(successor) < Some(Fitness::OnProbation(Probation::AfterStall))
+                && followers.clone().any(is_fast)
+        })
     }
 
     /// Returns whether this replica has won a listed election, and no

@@ -69,6 +69,8 @@ struct PeerView {
     /// This store's own link to it.
     link: Option<LinkState>,
     is_synchronized: bool,
+    /// It is healthy, and cut from a voter that is not. Only this store can then bring it up to date.
+    is_cut_from_unhealthy_voter: bool,
 }
 
 /// Why a replica reconciles.
@@ -86,7 +88,8 @@ pub(crate) enum Trigger {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
     Rest,
-    /// Asks this store whether it has a replica, since only that one could tell that no store leads.
+    /// Asks this store whether it has a replica, since only that one could tell that no store leads, or
+    /// could replace the unfit leader.
     QueryVoter(NodeId),
     Campaign,
 }
@@ -108,6 +111,7 @@ impl View {
                 (set.judge_store(store, liveness), liveness.find_answering(store));
             // An outage of the timestamp service makes every store unfit, at slightly different times.
             let is_better = liveness.is_stable || neighbor.is_some_and(|it| it.is_starved);
+            let is_unhealthy = |it| liveness.status.find_link(it) == Some(LinkState::Unhealthy);
             PeerView {
                 store,
                 fitness,
@@ -115,6 +119,11 @@ impl View {
                     || (fitness == Fitness::Unfit && is_better),
                 link: liveness.status.find_link(store),
                 is_synchronized: neighbor.is_some_and(|neighbor| neighbor.is_synchronized),
+                is_cut_from_unhealthy_voter: !liveness.is_suspected(store)
+                    && set
+                        .voters
+                        .iter()
+                        .any(|&it| is_unhealthy(it) && liveness.is_cut_from(store, it)),
             }
         };
         let store = liveness.store;
@@ -129,7 +138,9 @@ impl View {
 
     /// Returns whether [`Self::reconcile`] gives the same steps in both views of one set.
     pub(super) fn has_same_steps(&self, other: &Self) -> bool {
-        let get_inputs = |peer: &PeerView| (peer.is_replaceable, peer.link, peer.is_synchronized);
+        let get_inputs = |peer: &PeerView| {
+            (peer.is_replaceable, peer.link, peer.is_synchronized, peer.is_cut_from_unhealthy_voter)
+        };
         (self.fitness == Fitness::Down) == (other.fitness == Fitness::Down)
             && self.peers.iter().map(get_inputs).eq(other.peers.iter().map(get_inputs))
     }
@@ -170,7 +181,9 @@ impl View {
             Some(leader) if self.find_peer(leader).is_none_or(|it| it.is_replaceable) => {
                 Step::Campaign
             }
-            Some(_) => Step::Rest,
+            Some(leader) => voters
+                .find(|it| it.is_cut_from_unhealthy_voter && it.store != leader)
+                .map_or(Step::Rest, |it| Step::QueryVoter(it.store)),
             None if voters.clone().all(|it| it.is_replaceable || has_no_claim(it)) => {
                 Step::Campaign
             }
@@ -294,6 +307,8 @@ mod tests {
             ("late-1 unstable-2", first, Change, Rest),
             ("late-1 late-2 late-3", first, Change, Rest),
             ("late-1 late-2 late-3 cut-12", first, Change, Rest),
+            ("late-1 late-2", first, Change, Rest),
+            ("late-1 late-2 cut-13", first, Change, QueryVoter(STORES[2])),
             ("late-1 late-3 cut-12", first, Change, Campaign),
             ("late-1 late-2 starved-1", first, Change, Campaign),
             ("slow-12", first, Change, Rest),

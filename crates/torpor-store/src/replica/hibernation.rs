@@ -105,6 +105,7 @@ impl Replica {
             log_sequence: 0,
             previous_round_applied_index: applied_index,
             commit_progress: (applied_index, context.env.running_time),
+            uncommitted_rounds: Default::default(),
             deferred_transfer: None,
             catch_up: None,
             objecting_voters: ThinVec::new(),

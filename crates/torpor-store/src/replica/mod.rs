@@ -18,7 +18,7 @@ use torpor_proto::{Epoch, LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, 
 use torpor_raft::{Configuration, HardState, RaftGroup};
 
 use self::catch_up::CatchUp;
-use crate::election::ListPhase;
+use crate::election::{ListPhase, UncommittedRounds};
 use crate::feed::RecentWrites;
 use crate::leader_check::Barriers;
 use crate::lifecycle::LogOnly;
@@ -151,6 +151,7 @@ pub(crate) struct Awake {
     pub previous_round_applied_index: LogIndex,
     /// A leader's commit index, and the running time since which it has waited for the next.
     pub commit_progress: (LogIndex, Duration),
+    pub uncommitted_rounds: UncommittedRounds,
     /// A `TimeoutNow` that waits until the entries committed in the same batch are applied.
     pub deferred_transfer: Option<Box<(ReplicaId, RaftMessage)>>,
     /// The voters that have called the current campaign outdated.

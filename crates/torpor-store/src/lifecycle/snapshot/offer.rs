@@ -1,5 +1,6 @@
 //! The first message of a snapshot: a region's state at one applied position, without its data.
 
+use torpor_proto::check::Health;
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
@@ -37,8 +38,12 @@ pub(crate) fn is_offer_urgent(
 ) -> bool {
     let voters = source.state.descriptor.voters.iter();
     let mut other_voters = voters.filter(|it| ![source.id, to].contains(&it.replica));
-    source.get_resolved_ts(sessions)
-        < env.round_ts.saturating_sub(env.get_rounds(URGENT_LAG_ROUNDS))
+    // The store of a log-only follower relays its leader's requests for timestamps.
+    let needs_relay = env.liveness.status.health == Health::NoTimestamps
+        && source.state.descriptor.find_store(to).is_some_and(|it| !env.liveness.is_suspected(it));
+    needs_relay
+        || source.get_resolved_ts(sessions)
+            < env.round_ts.saturating_sub(env.get_rounds(URGENT_LAG_ROUNDS))
         || other_voters.any(|voter| !env.liveness.can_replicate_to(voter.store))
 }
 
