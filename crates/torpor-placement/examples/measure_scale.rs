@@ -9,7 +9,9 @@ use std::time::Instant;
 
 use rand::Rng;
 use torpor_placement::{Counter, MEMBER_IDS, Tuning};
-use torpor_proto::placement::{DecisionIntent, DecisionRequest, PlacementRequest, ToPlacement};
+use torpor_proto::placement::{
+    DecisionIntent, DecisionRequest, PlacementRequest, ToPlacement, hash_split_keys,
+};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Key, KeyRange, NodeId, Timestamp};
 
@@ -80,7 +82,9 @@ fn main() {
         keys: (offset..offset + 8000).map(make_key).collect(),
     });
     send_requests(cluster, "stage 6 million keys", pages);
-    let creation = PlacementRequest::CreateRegions { split_key_count: SPLIT_KEY_COUNT };
+    let split_key_hash = hash_split_keys((0..SPLIT_KEY_COUNT).map(make_key));
+    let creation =
+        PlacementRequest::CreateRegions { split_key_count: SPLIT_KEY_COUNT, split_key_hash };
     send_requests(cluster, "create the regions", [creation].into_iter());
     for (name, limit) in [("1,000 pages of 1 route", 1), ("1,000 pages of 8,192 routes", 8192)] {
         let ranges = (0..1000).map(|index| KeyRange::new(make_key(index * 5900), Key::new()));

@@ -61,6 +61,20 @@ impl Links {
         round_trip.is_some_and(|(latency, sent_at)| now < sent_at + latency + MAX_ECHO_INTERVAL)
     }
 
+    /// Returns whether `peer` has answered a probe that was sent at `time` or later.
+    pub fn has_round_trip_since(&self, peer: NodeId, time: RunningTime) -> bool {
+        self.0
+            .get(&peer)
+            .and_then(|link| link.round_trip)
+            .is_some_and(|(_, sent_at)| sent_at >= time)
+    }
+
+    /// The same for the link between `peer` and the third voter. A report holds only a recent round trip.
+    pub fn has_third_round_trip_since(&self, peer: NodeId, time: RunningTime) -> bool {
+        self.has_round_trip_since(peer, time + MAX_SAMPLE_AGE)
+            && self.0.get(&peer).is_some_and(|link| link.report.third_round_trip.is_some())
+    }
+
     /// Returns zero without a recent sample. The limit is for a sample that has measured an outage.
     pub fn get_fastest_round_trip(&self, now: RunningTime) -> Duration {
         let links = self.0.keys().filter_map(|peer| self.find_live_link(now, *peer));

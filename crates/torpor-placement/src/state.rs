@@ -14,7 +14,9 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
-use crate::directory::{Directory, DirectoryCommand, DirectoryHeader, KeyPage, Page, PageId};
+use crate::directory::{
+    Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId,
+};
 use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
 use crate::timelines::{Timeline, Timelines};
 
@@ -79,6 +81,7 @@ pub(crate) enum Chunk {
     Timelines(Timelines),
     /// These follow `Feeds`, which holds the feeds themselves only in formats 2 and 3.
     Feed(Arc<NamedFeed>, FeedUsage),
+    ManualMerge(ManualMerge),
 }
 
 pub(crate) struct State {
@@ -176,6 +179,7 @@ impl State {
         chunks.extend(decision_chunks.into_iter().map(Chunk::Decisions));
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
+        chunks.extend(self.directory.manual_merges.list_merges().cloned().map(Chunk::ManualMerge));
         chunks.push_back(Chunk::SpanPoints(SpanPoints::clone(&self.span_points)));
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
         let (feed_table, feeds) = self.feeds.split_table();
@@ -203,6 +207,7 @@ impl State {
             }
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
+            Chunk::ManualMerge(merge) => self.directory.manual_merges.add_merge(merge),
             Chunk::SpanPoints(points) => self.span_points = points.into(),
             Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::Feeds(feeds) => self.feeds = feeds,

@@ -23,6 +23,8 @@ pub(crate) struct ReportedStore {
     healthy_since: Option<MonotonicTime>,
     /// When a leader's store last reported a lagging voter on this one.
     lagged_at: Option<MonotonicTime>,
+    /// When a report last showed new snapshot chunks.
+    received_snapshot_at: Option<MonotonicTime>,
     pub sent_collection_point: CollectionPoint,
 }
 
@@ -40,7 +42,13 @@ impl StoreReports {
         let previous = self.0.get(&store).filter(|it| now - it.received_at < NODE_TIMEOUT);
         let same_process = previous.filter(|it| it.report.incarnation == report.incarnation);
         let healthy_since = same_process.and_then(|it| it.healthy_since).unwrap_or(now);
+        let latest = self.0.get(&store);
+        let received_snapshot_at = match latest {
+            Some(it) if report.snapshot_chunk_count > it.report.snapshot_chunk_count => Some(now),
+            _ => latest.and_then(|it| it.received_snapshot_at),
+        };
         let reported = ReportedStore {
+            received_snapshot_at,
             received_at: now,
             report,
             healthy_since: (report.health == Health::Healthy).then_some(healthy_since),
@@ -109,6 +117,11 @@ impl<'a> Liveness<'a> {
     pub fn has_lagging_voters(self, store: NodeId) -> bool {
         let lagged_at = self.stores.0.get(&store).and_then(|store| store.lagged_at);
         lagged_at.is_some_and(|time| self.now - time < LAGGING_REPORT_LIFETIME)
+    }
+
+    pub fn is_receiving_snapshot(self, store: NodeId) -> bool {
+        let received_at = self.stores.0.get(&store).and_then(|store| store.received_snapshot_at);
+        received_at.is_some_and(|time| self.now - time < NODE_TIMEOUT)
     }
 
     pub fn get_latest_report(self, store: NodeId) -> Option<StoreReport> {

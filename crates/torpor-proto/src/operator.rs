@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::disaster::{Gap, LostRegions, RecoveryStep};
 use crate::placement::{NodeInfo, StoreReport};
 use crate::region::RegionDescriptor;
-use crate::{Key, KeyRange, NodeId};
+use crate::{Key, KeyRange, NodeId, Timestamp};
 
 /// Every request is idempotent and answered at once by the leader. A client follows a change by
 /// repeating its request until the [`Progress`] is complete, which also resumes it after a failover.
@@ -20,8 +20,9 @@ pub enum OperatorRequest {
     Drain(NodeId),
     /// Gives `Progress`, which is complete.
     UndoDrain(NodeId),
-    /// Asks whether these nodes can stop together. Gives `StopCheck`.
-    CheckStop(Vec<NodeId>),
+    /// Asks whether `nodes` can stop together, by evidence from after `request_ts`. Gives `StopCheck`
+    /// or `Pending`.
+    CheckStop { nodes: Vec<NodeId>, request_ts: Timestamp },
     /// Removes a store for good, and rebuilds its replicas in its zone. Gives `Progress`.
     Remove(NodeId),
     /// Makes the key a boundary that no automatic merge removes. Gives `Progress`.
@@ -40,8 +41,21 @@ pub enum OperatorRequest {
     Recover { lost: Vec<NodeId>, step: RecoveryStep },
     /// Gives `Gaps`, narrowed to these sorted, disjoint ranges. Any feed may ask about its own.
     ListGaps(Vec<KeyRange>),
-    /// Asks whether an old copy of this node's data directory may be given up. Gives `StopCheck`.
+    /// Asks whether an old copy of this node's data directory may be given up. Gives `StopCheck` or
+    /// `Pending`.
     CheckRetirement(NodeId),
+    /// Gives the `Boundary` to remove for a merge of the key's region. A repetition names no boundary
+    /// outside the two regions that the first request for this key found.
+    ChooseMergeBoundary(Key),
+}
+
+/// When an operator issued a request that changes the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestTime {
+    /// The same in each repetition. It orders the requests about one subject.
+    pub issued_ts: Timestamp,
+    /// When the caller stops waiting for this repetition.
+    pub deadline_ts: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +67,11 @@ pub enum OperatorResponse {
     Settings(ClusterSettings),
     LostRegions(LostRegions),
     Gaps(Vec<Gap>),
+    /// The leader is collecting evidence, so the caller repeats the request.
+    Pending,
+    /// The request had no effect, since its [`RequestTime`] has expired or precedes this leader.
+    Expired,
+    Boundary(Key),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::audit::ReplicaAudit;
 use crate::check::Health;
 use crate::inspection::{RegionSpan, SlowestReplica};
 use crate::named_feed::{FeedRequest, FeedResponse};
-use crate::operator::{OperatorRequest, OperatorResponse};
+use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::span_points::SpanPoints;
 use crate::timeline::{HistoryPosition, TimelineStatus};
@@ -28,6 +29,8 @@ pub enum ToPlacement {
     LaggingStores(Vec<NodeId>),
     /// An encoded `Timestamps` or `Decisions` of the sender's neighbor `origin`, which reaches no member.
     Relayed { origin: NodeId, payload: Vec<u8> },
+    /// Answers [`FromPlacement::AuditRequest`].
+    Audit(ReplicaAudit),
 }
 
 /// Every replica reports each descriptor that it applies. A replica that has no leader reports to
@@ -125,6 +128,8 @@ pub enum FromPlacement {
         origin: NodeId,
         payload: Vec<u8>,
     },
+    /// Its cost follows the store's replica count.
+    AuditRequest,
 }
 
 /// Returns the cause and the remedy of a full disk whose history the feed `name` holds.
@@ -189,6 +194,8 @@ pub struct StoreReport {
     pub max_conflict_count: u64,
     /// The voters that have a log without its data, and that reach another voter.
     pub log_only_count: u64,
+    /// The snapshot chunks received since the store started.
+    pub snapshot_chunk_count: u64,
 }
 
 /// A request that any member answers, by itself or through the leader.
@@ -229,6 +236,8 @@ pub enum PlacementRequest {
     /// Creates `split_key_count + 1` regions on the stores that have joined. It happens once.
     CreateRegions {
         split_key_count: u64,
+        /// The [`hash_split_keys`] of the caller's keys, since another caller may have staged others.
+        split_key_hash: u64,
     },
     /// Like `GetRoutes`, but returns the last regions that overlap `range`, still in ascending order.
     GetLastRoutes {
@@ -257,6 +266,12 @@ pub enum PlacementRequest {
         ranges: Vec<KeyRange>,
         limit: u32,
     },
+    /// Like `Operate`, but a delayed request neither acts after its deadline nor undoes a later one.
+    OperateAt(OperatorRequest, RequestTime),
+}
+
+pub fn hash_split_keys(keys: impl IntoIterator<Item = impl AsRef<[u8]>>) -> u64 {
+    keys.into_iter().fold(0, |hash, key| xxhash_rust::xxh64::xxh64(key.as_ref(), hash))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::audit::ReplicaAudit;
 use torpor_proto::check::{ClaimUpdate, Congestion, ReplicaQuery, Verdict};
 use torpor_proto::election::ElectionList;
 use torpor_proto::inspection::SlowestReplica;
@@ -120,6 +121,7 @@ pub(crate) struct RoundInput {
     pub collection_point: Option<CollectionPoint>,
     pub span_points: Option<SpanPoints>,
     pub vacancy_request: VacancyRequest,
+    pub is_audit_requested: bool,
     /// The sessions that have ended.
     pub closed_sessions: Vec<NodeId>,
     /// The sessions that were reset or have received a message since the previous round.
@@ -172,6 +174,7 @@ pub(crate) struct RoundReport {
     /// How long the oldest unsynced log write has waited.
     pub sync_wait: Duration,
     pub counts: StoreReport,
+    pub audit: Option<ReplicaAudit>,
     pub slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     /// The stores that the worker's regions name.
     pub neighbors: Vec<NodeId>,

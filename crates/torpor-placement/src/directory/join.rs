@@ -90,7 +90,8 @@ impl Directory {
         mut describe_blocker: impl FnMut(NodeId, bool) -> Option<String>,
     ) -> Result<Step, Error> {
         if let Some(store) = self.list_stores().find(|store| store.token == request.token) {
-            if store.state.is_removed() {
+            // While a region names the store, it can hold one of two copies of a write.
+            if store.state == StoreState::Removed {
                 return Ok(Step::Respond(PlacementResponse::Removed(store.info.id)));
             }
             let response = PlacementResponse::Joined { cluster, store: store.info.id };
@@ -103,8 +104,11 @@ impl Directory {
             );
         // The replaced store can return, also at this address: its volume may only be unmounted. The
         // joining one tries again.
-        for NodeRecord { info, .. } in &replaced {
-            if let Some(reason) = describe_blocker(info.id, request.has_address_of(info)) {
+        for NodeRecord { info, state, .. } in &replaced {
+            let has_same_address = request.has_address_of(info);
+            if (has_same_address || *state != StoreState::Removing)
+                && let Some(reason) = describe_blocker(info.id, has_same_address)
+            {
                 return Err(Error::Unavailable(format!(
                     "cannot replace store {} yet: {reason}; if its data directory still exists, \
                      start it with that",
@@ -114,7 +118,15 @@ impl Directory {
         }
         self.check_zone(&request.zone)?;
         check_limit("store count", kept.len() + 1, MAX_STORES)?;
-        let removed = replaced.into_iter().map(|store| store.with_state(StoreState::Removed));
+        // A store at another address may still acknowledge writes, so it stays until its replicas have moved.
+        let removed = replaced.into_iter().map(|store| {
+            store.with_state(
+                match request.has_address_of(&store.info) || self.count_regions() == 0 {
+                    true => StoreState::Removed,
+                    false => StoreState::Removing,
+                },
+            )
+        });
         let joined = request.make_record(self.get_next_node_id(), NodeRole::Store);
         Ok(Step::Propose(DirectoryCommand::PutNodes(removed.chain([joined]).collect())))
     }

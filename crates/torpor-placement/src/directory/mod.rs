@@ -3,6 +3,7 @@
 mod initial;
 mod join;
 mod layout;
+mod manual_merges;
 mod membership;
 mod page;
 mod rebuild;
@@ -29,6 +30,8 @@ use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, limits};
 
 pub(crate) use self::join::JoinRequest;
 use self::layout::Layout;
+pub(crate) use self::manual_merges::ManualMerge;
+use self::manual_merges::ManualMerges;
 pub(crate) use self::membership::Membership;
 pub(crate) use self::page::{Page, PageId};
 pub(crate) use self::record::{Copyset, Region, to_copyset};
@@ -100,6 +103,7 @@ pub(crate) enum DirectoryCommand {
     /// Valid in any state, and in any order.
     UpdateRegions(Vec<RegionUpdate>),
     RecordGap(Gap),
+    RecordMerge(ManualMerge),
 }
 
 /// Everything whose size follows the store count rather than the region count.
@@ -124,6 +128,7 @@ pub(crate) struct Directory {
     pub regions: RegionTable,
     /// One for each disaster recovery. They are never dropped.
     pub gaps: Arc<Vec<Gap>>,
+    pub manual_merges: ManualMerges,
 }
 
 impl Directory {
@@ -133,7 +138,7 @@ impl Directory {
         let mut regions = RegionTable::default();
         regions.totals = totals;
         layout.into_iter().for_each(|layout| regions.initial.set_layout(layout));
-        Self { nodes, membership, settings, last_region_id, regions, gaps: Arc::default() }
+        Self { nodes, membership, settings, last_region_id, regions, ..Self::default() }
     }
 
     pub fn get_header(&self) -> DirectoryHeader {
@@ -173,6 +178,7 @@ impl Directory {
             DirectoryCommand::SetSettings(settings) => self.settings = settings,
             DirectoryCommand::ReserveRegionIds(last_id) => self.last_region_id = last_id,
             DirectoryCommand::RecordGap(gap) => Arc::make_mut(&mut self.gaps).push(gap),
+            DirectoryCommand::RecordMerge(merge) => self.manual_merges.add_merge(merge),
             DirectoryCommand::FixBoundary(key) => self.regions.fix_boundary(&key),
             DirectoryCommand::UpdateRegions(updates) => {
                 updates.iter().for_each(|update| self.regions.apply_update(update));
@@ -310,10 +316,9 @@ fn collect_routes(
     limit: u32,
 ) -> Result<Vec<RegionDescriptor>, Error> {
     let mut regions = regions.peekable();
-    if let Some(Region { range, .. }) = regions.next_if(|region| region.record.is_fragment) {
-        return Err(Error::Unavailable(format!(
-            "the region of {range:?} {UNREPORTED_REGION_CAUSE}"
-        )));
+    if let Some(Region { record, .. }) = regions.next_if(|region| region.record.is_fragment) {
+        // It names no boundary, which can be a key that the caller may not read.
+        return Err(Error::Unavailable(format!("region {} {UNREPORTED_REGION_CAUSE}", record.id)));
     }
     Ok(collect_page(regions.take_while(|region| !region.record.is_fragment), limit))
 }

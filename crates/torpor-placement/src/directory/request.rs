@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::limits::{check_key, check_limit};
-use torpor_proto::operator::OperatorRequest;
-use torpor_proto::placement::PlacementResponse;
+use torpor_proto::operator::{OperatorRequest, RequestTime};
+use torpor_proto::placement::{PlacementResponse, hash_split_keys};
 use torpor_proto::{Error, Key, NodeId};
 
 use super::join::{JoinRequest, MAX_NAME_BYTES};
@@ -21,20 +21,24 @@ const MAX_STAGED_BYTES_PER_REQUEST: usize = 8 << 20;
 pub(crate) enum DirectoryRequest {
     JoinStore(JoinRequest),
     JoinMember(JoinRequest),
-    Operate(OperatorRequest),
+    Operate(OperatorRequest, Option<RequestTime>),
     StageSplitKeys { offset: u64, keys: KeyPage },
-    CreateRegions { split_key_count: u64 },
+    CreateRegions { split_key_count: u64, split_key_hash: u64 },
 }
 
 impl DirectoryRequest {
-    pub fn new_operator_request(request: OperatorRequest) -> Result<Self, Error> {
+    pub fn new_operator_request(
+        request: OperatorRequest,
+        time: Option<RequestTime>,
+    ) -> Result<Self, Error> {
         match &request {
             OperatorRequest::Split(key)
             | OperatorRequest::Merge(key)
+            | OperatorRequest::ChooseMergeBoundary(key)
             | OperatorRequest::Locate(key)
             | OperatorRequest::Move { key, .. }
             | OperatorRequest::TransferLeader { key, .. } => check_key(key)?,
-            OperatorRequest::CheckStop(nodes) => {
+            OperatorRequest::CheckStop { nodes, .. } => {
                 check_limit("node count", nodes.len(), MAX_OPERATOR_ARGUMENTS)?;
             }
             OperatorRequest::UpdateSettings(settings) => {
@@ -56,7 +60,7 @@ impl DirectoryRequest {
                 }
             }
         }
-        Ok(Self::Operate(request))
+        Ok(Self::Operate(request, time))
     }
 
     pub fn new_stage_split_keys(offset: u64, keys: &[Key]) -> Result<Self, Error> {
@@ -124,10 +128,15 @@ impl Directory {
         Ok(Step::Propose(DirectoryCommand::StageSplitKeys { offset, keys }))
     }
 
-    pub fn plan_creation(&self, split_key_count: u64) -> Result<Step, Error> {
-        let staged_count = self.regions.initial.split_keys.count_keys();
+    pub fn plan_creation(&self, split_key_count: u64, split_key_hash: u64) -> Result<Step, Error> {
+        let split_keys = &self.regions.initial.split_keys;
+        let staged_count = split_keys.count_keys();
+        let has_requested_keys = || {
+            let keys = (0..split_key_count).map(|index| split_keys.get_key(index));
+            hash_split_keys(keys) == split_key_hash
+        };
         match self.regions.initial.get_layout() {
-            Some(_) if split_key_count == staged_count => {
+            Some(_) if split_key_count == staged_count && has_requested_keys() => {
                 return Ok(Step::Respond(PlacementResponse::Done));
             }
             Some(_) => return Err(self.make_already_created_error()),
@@ -135,6 +144,9 @@ impl Directory {
                 return Err(Error::InvalidArgument(format!(
                     "split_key_count is {split_key_count}, but only {staged_count} keys are staged"
                 )));
+            }
+            None if !has_requested_keys() => {
+                return Err(Error::InvalidArgument("a concurrent `torpor init` has staged other split keys; run only one at a time".into()));
             }
             None => {}
         }

@@ -66,13 +66,15 @@ impl Leadership {
                 DirectoryRequest::JoinMember(join) => {
                     directory.plan_member_join(join, config, |member| liveness.is_up(member))
                 }
-                DirectoryRequest::Operate(request) => self.scheduler.plan_request(request, context),
+                DirectoryRequest::Operate(request, time) => {
+                    self.scheduler.plan_request(request, *time, context)
+                }
                 DirectoryRequest::StageSplitKeys { offset, keys } => {
                     let chunk_bytes = config.tuning.chunk_bytes;
                     directory.plan_staging(*offset, keys, matched_key_count, chunk_bytes)
                 }
-                DirectoryRequest::CreateRegions { split_key_count } => {
-                    directory.plan_creation(*split_key_count)
+                DirectoryRequest::CreateRegions { split_key_count, split_key_hash } => {
+                    directory.plan_creation(*split_key_count, *split_key_hash)
                 }
             };
             let result = match step {

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 
 use torpor_proto::placement::{BatchId, CollectionPoint, PlacementResponse};
 use torpor_proto::timeline::HistoryPosition;
-use torpor_proto::{LogIndex, NodeId};
+use torpor_proto::{LogIndex, NodeId, Timestamp};
 use torpor_raft::RaftGroup;
 
 use self::collection::CollectionClock;
@@ -139,6 +139,7 @@ impl Leadership {
             return;
         }
         let bound = state.timestamp_bound;
+        self.scheduler.start_term(bound);
         let allocator =
             self.allocator.get_or_insert_with(|| TimestampAllocator::new(bound, reading));
         allocator.update(reading, bound);
@@ -175,6 +176,11 @@ impl Leadership {
             }
         }
         self.advance_collection_point(raft, state, last_issued, reading, &config.tuning);
+    }
+
+    /// Returns the cluster's time, or zero before the first entry of the term is applied.
+    pub fn get_current_ts(&self) -> Timestamp {
+        self.allocator.as_ref().map_or(Timestamp::ZERO, TimestampAllocator::get_current_ts)
     }
 
     pub fn take_confirmed_answers(&mut self) -> impl Iterator<Item = Answer> {

@@ -55,6 +55,11 @@ impl TimestampAllocator {
         self.last_issued
     }
 
+    /// Unlike the last issued timestamp, it also advances while nobody asks for one.
+    pub fn get_current_ts(&self) -> Timestamp {
+        self.last_issued.max(self.clock)
+    }
+
     /// Returns the first of `count` consecutive timestamps, or `None` until the bound is renewed.
     pub fn allocate_timestamps(&mut self, count: u64) -> Option<Timestamp> {
         if self.clock > self.committed_bound.saturating_add(MAX_LAG) {

@@ -234,8 +234,13 @@ impl Member {
         let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
         leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
+        let mut caught_up_members = (self.state.directory.membership.list_members())
+            .filter(|id| leadership.followers.is_caught_up(now, *id, raft.get_commit().index));
         let mut context = Context {
             now,
+            current_ts: leadership.get_current_ts(),
+            links: &self.links,
+            caught_up_members: std::array::from_fn(move |_| caught_up_members.next()),
             directory: &self.state.directory,
             liveness: Liveness::new(
                 &self.clock,
@@ -249,6 +254,10 @@ impl Member {
         leadership.run_directory(raft, &mut context);
         for (to, commands) in leadership.scheduler.take_commands() {
             let message = NodeMessage::FromPlacement(FromPlacement::Commands(commands));
+            self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
+        }
+        for to in leadership.scheduler.take_audit_requests(now) {
+            let message = NodeMessage::FromPlacement(FromPlacement::AuditRequest);
             self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
         }
         leadership.followers.send_heartbeats(now, raft, &mut self.outbox);

@@ -37,6 +37,12 @@ impl Member {
         let (id, request) = match message {
             _ if self.state.directory.is_store_fenced(store) || self.clock.is_resuming() => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, report),
+            ToPlacement::Audit(audit) => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.scheduler.handle_audit(store, audit, &self.state.directory);
+                }
+                return;
+            }
             ToPlacement::LaggingStores(stores) => {
                 return self.store_reports.record_lagging_stores(self.clock.monotonic, &stores);
             }
@@ -125,7 +131,11 @@ impl Member {
                     .add_directory_request(token, request.map(DirectoryRequest::JoinMember));
             }
             PlacementRequest::Operate(request) => {
-                let request = DirectoryRequest::new_operator_request(request);
+                let request = DirectoryRequest::new_operator_request(request, None);
+                return self.add_directory_request(token, request);
+            }
+            PlacementRequest::OperateAt(request, time) => {
+                let request = DirectoryRequest::new_operator_request(request, Some(time));
                 return self.add_directory_request(token, request);
             }
             PlacementRequest::Feed(request) => match request.validate() {
@@ -142,8 +152,8 @@ impl Member {
                 let request = DirectoryRequest::new_stage_split_keys(offset, &keys);
                 return self.add_directory_request(token, request);
             }
-            PlacementRequest::CreateRegions { split_key_count } => {
-                let request = DirectoryRequest::CreateRegions { split_key_count };
+            PlacementRequest::CreateRegions { split_key_count, split_key_hash } => {
+                let request = DirectoryRequest::CreateRegions { split_key_count, split_key_hash };
                 return self.add_directory_request(token, Ok(request));
             }
         };

@@ -4,19 +4,23 @@
 //! that it names, and the result is learned from the directory. A *pass* plans against a [`View`] of
 //! the totals of each copyset. It runs only after an event, and visits only regions that it may change.
 
+mod audits;
 mod balance;
 mod conditions;
 mod disaster;
 mod evacuation;
 mod hot_regions;
 mod leaders;
+mod majority;
 mod merges;
 mod node_requests;
 mod operations;
 mod pass;
 mod pass_timer;
 mod region_requests;
+mod request_order;
 mod retirement;
+mod stop_check;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,23 +29,28 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::operator::{OperatorRequest, OperatorResponse};
+use torpor_proto::audit::ReplicaAudit;
+use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use torpor_proto::placement::{PlacementResponse, RegionReport};
 use torpor_proto::region::{RegionAction, RegionCommand};
-use torpor_proto::{Error, Key, NodeId, RegionId};
+use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp};
 
+use self::audits::Audits;
 use self::balance::Imbalances;
 use self::conditions::StoreConditions;
 use self::hot_regions::HotRegions;
+use self::majority::RemovalRequest;
 use self::merges::Merges;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
+use self::request_order::RequestOrder;
 use self::view::View;
 use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
 use crate::counters::Counters;
 use crate::directory::{Copyset, Directory, DirectoryCommand, PageId, Region, Step, StoreState};
+use crate::links::Links;
 use crate::status::{Liveness, NODE_TIMEOUT};
 
 /// How often the stores' conditions and the timers of the operations in progress are checked.
@@ -59,9 +68,14 @@ const REGION_ID_BLOCK: u64 = 1024;
 /// What the scheduler reads during one flush.
 pub(crate) struct Context<'a> {
     pub now: RunningTime,
+    /// The cluster's time. No issued timestamp is above it.
+    pub current_ts: Timestamp,
     /// It reflects every entry of earlier terms.
     pub directory: &'a Directory,
     pub liveness: Liveness<'a>,
+    pub links: &'a Links,
+    /// The other members that have nearly all of the log.
+    pub caught_up_members: [Option<NodeId>; 3],
     pub config: &'a MemberConfig,
     pub counters: &'a mut Counters,
 }
@@ -94,6 +108,9 @@ pub(crate) struct Scheduler {
     emptied_store: Option<NodeId>,
     /// When a new store last asked to replace each of these stores.
     replacement_requests: FxHashMap<NodeId, RunningTime>,
+    removal_requests: FxHashMap<NodeId, RemovalRequest>,
+    audits: Audits,
+    request_order: RequestOrder,
     /// Something has happened that the last pass did not see.
     is_pass_needed: bool,
     /// The last pass left something undone that no event may bring up again.
@@ -124,6 +141,20 @@ impl Scheduler {
         self.operations.take_commands()
     }
 
+    /// Returns the stores to ask for an audit.
+    pub fn take_audit_requests(&mut self, now: RunningTime) -> Vec<NodeId> {
+        self.audits.take_due_requests(now)
+    }
+
+    pub fn handle_audit(&mut self, store: NodeId, audit: ReplicaAudit, directory: &Directory) {
+        self.audits.record_audit(store, audit, directory);
+    }
+
+    /// Only the first call counts. No earlier term has issued a timestamp above `last_issued_ts`.
+    pub fn start_term(&mut self, last_issued_ts: Timestamp) {
+        self.request_order.start_term(last_issued_ts);
+    }
+
     /// The caller has applied every command that this returned before, and proposes this one.
     pub fn take_directory_command(&mut self, context: &Context) -> Option<DirectoryCommand> {
         let directory = context.directory;
@@ -145,7 +176,9 @@ impl Scheduler {
             return Some(DirectoryCommand::ReserveRegionIds(last_id));
         }
         let store = directory.find_node(self.emptied_store.take()?)?;
-        Some(DirectoryCommand::PutNodes(vec![store.with_state(StoreState::Removed)]))
+        // The pass has not seen a move that no operation has adopted.
+        (self.get_evacuation_progress(store, context).remaining_count == 0)
+            .then(|| DirectoryCommand::PutNodes(vec![store.with_state(StoreState::Removed)]))
     }
 
     /// The directory reflects `report`. `is_split` says that it has shown a new split.
@@ -192,10 +225,21 @@ impl Scheduler {
     pub fn plan_request(
         &mut self,
         request: &OperatorRequest,
+        time: Option<RequestTime>,
         context: &mut Context,
     ) -> Result<Step, Error> {
+        if let Some(time) = time {
+            self.request_order.check_request(request, time.issued_ts, context)?;
+            if self.request_order.is_expired(time, context) {
+                return Ok(make_response(OperatorResponse::Expired));
+            }
+        }
         self.is_pass_needed |= self.conditions.refresh(context);
-        match self.dispatch_request(request, context) {
+        let result = self.dispatch_request(request, context);
+        if let (Ok(_), Some(time)) = (&result, time) {
+            self.request_order.record_request(request, time.issued_ts, context);
+        }
+        match result {
             Err(Error::InvalidArgument(reason)) if self.is_awaiting_reports(context) => {
                 Err(Error::Unavailable(format!("{reason}, but not every store has reported yet")))
             }
@@ -219,10 +263,13 @@ impl Scheduler {
             OperatorRequest::ListNodes => Ok(self.list_nodes(context)),
             OperatorRequest::Drain(store) => self.plan_drain(*store, context),
             OperatorRequest::UndoDrain(store) => node_requests::plan_undo_drain(*store, context),
-            OperatorRequest::CheckRetirement(node) => {
-                Ok(retirement::check_retirement(*node, context))
+            OperatorRequest::CheckRetirement(node) => Ok(self.check_retirement(*node, context)),
+            OperatorRequest::CheckStop { nodes, request_ts } => {
+                self.check_stop(nodes, *request_ts, context)
             }
-            OperatorRequest::CheckStop(nodes) => node_requests::check_stop(nodes, context),
+            OperatorRequest::ChooseMergeBoundary(key) => {
+                region_requests::choose_merge_boundary(key, context)
+            }
             OperatorRequest::Remove(store) => self.plan_removal(*store, context),
             OperatorRequest::Split(key) => self.plan_split(key, context),
             OperatorRequest::Merge(key) => self.plan_merge(key, context),

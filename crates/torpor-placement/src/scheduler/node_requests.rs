@@ -1,6 +1,6 @@
 //! An operator's requests about nodes and settings.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -8,24 +8,15 @@ use torpor_proto::operator::{
     NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
 };
 use torpor_proto::placement::{NodeInfo, NodeRole};
-use torpor_proto::region::{MovePhase, RegionAction, ResolvedBlocker};
+use torpor_proto::region::RegionAction;
 use torpor_proto::{Error, NodeId};
 
-use super::operations::{Operation, apply_action};
+use super::majority::describe_removal_loss;
+use super::operations::describe_stalled_moves;
 use super::view::View;
 use super::{Context, Scheduler, make_response};
-use crate::directory::{Copyset, DirectoryCommand, NodeRecord, Step, StoreState};
-use crate::status::Liveness;
+use crate::directory::{DirectoryCommand, NodeRecord, Step, StoreState};
 
-/// A store that has returned counts toward a majority for a stop or a removal after this long, by when
-/// its leaders have found the replicas that are behind.
-const MIN_HEALTHY_DURATION: Duration = Duration::from_secs(2);
-/// It does not count while the resolved timestamp of one of its replicas is older than this.
-const MAX_CAUGHT_UP_LAG_MS: u64 = 2000;
-const UNAVAILABLE_DEFECT: &str = "not available";
-const LOG_ONLY_DEFECT: &str = "one of its replicas waits for its snapshot";
-const LAGGING_DEFECT: &str = "its replicas are catching up";
-const RETURNED_DEFECT: &str = "it has just returned";
 const MIN_SETTING_DURATION: Duration = Duration::from_secs(1);
 const MAX_SETTING_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -94,199 +85,136 @@ pub(super) fn plan_settings(changes: &[Setting], context: &Context) -> Result<St
     })
 }
 
-pub(super) fn check_stop(nodes: &[NodeId], context: &Context) -> Result<Step, Error> {
-    let Context { directory, liveness, .. } = *context;
-    let (members, stores): (BTreeSet<NodeId>, BTreeSet<NodeId>) =
-        nodes.iter().partition(|node| directory.membership.has_member(**node));
-    stores.iter().try_for_each(|store| find_store(*store, context).map(drop))?;
-    let mut reasons = Vec::new();
-    if !directory
-        .membership
-        .has_quorum(|member| liveness.is_up(member) && !members.contains(&member))
-    {
-        reasons.push("fewer than 2 of the 3 placement members would be running".into());
-    }
-    reasons.extend(describe_stop_loss(&stores, context));
-    Ok(make_response(OperatorResponse::StopCheck(reasons)))
-}
-
-/// Says which regions on `stopped` would be left with fewer than two voters that have caught up, if any.
-pub(super) fn describe_stop_loss(stopped: &BTreeSet<NodeId>, context: &Context) -> Option<String> {
-    let get_defect = |store| describe_store_defect(store, context.liveness);
-    describe_loss_by_defects(stopped, get_defect, context)
-}
-
-/// Says why `store` does not count toward a majority for a stop or a retirement, if it does not.
-fn describe_store_defect(store: NodeId, liveness: Liveness) -> Option<&'static str> {
-    let lag_ms = liveness.get_latest_report(store).map_or(0, |report| report.resolved_lag_ms);
-    match liveness.get_healthy_duration(store) {
-        None => Some(UNAVAILABLE_DEFECT),
-        _ if liveness.has_lagging_voters(store) || lag_ms > MAX_CAUGHT_UP_LAG_MS => {
-            Some(LAGGING_DEFECT)
-        }
-        _ if has_log_only_replica(store, liveness) => Some(LOG_ONLY_DEFECT),
-        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some(RETURNED_DEFECT),
-    }
-}
-
-fn has_log_only_replica(store: NodeId, liveness: Liveness) -> bool {
-    liveness.get_latest_report(store).is_some_and(|report| report.log_only_count > 0)
-}
-
-/// A removed store can never join again, so its regions must have a majority with data without it.
-pub(super) fn describe_removal_loss(id: NodeId, context: &Context) -> Option<String> {
-    let get_defect = |other| {
-        if !context.liveness.is_up(other) || find_present_store(other, context).is_err() {
-            return Some(UNAVAILABLE_DEFECT);
-        }
-        has_log_only_replica(other, context.liveness).then_some(LOG_ONLY_DEFECT)
-    };
-    describe_loss_by_defects(&[id].into(), get_defect, context)
-}
-
-/// Says why the removal of `id` must wait. A write that a remaining voter still lacks would be left on
-/// one disk.
-pub(super) fn describe_removal_delay(id: NodeId, context: &Context) -> Option<String> {
-    let liveness = context.liveness;
-    // Other lag can be permanent, like that of a region that a recovery has refused.
-    let has_apply_lag = |store| {
-        liveness.get_latest_report(store).is_some_and(|report| {
-            let blocker = report.slowest_replica.and_then(|replica| replica.blocker);
-            report.resolved_lag_ms > MAX_CAUGHT_UP_LAG_MS
-                && blocker == Some(ResolvedBlocker::ApplyLag)
-        })
-    };
-    let get_defect = |other| match liveness.get_healthy_duration(other) {
-        None => Some(UNAVAILABLE_DEFECT),
-        _ if liveness.has_lagging_voters(other) || has_apply_lag(other) => Some(LAGGING_DEFECT),
-        Some(duration) => (duration < MIN_HEALTHY_DURATION).then_some(RETURNED_DEFECT),
-    };
-    describe_loss_by_defects(&[id].into(), get_defect, context)
-}
-
-/// Says which regions on `stopped` would be left with fewer than two usable voters, if any.
-pub(super) fn describe_majority_loss(
-    stopped: &BTreeSet<NodeId>,
-    is_usable: impl Fn(NodeId) -> bool,
-    context: &Context,
-) -> Option<String> {
-    describe_loss_by_defects(
-        stopped,
-        |store| (!is_usable(store)).then_some(UNAVAILABLE_DEFECT),
-        context,
-    )
-}
-
-fn describe_loss_by_defects(
-    stopped: &BTreeSet<NodeId>,
-    get_defect: impl Fn(NodeId) -> Option<&'static str>,
-    context: &Context,
-) -> Option<String> {
-    let table = &context.directory.regions;
-    let mut groups: BTreeMap<Copyset, u64> = table
-        .totals
-        .copysets
-        .iter()
-        .map(|(copyset, totals)| (*copyset, totals.count_regions()))
-        .collect();
-    // A move that cannot be canceled any more also needs a majority of its new voters.
-    for region in table.list_moving_regions() {
-        if let Some(change) =
-            region.record.replica_move.as_ref().filter(|it| it.phase == MovePhase::Joint)
-        {
-            let action = RegionAction::Move { from: change.from.store, to: change.to.store };
-            *groups.entry(apply_action(region.record.get_stores(), &action)).or_default() += 1;
-        }
-    }
-    let (mut region_count, mut lost_stores) = (0, BTreeSet::new());
-    for (stores, count) in
-        groups.into_iter().filter(|(it, _)| it.iter().any(|id| stopped.contains(id)))
-    {
-        let lost = stores
-            .into_iter()
-            .filter(|store| stopped.contains(store) || get_defect(*store).is_some());
-        if lost.clone().count() >= 2 {
-            region_count += count;
-            lost_stores.extend(lost);
-        }
-    }
-    let names = Vec::from_iter(lost_stores.iter().map(|store| match get_defect(*store) {
-        Some(defect) if !stopped.contains(store) => format!("{store} ({defect})"),
-        _ => store.to_string(),
-    }));
-    (region_count > 0).then(|| {
-        format!("{region_count} regions have no majority without stores {}", names.join(", "))
+/// Says why the zone of `store` cannot do without it. Other leaving stores may still need it as their
+/// target, so this does not depend on its own replicas.
+fn describe_zone_loss(store: &NodeRecord, context: &Context) -> Option<String> {
+    let NodeInfo { id, zone, .. } = &store.info;
+    let has_other_store = (context.directory.list_stores())
+        .any(|it| it.info.id != *id && it.info.zone == *zone && it.state == StoreState::Active);
+    (!has_other_store && context.directory.count_regions() > 0).then(|| {
+        format!(
+            "zone {zone:?} has no other active store, and each region keeps one replica per zone; \
+             add a store to that zone"
+        )
     })
+}
+
+/// Counts the regions that name `store` as a voter or a learner.
+fn count_replicas(store: NodeId, context: &Context) -> Progress {
+    let (table, mut progress) = (&context.directory.regions, Progress::default());
+    for (_, totals) in table.totals.copysets.iter().filter(|(it, _)| it.contains(&store)) {
+        progress.remaining_count += totals.count_regions();
+        progress.remaining_bytes += totals.size_bytes;
+    }
+    let learners = table.list_moving_regions().filter(|region| {
+        let change = region.record.replica_move.as_ref();
+        change.is_some_and(|it| it.from.store == store || it.to.store == store)
+            && !region.record.get_stores().contains(&store)
+    });
+    progress.remaining_count += learners.count() as u64;
+    progress
 }
 
 impl Scheduler {
     pub(super) fn plan_drain(&mut self, id: NodeId, context: &Context) -> Result<Step, Error> {
         let store = find_present_store(id, context)?;
-        let progress = self.get_evacuation_progress(store, context);
-        match (store.state, &progress.blocker) {
-            (StoreState::Active, Some(blocker)) => {
-                Err(Error::InvalidArgument(format!("cannot drain store {id}: {blocker}")))
-            }
-            (StoreState::Active, None) => propose_state(store, StoreState::Draining),
-            _ => Ok(make_response(OperatorResponse::Progress(progress))),
+        if store.state == StoreState::Draining {
+            let progress = self.get_evacuation_progress(store, context);
+            return Ok(make_response(OperatorResponse::Progress(progress)));
         }
+        if let Some(reason) = self.describe_evacuation_refusal(store, context) {
+            return Err(Error::InvalidArgument(format!("cannot drain store {id}: {reason}")));
+        }
+        self.start_evacuation(store, StoreState::Draining, "drain", context)
     }
 
+    /// It is complete only once no region names the store, whose disk may then be wiped.
     pub(super) fn plan_removal(&mut self, id: NodeId, context: &Context) -> Result<Step, Error> {
         let store = find_store(id, context)?;
-        let progress = self.get_evacuation_progress(store, context);
         if store.state.is_removed() {
+            let mut progress = self.get_evacuation_progress(store, context);
+            progress.blocker = progress.blocker.map(|reason| {
+                format!("the removal has begun and continues by itself, but {reason}")
+            });
             return match store.state == StoreState::Removing && progress.remaining_count == 0 {
                 true => propose_state(store, StoreState::Removed),
                 false => Ok(make_response(OperatorResponse::Progress(progress))),
             };
         }
-        if let Some(reason) = describe_removal_loss(id, context).or(progress.blocker) {
+        let refusal = describe_removal_loss(id, context);
+        if let Some(reason) = refusal.or_else(|| self.describe_evacuation_refusal(store, context)) {
             return Err(Error::InvalidArgument(format!("cannot remove store {id}: {reason}")));
-        }
-        if let Some(reason) = describe_removal_delay(id, context) {
-            return Ok(make_response(OperatorResponse::Progress(Progress {
-                remaining_count: progress.remaining_count.max(1),
-                blocker: Some(format!("the removal has not begun: {reason}")),
-                ..progress
-            })));
         }
         // A drained store keeps its condition, so no other event would complete its removal.
         self.is_retry_needed = true;
-        propose_state(store, StoreState::Removing)
+        self.start_evacuation(store, StoreState::Removing, "removal", context)
     }
 
-    fn get_evacuation_progress(&self, store: &NodeRecord, context: &Context) -> Progress {
-        let (id, zone, table) = (store.info.id, &store.info.zone, &context.directory.regions);
-        let mut progress = Progress::default();
-        for (_, totals) in table.totals.copysets.iter().filter(|(copyset, _)| copyset.contains(&id))
-        {
-            progress.remaining_count += totals.count_regions();
-            progress.remaining_bytes += totals.size_bytes;
-        }
+    fn start_evacuation(
+        &mut self,
+        store: &NodeRecord,
+        state: StoreState,
+        change_name: &str,
+        context: &Context,
+    ) -> Result<Step, Error> {
+        let Some(delay) = self.find_removal_delay(store.info.id, context) else {
+            return propose_state(store, state);
+        };
+        let progress = count_replicas(store.info.id, context);
+        Ok(make_response(OperatorResponse::Progress(Progress {
+            remaining_count: progress.remaining_count.max(1),
+            blocker: Some(format!("the {change_name} has not begun: {}", delay.reason)),
+            ..progress
+        })))
+    }
+
+    fn describe_evacuation_refusal(&self, store: &NodeRecord, context: &Context) -> Option<String> {
+        describe_zone_loss(store, context)
+            .or_else(|| self.describe_evacuation_blocker(store, context))
+    }
+
+    /// Says why some replicas of `store` cannot move at all.
+    fn describe_evacuation_blocker(&self, store: &NodeRecord, context: &Context) -> Option<String> {
+        let (id, zone, totals) =
+            (store.info.id, &store.info.zone, &context.directory.regions.totals);
         let has_target = context.directory.list_stores().any(|other| {
             other.info.id != id
                 && other.info.zone == *zone
                 && self.conditions.get(other.info.id).can_receive()
         });
-        let stuck_count = table
-            .totals
-            .count_regions(|it| it.contains(&id) && !self.conditions.has_live_majority(*it));
-        if progress.remaining_count > 0 && !has_target {
-            progress.blocker = Some(format!(
-                "no other store in zone {zone:?} can take its {} replicas, and each region keeps one \
-                 replica per zone; add a store to that zone",
-                progress.remaining_count
+        let voter_count = totals.count_regions(|it| it.contains(&id));
+        if voter_count > 0 && !has_target {
+            return Some(format!(
+                "no other store in zone {zone:?} can take its {voter_count} replicas, and each region \
+                 keeps one replica per zone; add a store to that zone"
             ));
-        } else if stuck_count > 0 {
-            progress.blocker = Some(format!("{stuck_count} of its regions have no majority"));
         }
-        let is_learner = |it: &&Operation| {
-            matches!(it.action, Some(RegionAction::Move { from, to }) if from == id || to == id)
-                && !it.region.record.get_stores().contains(&id)
-        };
-        progress.remaining_count +=
-            self.operations.list_operations().filter(is_learner).count() as u64;
+        let stuck_count =
+            totals.count_regions(|it| it.contains(&id) && !self.conditions.has_live_majority(*it));
+        (stuck_count > 0).then(|| format!("{stuck_count} of its regions have no majority"))
+    }
+
+    pub(super) fn get_evacuation_progress(
+        &self,
+        store: &NodeRecord,
+        context: &Context,
+    ) -> Progress {
+        let (id, mut targets, mut other_targets) =
+            (store.info.id, BTreeSet::new(), BTreeSet::new());
+        let mut progress = count_replicas(id, context);
+        for operation in self.operations.list_operations() {
+            let Some(RegionAction::Move { from, to }) = operation.action else { continue };
+            if from == id { &mut targets } else { &mut other_targets }.insert(to);
+            // The directory does not show this learner yet.
+            progress.remaining_count +=
+                u64::from(to == id && operation.region.record.replica_move.is_none());
+        }
+        if progress.remaining_count > 0 {
+            // The moves of other stores can occupy the targets, or go first.
+            let targets = if targets.is_empty() { other_targets } else { targets };
+            progress.blocker = (self.describe_evacuation_blocker(store, context))
+                .or_else(|| describe_stalled_moves(&targets, context));
+        }
         progress
     }
 

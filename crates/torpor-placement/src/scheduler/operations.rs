@@ -1,6 +1,6 @@
 //! The operations in progress: at most one for each region, repeated until the directory shows a result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::region::{MovePhase, RegionAction, RegionCommand};
@@ -79,6 +79,24 @@ pub(super) fn apply_action(mut stores: [NodeId; 3], action: &RegionAction) -> [N
         }
         _ => stores,
     }
+}
+
+/// Says what the moves to `targets` wait for, unless one of those stores is receiving data. A transfer
+/// can take any time, so only its absence counts toward an operator's timeout.
+pub(super) fn describe_stalled_moves(
+    targets: &BTreeSet<NodeId>,
+    context: &Context,
+) -> Option<String> {
+    if targets.iter().any(|store| context.liveness.is_receiving_snapshot(*store)) {
+        return None;
+    }
+    Some(match targets.first() {
+        Some(store) => format!(
+            "store {store} receives no snapshot data; check its links to the other stores, and \
+             `torpor status`"
+        ),
+        None => "no move has started; check `torpor status`".into(),
+    })
 }
 
 #[derive(Default)]

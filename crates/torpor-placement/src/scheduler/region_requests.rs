@@ -4,19 +4,25 @@ use std::time::Duration;
 
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::region::RegionAction;
-use torpor_proto::{Error, Key, NodeId};
+use torpor_proto::{Error, Key, KeyRange, NodeId};
 
 use super::merges::find_neighbors;
 use super::node_requests::find_store;
+use super::operations::describe_stalled_moves;
 use super::{Context, Scheduler, make_response};
-use crate::directory::{DirectoryCommand, Region, Step};
+use crate::directory::{DirectoryCommand, ManualMerge, Region, Step};
 
 /// For how long balancing respects an operator's choice of a store.
 const MANUAL_COOLDOWN: Duration = Duration::from_secs(10 * 60);
 
-fn make_progress(region: Region, step_count: usize) -> Result<Step, Error> {
+fn make_progress(
+    region: Region,
+    step_count: usize,
+    blocker: Option<String>,
+) -> Result<Step, Error> {
     Ok(make_response(OperatorResponse::Progress(Progress {
         remaining_count: step_count as u64,
+        blocker,
         region: Some(region.into_descriptor()),
         ..Progress::default()
     })))
@@ -26,22 +32,65 @@ fn find_region(key: &Key, context: &Context) -> Result<Region, Error> {
     Ok(context.directory.get_created_regions()?.get_region(key))
 }
 
-pub(super) fn locate_key(key: &Key, context: &Context) -> Result<Step, Error> {
-    let region = find_region(key, context)?;
+fn check_reported(region: &Region) -> Result<(), Error> {
     if region.record.is_fragment {
         let message = format!("region {} is changing its range; retry", region.record.id);
         return Err(Error::Unavailable(message));
     }
-    make_progress(region, 0)
+    Ok(())
+}
+
+pub(super) fn locate_key(key: &Key, context: &Context) -> Result<Step, Error> {
+    let region = find_region(key, context)?;
+    check_reported(&region)?;
+    make_progress(region, 0, None)
+}
+
+/// The first choice for `key` is replicated, since a failover is the usual cause of a repetition.
+pub(super) fn choose_merge_boundary(key: &Key, context: &Context) -> Result<Step, Error> {
+    let region = find_region(key, context)?;
+    check_reported(&region)?;
+    let nearest = [region.range.start, region.range.end].into_iter().find(|key| !key.is_empty());
+    if let Some(merge) = context.directory.manual_merges.find_merge(key) {
+        let inner = nearest.filter(|it| *it > merge.range.start && merge.range.ends_after(it));
+        let boundary = inner.unwrap_or_else(|| merge.boundary.clone());
+        return Ok(make_response(OperatorResponse::Boundary(boundary)));
+    }
+    let neighbors = nearest.and_then(|it| find_neighbors(&context.directory.regions, &it));
+    let Some([left, right]) = neighbors else {
+        return Err(Error::InvalidArgument("the cluster has only one region".into()));
+    };
+    [&left, &right].into_iter().try_for_each(check_reported)?;
+    let range = KeyRange::new(left.range.start, right.range.end);
+    let merge = ManualMerge { key: key.clone(), boundary: right.range.start, range };
+    Ok(Step::Propose(DirectoryCommand::RecordMerge(merge)))
 }
 
 impl Scheduler {
+    /// An unfinished change always has a blocker, unless a replica is receiving data.
+    fn report_progress(
+        &self,
+        region: Region,
+        step_count: usize,
+        context: &Context,
+    ) -> Result<Step, Error> {
+        let id = region.record.id;
+        let blocker = match self.operations.find_operation(id).and_then(|it| it.action.as_ref()) {
+            _ if step_count == 0 => None,
+            Some(RegionAction::Move { to, .. }) => describe_stalled_moves(&[*to].into(), context),
+            _ => Some(format!(
+                "region {id} has not applied the change; check it with `torpor region`"
+            )),
+        };
+        make_progress(region, step_count, blocker)
+    }
+
     pub(super) fn plan_split(&mut self, key: &Key, context: &mut Context) -> Result<Step, Error> {
         let region = find_region(key, context)?;
         if region.range.start != key {
             self.check_majority(&region)?;
             self.start_split(&region, key, context);
-            return make_progress(region, 1);
+            return self.report_progress(region, 1, context);
         }
         if !region.record.is_fixed {
             return Ok(Step::Propose(DirectoryCommand::FixBoundary(key.clone())));
@@ -50,7 +99,7 @@ impl Scheduler {
         let operation = self.operations.find_operation(region.record.id);
         let is_merging = operation.is_some_and(|operation| operation.action.is_none());
         let step_count = usize::from(is_merging || region.record.is_fragment);
-        make_progress(region, step_count)
+        self.report_progress(region, step_count, context)
     }
 
     pub(super) fn plan_merge(&mut self, key: &Key, context: &mut Context) -> Result<Step, Error> {
@@ -69,7 +118,7 @@ impl Scheduler {
         }
         let move_count = right_stores.iter().filter(|store| !left_stores.contains(store)).count();
         let [_, right] = regions;
-        make_progress(right, move_count + 1)
+        self.report_progress(right, move_count + 1, context)
     }
 
     pub(super) fn plan_move(
@@ -81,9 +130,10 @@ impl Scheduler {
         let (region, zone) = (find_region(key, context)?, &find_store(to, context)?.info.zone);
         let (id, stores) = (region.record.id, region.record.get_stores());
         if stores.contains(&to) {
-            let step_count =
-                usize::from(region.record.replica_move.is_some() || region.record.is_fragment);
-            return make_progress(region, step_count);
+            self.start_cooldown(id, context.now + MANUAL_COOLDOWN);
+            // An operation in progress can be a move away from `to`.
+            let step_count = usize::from(!self.operations.is_available(&region));
+            return self.report_progress(region, step_count, context);
         }
         let is_in_zone =
             |store: &NodeId| find_store(*store, context).is_ok_and(|it| it.info.zone == *zone);
@@ -114,7 +164,8 @@ impl Scheduler {
         }
         self.check_store(to, false, &format!("transfer the leadership of region {id}"))?;
         if stores[0] == to && self.operations.is_available(&region) {
-            return make_progress(region, 0);
+            self.start_cooldown(id, context.now + MANUAL_COOLDOWN);
+            return self.report_progress(region, 0, context);
         }
         self.start_manual_operation(region, RegionAction::PreferLeader(to), context)
     }
@@ -131,7 +182,7 @@ impl Scheduler {
         if self.operations.is_available(&region) {
             self.operations.start(&region, action, context);
         }
-        make_progress(region, 1)
+        self.report_progress(region, 1, context)
     }
 
     fn check_majority(&self, region: &Region) -> Result<(), Error> {

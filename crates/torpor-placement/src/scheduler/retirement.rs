@@ -3,26 +3,17 @@
 use std::time::Duration;
 
 use torpor_proto::NodeId;
-use torpor_proto::operator::OperatorResponse;
 
-use super::node_requests::{
-    describe_majority_loss, describe_removal_delay, describe_removal_loss, describe_stop_loss,
-    find_present_store,
-};
-use super::{Context, Scheduler, make_response};
+use super::majority::MajorityLoss;
+use super::stop_check::make_check_response;
+use super::{Context, Scheduler};
 use crate::directory::Step;
 use crate::status::NODE_TIMEOUT;
 
 /// The longest expected time from a store's request to join until its first report.
 const SUCCESSOR_START_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) fn check_retirement(node: NodeId, context: &Context) -> Step {
-    let blocker = describe_retirement_blocker(node, context);
-    make_response(OperatorResponse::StopCheck(Vec::from_iter(blocker)))
-}
-
-/// Returns `None` if `node` is down, and every Raft group that names it has a live majority without it.
-/// A region's majority must also have caught up.
+/// Returns `None` if `node` is down, and the placement service has a live majority without it.
 fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String> {
     let Context { now, directory, liveness, .. } = *context;
     let silence = liveness.get_service_silence(node).unwrap_or(now);
@@ -34,16 +25,22 @@ fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String
         liveness.is_up(other)
             && liveness.get_silence(other).is_some_and(|it| it + NODE_TIMEOUT <= silence)
     };
-    if !directory.membership.has_quorum(is_live) {
-        return Some(format!("the placement service has no majority without node {node}"));
-    }
-    let is_usable = |other| is_live(other) && find_present_store(other, context).is_ok();
-    // Unlike in a removal, any lag counts: no store reports the lagging voter of a leaderless region.
-    describe_majority_loss(&[node].into(), is_usable, context)
-        .or_else(|| describe_stop_loss(&[node].into(), context))
+    (!directory.membership.has_quorum(is_live))
+        .then(|| format!("the placement service has no majority without node {node}"))
 }
 
 impl Scheduler {
+    pub(super) fn check_retirement(&mut self, node: NodeId, context: &Context) -> Step {
+        make_check_response(Vec::from_iter(self.find_retirement_delay(node, context)))
+    }
+
+    fn find_retirement_delay(&mut self, node: NodeId, context: &Context) -> Option<MajorityLoss> {
+        match describe_retirement_blocker(node, context) {
+            Some(reason) => Some(MajorityLoss { reason, is_pending: false }),
+            None => self.find_removal_delay(node, context),
+        }
+    }
+
     /// Says why a joining store may not replace `store` yet. Only a store that an operator has named
     /// is replaced while it runs.
     pub fn describe_replacement_blocker(
@@ -53,11 +50,13 @@ impl Scheduler {
         context: &Context,
     ) -> Option<String> {
         self.replacement_requests.insert(store, context.now);
-        match has_same_address {
-            true => describe_retirement_blocker(store, context),
-            false => describe_removal_loss(store, context)
-                .or_else(|| describe_removal_delay(store, context)),
-        }
+        let delay = match has_same_address {
+            true => self.find_retirement_delay(store, context),
+            false => self.find_removal_delay(store, context),
+        };
+        // No other event would complete the removal of a store that has no replicas.
+        self.is_retry_needed |= delay.is_none();
+        delay.map(|delay| delay.reason)
     }
 
     /// Returns whether a new store joins as soon as `store` is removed.

@@ -1,7 +1,7 @@
 use torpor_placement::{Counter, MEMBER_IDS, Tuning};
 use torpor_proto::placement::{
     ClusterStatus, NodeAddresses, PlacementRequest, PlacementResponse, RegionCounts, StoreReport,
-    ToPlacement,
+    ToPlacement, hash_split_keys,
 };
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, ErrorCode, Key, KeyRange, NodeId};
@@ -40,18 +40,17 @@ fn stage_keys(
     cluster.send_request(MEMBER, request)
 }
 
-fn request_creation(
-    cluster: &mut Cluster,
-    split_key_count: u64,
-) -> Result<PlacementResponse, Error> {
-    cluster.send_request(MEMBER, PlacementRequest::CreateRegions { split_key_count })
+fn request_creation(cluster: &mut Cluster, keys: &[Key]) -> Result<PlacementResponse, Error> {
+    let (split_key_count, split_key_hash) = (keys.len() as u64, hash_split_keys(keys));
+    cluster
+        .send_request(MEMBER, PlacementRequest::CreateRegions { split_key_count, split_key_hash })
 }
 
 pub fn create_regions(cluster: &mut Cluster, keys: &[Key]) {
     for (index, page) in keys.chunks(256).enumerate() {
         stage_keys(cluster, index * 256, page).unwrap();
     }
-    request_creation(cluster, keys.len() as u64).unwrap();
+    request_creation(cluster, keys).unwrap();
 }
 
 fn get_regions(
@@ -107,17 +106,31 @@ fn creation_needs_three_zones_and_happens_once() {
         ErrorCode::Unavailable
     );
     join_stores(&mut cluster, [1, 1, 0]);
-    assert_refused(request_creation(&mut cluster, 0), "in 2 zones [\"a\", \"b\"]");
+    assert_refused(request_creation(&mut cluster, &[]), "in 2 zones [\"a\", \"b\"]");
     join_stores(&mut cluster, [1, 1, 1]);
-    assert_refused(request_creation(&mut cluster, 1), "only 0 keys are staged");
+    assert_refused(request_creation(&mut cluster, &make_split_keys(1)), "only 0 keys are staged");
 
     let keys = make_split_keys(600);
     create_regions(&mut cluster, &keys);
     let routes = list_routes(&mut cluster, MEMBER);
     create_regions(&mut cluster, &keys);
-    assert_refused(request_creation(&mut cluster, 599), "already been created");
+    assert_refused(request_creation(&mut cluster, &keys[..599]), "already been created");
     assert_refused(stage_keys(&mut cluster, 0, &keys[1..2]), "already been created");
     assert_eq!(list_routes(&mut cluster, MEMBER), routes);
+}
+
+#[test]
+fn creation_never_takes_the_keys_that_a_concurrent_run_has_staged() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    join_stores(&mut cluster, [1, 1, 1]);
+    let keys = make_split_keys(20);
+    let (first_keys, second_keys) = keys.split_at(10);
+    stage_keys(&mut cluster, 0, first_keys).unwrap();
+    stage_keys(&mut cluster, 5, &second_keys[5..]).unwrap();
+    assert_refused(request_creation(&mut cluster, first_keys), "other split keys");
+    assert_refused(request_creation(&mut cluster, second_keys), "other split keys");
+    create_regions(&mut cluster, second_keys);
+    assert_refused(request_creation(&mut cluster, first_keys), "already been created");
 }
 
 #[test]
@@ -143,7 +156,7 @@ fn staging_validates_keys_ignores_duplicates_and_can_start_over() {
     assert_refused(stage_keys(&mut cluster, 100, &["z".into(), "y".into()]), "strictly ascending");
     assert_refused(stage_keys(&mut cluster, 0, &[Key::new()]), "key is empty");
     assert_refused(stage_keys(&mut cluster, 0, &make_split_keys(70_000)), "above the limit");
-    request_creation(&mut cluster, 90).unwrap();
+    request_creation(&mut cluster, &keys[..90]).unwrap();
     let starts = list_routes(&mut cluster, MEMBER).into_iter().map(|region| region.range.start);
     assert_eq!(starts.skip(1).collect::<Vec<_>>(), keys[..90]);
 }

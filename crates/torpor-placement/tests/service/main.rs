@@ -13,6 +13,7 @@ mod random_faults;
 mod relays;
 mod replacement;
 mod report_flood;
+mod request_order;
 mod reshaping;
 mod slow_members;
 mod timestamps;

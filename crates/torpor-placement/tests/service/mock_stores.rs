@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use torpor_placement::{MEMBER_IDS, Tuning};
+use torpor_proto::audit::{CopysetAudit, ReplicaAudit};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Progress};
 use torpor_proto::placement::{
     BatchId, CollectionPoint, FromPlacement, NodeAddresses, PlacementRequest, PlacementResponse,
@@ -14,7 +15,9 @@ use torpor_proto::placement::{
 use torpor_proto::region::{
     MovePhase, Peer, RegionAction, RegionCommand, RegionDescriptor, ReplicaMove,
 };
-use torpor_proto::{Epoch, Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId};
+use torpor_proto::{
+    Epoch, Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, ReplicaId, Timestamp,
+};
 
 use crate::cluster::Cluster;
 use crate::directory::create_regions;
@@ -111,6 +114,20 @@ impl MockCluster {
         Ok(response)
     }
 
+    /// Repeats the request as a joining store does, for longer than an audit takes.
+    pub fn replace_store(
+        &mut self,
+        token: u64,
+        zone_index: usize,
+        peer: &str,
+        replaces: Option<NodeId>,
+    ) -> Result<PlacementResponse, Error> {
+        self.join_store(token, zone_index, peer, replaces).or_else(|_| {
+            self.run_for_ms(400);
+            self.join_store(token, zone_index, peer, replaces)
+        })
+    }
+
     /// The store with ID `n` has the token `n` and the peer address `store-n`.
     pub fn add_stores(&mut self, count_per_zone: usize) {
         for index in 0..3 * count_per_zone {
@@ -140,10 +157,25 @@ impl MockCluster {
         &mut self,
         request: OperatorRequest,
     ) -> Result<OperatorResponse, Error> {
-        match self.send_request(PlacementRequest::Operate(request))? {
-            PlacementResponse::Operator(response) => Ok(response),
-            other => panic!("unexpected response {other:?}"),
+        loop {
+            match self.send_request(PlacementRequest::Operate(request.clone()))? {
+                PlacementResponse::Operator(OperatorResponse::Pending) => self.run_for_ms(TICK_MS),
+                PlacementResponse::Operator(response) => return Ok(response),
+                other => panic!("unexpected response {other:?}"),
+            }
         }
+    }
+
+    /// Repeats a drain or a removal until it has begun.
+    pub fn begin_request(&mut self, request: OperatorRequest) {
+        for _ in 0..100 {
+            self.run_tick();
+            let response = self.send_operator_request(request.clone()).unwrap();
+            if !format!("{response:?}").contains("has not begun") {
+                return;
+            }
+        }
+        panic!("{request:?} did not begin");
     }
 
     /// Repeats `request` until its progress is complete.
@@ -273,6 +305,7 @@ impl MockCluster {
             FromPlacement::Commands(commands) => {
                 commands.into_iter().for_each(|it| self.handle_command(to, it))
             }
+            FromPlacement::AuditRequest => self.send_audit(to),
             FromPlacement::SpanPoints(_) | FromPlacement::HoldingFeed(_) => {}
             FromPlacement::CollectionPoint(point) => {
                 store.collection_point = store.collection_point.merge(point)
@@ -290,6 +323,26 @@ impl MockCluster {
                 }
             }
             other => panic!("unexpected message {other:?}"),
+        }
+    }
+
+    /// The replicas of a running mock store are always current.
+    fn send_audit(&mut self, store: NodeId) {
+        if self.stores[&store].is_down {
+            return;
+        }
+        let (mut audit, resolved_ts) = (ReplicaAudit::default(), Timestamp::MAX);
+        let replica =
+            CopysetAudit { replica_count: 1, resolved_ts, acknowledged_ts: [resolved_ts; 3] };
+        for region in self.regions.values() {
+            let mut copyset = std::array::from_fn(|index| region.descriptor.voters[index].store);
+            copyset.sort_unstable();
+            if copyset.contains(&store) {
+                audit.add_replicas(copyset, replica);
+            }
+        }
+        for member in MEMBER_IDS {
+            self.cluster.send_store_message(store, member, ToPlacement::Audit(audit.clone()));
         }
     }
 

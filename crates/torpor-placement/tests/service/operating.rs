@@ -6,6 +6,7 @@ use torpor_placement::Tuning;
 use torpor_proto::operator::{
     ClusterSettings, NodeState, OperatorRequest, OperatorResponse, Setting,
 };
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, NodeId};
 
 use crate::balancing::{assert_balanced, get_loads, start_loaded_cluster};
@@ -21,8 +22,14 @@ fn assert_refused(mock: &mut MockCluster, request: OperatorRequest, expected_rea
     }
 }
 
+fn build_stop_check(mock: &mut MockCluster, nodes: &[u32]) -> OperatorRequest {
+    let (leader, nodes) =
+        (mock.cluster.get_roles()[0], nodes.iter().copied().map(NodeId).collect());
+    OperatorRequest::CheckStop { nodes, request_ts: get_timestamp(&mut mock.cluster, leader) }
+}
+
 fn can_stop(mock: &mut MockCluster, nodes: &[u32]) -> bool {
-    let request = OperatorRequest::CheckStop(nodes.iter().copied().map(NodeId).collect());
+    let request = build_stop_check(mock, nodes);
     mock.send_operator_request(request).unwrap() == OperatorResponse::StopCheck(Vec::new())
 }
 
@@ -63,7 +70,8 @@ fn unsafe_requests_are_refused_with_the_reason() {
     assert_refused(&mut mock, OperatorRequest::Drain(NodeId(4)), "one replica per zone");
     assert_refused(&mut mock, OperatorRequest::Remove(NodeId(4)), "one replica per zone");
     assert_refused(&mut mock, OperatorRequest::Remove(NodeId(1)), "placement member");
-    assert_refused(&mut mock, OperatorRequest::CheckStop(vec![NodeId(99)]), "no store with ID 99");
+    let unknown_store_check = build_stop_check(&mut mock, &[99]);
+    assert_refused(&mut mock, unknown_store_check, "no store with ID 99");
     assert!(
         can_stop(&mut mock, &[1, 4])
             && !can_stop(&mut mock, &[1, 2])
@@ -94,6 +102,52 @@ fn unsafe_requests_are_refused_with_the_reason() {
     mock.get_store(6).is_down = true;
     mock.run_for_seconds(3);
     assert_refused(&mut mock, OperatorRequest::Split(key), "no majority");
+}
+
+#[test]
+fn member_may_stop_only_if_the_other_two_answer_each_other_after_the_request() {
+    for (stopped_index, other_index) in [(0, 1), (1, 2)] {
+        for is_crash in [false, true] {
+            let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+            let members = mock.cluster.get_roles();
+            let (stopped, other) = (members[stopped_index], members[other_index]);
+            assert!(can_stop(&mut mock, &[stopped.0]));
+            if is_crash {
+                mock.cluster.crash_member(other);
+            } else {
+                mock.cluster.cut_links.insert((other, members[3 - stopped_index - other_index]));
+            }
+            let request = PlacementRequest::Operate(build_stop_check(&mut mock, &[stopped.0]));
+            let reasons = loop {
+                match mock.cluster.send_request(members[0], request.clone()).unwrap() {
+                    PlacementResponse::Operator(OperatorResponse::StopCheck(reasons)) => {
+                        break reasons;
+                    }
+                    _ => mock.run_for_ms(20),
+                }
+            };
+            assert_eq!(reasons.len(), 1, "stopped_index {stopped_index}, is_crash {is_crash}");
+        }
+    }
+}
+
+#[test]
+fn last_active_store_of_a_zone_stays_although_it_has_no_replica_yet() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    mock.replace_store(7, 0, "store-7", Some(NodeId(4))).unwrap();
+    assert_refused(&mut mock, OperatorRequest::Remove(NodeId(7)), "no other active store");
+    assert_refused(&mut mock, OperatorRequest::Drain(NodeId(7)), "no other active store");
+}
+
+#[test]
+fn replaced_store_can_restart_until_no_region_names_it() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    mock.replace_store(7, 0, "store-7", Some(NodeId(4))).unwrap();
+    let response = mock.join_store(4, 0, "store-4", None);
+    assert!(matches!(response, Ok(PlacementResponse::Joined { .. })), "{response:?}");
+    mock.run_for_seconds(5);
+    assert_eq!(mock.count_replicas(4), 0);
+    assert_eq!(mock.join_store(4, 0, "store-4", None), Ok(PlacementResponse::Removed(NodeId(4))));
 }
 
 #[test]

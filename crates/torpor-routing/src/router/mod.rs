@@ -15,6 +15,7 @@ mod isolation;
 mod locate;
 mod nodes;
 mod operate;
+mod operator_call;
 mod overview;
 mod preference;
 mod problems;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::Stream;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use torpor_proto::limits::check_key;
 use torpor_proto::operator::{
     ClusterSettings, NodeList, OperatorRequest, OperatorResponse, Progress, Setting,
@@ -11,11 +12,14 @@ use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{Error, Key, NodeId};
 
-use super::Router;
+use super::operator_call::OperatorCall;
+use super::{Retry, Router};
 use crate::Network;
 use crate::network::expect_response;
 
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// How long one check of a leadership transfer waits for the voters.
+const LEADER_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A change to the cluster that takes several steps.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,8 +58,20 @@ impl<N: Network> Router<N> {
         nodes: Vec<NodeId>,
         timeout: Duration,
     ) -> Result<Vec<String>, Error> {
-        let response = self.call_operator(OperatorRequest::CheckStop(nodes), timeout).await?;
-        expect_response!(response, OperatorResponse::StopCheck)
+        let mut retry = Retry::new(self.compute_deadline(timeout));
+        let request_ts = self.fetch_member_timestamp(&mut retry).await?;
+        let request = PlacementRequest::Operate(OperatorRequest::CheckStop { nodes, request_ts });
+        loop {
+            let response = self.call_member(&request, &mut retry).await?;
+            match expect_response!(response, PlacementResponse::Operator)? {
+                OperatorResponse::Pending => {}
+                response => return expect_response!(response, OperatorResponse::StopCheck),
+            }
+            let message = "the remaining nodes have not confirmed their majorities yet";
+            retry.record_error(None, Error::Unavailable(message.into()));
+            let wake_time = self.compute_deadline(PROGRESS_INTERVAL / 2).min(retry.deadline);
+            self.get_network().sleep_until(wake_time).await;
+        }
     }
 
     /// Applies `changes`, of which there may be none, and returns all settings.
@@ -64,8 +80,8 @@ impl<N: Network> Router<N> {
         changes: Vec<Setting>,
         timeout: Duration,
     ) -> Result<ClusterSettings, Error> {
-        let response =
-            self.call_operator(OperatorRequest::UpdateSettings(changes), timeout).await?;
+        let request = OperatorRequest::UpdateSettings(changes);
+        let response = OperatorCall::new(self, timeout).send_request(&request).await?;
         expect_response!(response, OperatorResponse::Settings)
     }
 
@@ -81,68 +97,40 @@ impl<N: Network> Router<N> {
             Repeat(OperatorRequest),
             End,
         }
-        let advance = move |(router, step): (Self, Step)| async move {
+        let advance = move |(mut call, step): (OperatorCall<N>, Step)| async move {
             let request = match step {
-                Step::Start(change) => router.build_request(change, timeout).await?,
+                Step::Start(change) => call.build_request(change).await?,
                 Step::Repeat(request) => {
-                    let network = router.get_network();
-                    network.sleep_until(network.now() + PROGRESS_INTERVAL).await;
+                    call.delay_request(PROGRESS_INTERVAL).await?;
                     request
                 }
                 Step::End => return Ok(None),
             };
-            let progress = router.fetch_progress(request.clone(), timeout).await?;
+            let progress = call.fetch_progress(&request).await?;
             let step =
                 if progress.remaining_count == 0 { Step::End } else { Step::Repeat(request) };
-            Ok(Some((progress, (router, step))))
+            Ok(Some((progress, (call, step))))
         };
-        futures::stream::try_unfold((self.clone(), Step::Start(change)), advance)
+        futures::stream::try_unfold(
+            (OperatorCall::new(self, timeout), Step::Start(change)),
+            advance,
+        )
     }
 
-    /// Returns a request that has the same meaning however often it is repeated.
-    async fn build_request(
-        &self,
-        change: ClusterChange,
-        timeout: Duration,
-    ) -> Result<OperatorRequest, Error> {
-        Ok(match change {
-            ClusterChange::Drain(store) => OperatorRequest::Drain(store),
-            ClusterChange::UndoDrain(store) => OperatorRequest::UndoDrain(store),
-            ClusterChange::Remove(store) => OperatorRequest::Remove(store),
-            ClusterChange::Split(key) => OperatorRequest::Split(key),
-            ClusterChange::Merge(key) => {
-                let range = self.find_region(key, timeout).await?.range;
-                let boundary = [range.start, range.end].into_iter().find(|key| !key.is_empty());
-                OperatorRequest::Merge(boundary.ok_or_else(|| {
-                    Error::InvalidArgument("the cluster has only one region".into())
-                })?)
-            }
-            ClusterChange::Move { key, from, to } => {
-                if let Some(from) = from {
-                    let region = self.find_region(key.clone(), timeout).await?;
-                    check_move(&region, &self.list_nodes(timeout).await?, from, to)?;
-                }
-                OperatorRequest::Move { key, to }
-            }
-            ClusterChange::TransferLeader { key, to } => {
-                OperatorRequest::TransferLeader { key, to }
-            }
-        })
-    }
-
-    /// Asks the placement leader, since another member may not know of the latest change yet.
-    async fn find_region(&self, key: Key, timeout: Duration) -> Result<RegionDescriptor, Error> {
-        check_key(&key)?;
-        let region = self.fetch_progress(OperatorRequest::Locate(key), timeout).await?.region;
-        region.ok_or_else(|| Error::Unavailable("the cluster has no regions".into()))
-    }
-
-    async fn fetch_progress(
-        &self,
-        request: OperatorRequest,
-        timeout: Duration,
-    ) -> Result<Progress, Error> {
-        expect_response!(self.call_operator(request, timeout).await?, OperatorResponse::Progress)
+    /// Returns whether `store` and another voter both say that `store` leads `region`. The directory
+    /// knows only the preferred leader.
+    async fn is_leader(&self, region: &RegionDescriptor, store: NodeId, timeout: Duration) -> bool {
+        let deadline = self.compute_deadline(timeout.min(LEADER_CHECK_TIMEOUT));
+        let fetch_vote = |voter| async move {
+            let status = self.get_replica_status(region.id, voter, deadline).await;
+            status.is_ok_and(|status| status.leader == Some(store))
+        };
+        if !self.shared.nodes.contains_node(store) {
+            self.discover_nodes(deadline).await;
+        }
+        let others = region.voters.iter().map(|voter| voter.store).filter(|voter| *voter != store);
+        let other_votes = FuturesUnordered::from_iter(others.map(fetch_vote));
+        fetch_vote(store).await && other_votes.any(std::future::ready).await
     }
 
     pub(super) async fn call_operator(
@@ -155,6 +143,59 @@ impl<N: Network> Router<N> {
     }
 }
 
+impl<N: Network> OperatorCall<N> {
+    /// Returns a request that has the same meaning however often it is repeated.
+    async fn build_request(&mut self, change: ClusterChange) -> Result<OperatorRequest, Error> {
+        Ok(match change {
+            ClusterChange::Drain(store) => OperatorRequest::Drain(store),
+            ClusterChange::UndoDrain(store) => OperatorRequest::UndoDrain(store),
+            ClusterChange::Remove(store) => OperatorRequest::Remove(store),
+            ClusterChange::Split(key) => OperatorRequest::Split(key),
+            ClusterChange::Merge(key) => {
+                check_key(&key)?;
+                let response =
+                    self.send_request(&OperatorRequest::ChooseMergeBoundary(key)).await?;
+                OperatorRequest::Merge(expect_response!(response, OperatorResponse::Boundary)?)
+            }
+            ClusterChange::Move { key, from, to } => {
+                if let Some(from) = from {
+                    let region = self.find_region(key.clone()).await?;
+                    check_move(&region, &self.router.list_nodes(self.timeout).await?, from, to)?;
+                }
+                OperatorRequest::Move { key, to }
+            }
+            ClusterChange::TransferLeader { key, to } => {
+                OperatorRequest::TransferLeader { key, to }
+            }
+        })
+    }
+
+    /// Asks the placement leader, since another member may not know of the latest change yet.
+    async fn find_region(&mut self, key: Key) -> Result<RegionDescriptor, Error> {
+        check_key(&key)?;
+        let region = self.fetch_progress(&OperatorRequest::Locate(key)).await?.region;
+        region.ok_or_else(|| Error::Unavailable("the cluster has no regions".into()))
+    }
+
+    async fn fetch_progress(&mut self, request: &OperatorRequest) -> Result<Progress, Error> {
+        let response = self.send_request(request).await?;
+        let mut progress = expect_response!(response, OperatorResponse::Progress)?;
+        if let (OperatorRequest::TransferLeader { to, .. }, Some(region), 0) =
+            (request, &progress.region, progress.remaining_count)
+            && !self.router.is_leader(region, *to, self.timeout).await
+        {
+            progress.blocker = Some(format!(
+                "store {to} is the preferred leader of region {}, but does not lead it yet; it must \
+                 have caught up, reach both other voters, and have been healthy for a few seconds",
+                region.id
+            ));
+            progress.remaining_count = 1;
+        }
+        Ok(progress)
+    }
+}
+
+/// Accepts a move that is already complete, so that the request can be repeated.
 fn check_move(
     region: &RegionDescriptor,
     nodes: &NodeList,
@@ -169,7 +210,7 @@ fn check_move(
     let (from_zone, to_zone) = (find_zone(from)?, find_zone(to)?);
     let reason = if from == to {
         format!("store {from} is both the source and the destination")
-    } else if region.find_peer(from).is_none() {
+    } else if region.find_peer(from).is_none() && region.find_peer(to).is_none() {
         format!("region {} has no replica on store {from}", region.id)
     } else if from_zone != to_zone {
         format!(

@@ -127,6 +127,7 @@ impl Caller {
             PlacementRequest::StageSplitKeys { .. }
             | PlacementRequest::CreateRegions { .. }
             | PlacementRequest::GetRegionSpans
+            | PlacementRequest::OperateAt(..)
             | PlacementRequest::Operate(_) => self.check_role(Role::Admin),
             PlacementRequest::Join { .. }
             | PlacementRequest::JoinMember { .. }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use torpor_placement::MEMBER_IDS;
-use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, Topology};
+use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, Topology, hash_split_keys};
 use torpor_proto::{ClusterId, Error, Key};
 use torpor_tls::Credentials;
 
@@ -81,7 +81,8 @@ pub async fn init_cluster(
         send_request(PlacementRequest::StageSplitKeys { offset, keys }).await?;
     }
     let split_key_count = options.split_keys.len() as u64;
-    send_request(PlacementRequest::CreateRegions { split_key_count }).await?;
+    let split_key_hash = hash_split_keys(&options.split_keys);
+    send_request(PlacementRequest::CreateRegions { split_key_count, split_key_hash }).await?;
     Ok(Topology { region_count: split_key_count + 1, ..topology })
 }
 

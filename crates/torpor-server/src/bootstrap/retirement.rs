@@ -31,6 +31,9 @@ pub async fn retire_when_unneeded(
         let request = PlacementRequest::Operate(OperatorRequest::CheckRetirement(membership.node));
         blockers = match endpoints.call_placement(membership.cluster, request).await {
             Ok(PlacementResponse::Operator(OperatorResponse::StopCheck(blockers))) => blockers,
+            Ok(PlacementResponse::Operator(OperatorResponse::Pending)) => {
+                vec!["the other stores are confirming their replicas".to_owned()]
+            }
             _ => vec!["the placement service does not answer".to_owned()],
         };
     }

@@ -6,6 +6,7 @@ use crate::time::VirtualTime;
 use torpor_proto::operator::{OperatorRequest, Setting};
 use torpor_proto::placement::{
     NodeAddresses, NodeInfo, NodeRole, PlacementRequest, PlacementResponse, Topology,
+    hash_split_keys,
 };
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{ClusterId, NodeId, RegionId};
@@ -58,9 +59,10 @@ impl Cluster {
             Setting::Merging(settings.is_merging_enabled),
         ])));
         let region_count = self.environment.config.region_count;
-        let keys = (2..=region_count).map(|id| get_key(RegionId(id), 0)).collect();
+        let keys = Vec::from_iter((2..=region_count).map(|id| get_key(RegionId(id), 0)));
+        let (split_key_count, split_key_hash) = (region_count - 1, hash_split_keys(&keys));
         self.call_placement(PlacementRequest::StageSplitKeys { offset: 0, keys });
-        self.call_placement(PlacementRequest::CreateRegions { split_key_count: region_count - 1 });
+        self.call_placement(PlacementRequest::CreateRegions { split_key_count, split_key_hash });
 
         for store in self.get_stores().iter() {
             let regions = self.fetch_initial_regions(store);

@@ -151,6 +151,9 @@ async fn repeat_request(
             {
                 session.sleep(POLL_INTERVAL).await;
             }
+            OperatorResponse::Pending if !remaining_duration.is_zero() => {
+                session.sleep(POLL_INTERVAL).await;
+            }
             _ => return Ok(response),
         }
     }

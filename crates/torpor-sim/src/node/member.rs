@@ -69,14 +69,20 @@ impl MemberDriver {
             NodeMessage::ToPlacement(message) => Input::FromStore { from, message },
             NodeMessage::Member(payload) => Input::FromMember { from, payload },
             NodeMessage::Request { id, request } => {
-                let Request::Placement(request) = *request else {
-                    let error =
-                        Error::InvalidArgument(format!("a member cannot serve {request:?}"));
-                    let reply = Box::new(Err(error));
-                    return context.send_message(from, NodeMessage::Reply { id, reply });
+                let input = match *request {
+                    Request::Placement(request) => {
+                        Input::Request { token: Token(id), request: *request }
+                    }
+                    Request::GetTimestamp => Input::GetTimestamp { token: Token(id) },
+                    request => {
+                        let error =
+                            Error::InvalidArgument(format!("a member cannot serve {request:?}"));
+                        let reply = Box::new(Err(error));
+                        return context.send_message(from, NodeMessage::Reply { id, reply });
+                    }
                 };
                 self.callers.insert(id, from);
-                Input::Request { token: Token(id), request: *request }
+                input
             }
             message => panic!("node {from} sent {message:?} to a placement member"),
         };

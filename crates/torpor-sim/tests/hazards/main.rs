@@ -17,6 +17,7 @@ mod log_only;
 mod long_pulls;
 mod malformed_snapshots;
 mod missing_voters;
+mod operator_commands;
 mod overload;
 mod reads;
 mod reconnected_feed;

@@ -17,6 +17,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_proto::audit::ReplicaAudit;
 use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNonce};
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
@@ -70,6 +71,8 @@ struct RunningRound {
     sync_wait: Duration,
     congestion: Congestion,
     counts: StoreReport,
+    /// With the member that has requested it.
+    audit: Option<(NodeId, ReplicaAudit)>,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
     log_only_stores: BTreeSet<NodeId>,
@@ -89,6 +92,8 @@ pub struct Control {
     new_collection_point: Option<CollectionPoint>,
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
+    /// The member that gets an audit from the next round.
+    audit_requester: Option<NodeId>,
     round: u64,
     /// When the latest round started, and the workers' running time then.
     round_time: (MonotonicTime, Duration),
@@ -139,6 +144,7 @@ impl Control {
             new_collection_point: None,
             new_span_points: None,
             vacancy_request: VacancyRequest::default(),
+            audit_requester: None,
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
             placement: PlacementClient::new(&config),
@@ -366,6 +372,7 @@ impl Control {
                 }
             }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
+            FromPlacement::AuditRequest => self.audit_requester = Some(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
             FromPlacement::Timestamps { id, first } => {
@@ -449,6 +456,7 @@ impl Control {
                 collection_point: self.new_collection_point.take(),
                 span_points: self.new_span_points.take(),
                 vacancy_request: vacancy_request.clone(),
+                is_audit_requested: self.audit_requester.is_some(),
                 closed_sessions: closed_sessions.clone(),
                 sessions: Vec::new(),
             })
@@ -477,6 +485,7 @@ impl Control {
                 is_disk_full: self.liveness.disk_state.is_full(),
                 ..StoreReport::default()
             },
+            audit: self.audit_requester.take().map(|member| (member, ReplicaAudit::default())),
             slowest: None,
             neighbors: BTreeSet::new(),
             log_only_stores: BTreeSet::new(),
@@ -530,6 +539,10 @@ impl Control {
         running.counts.awake_replica_count += report.counts.awake_replica_count;
         running.counts.awake_leader_count += report.counts.awake_leader_count;
         running.counts.log_only_count += report.counts.log_only_count;
+        running.counts.snapshot_chunk_count += report.counts.snapshot_chunk_count;
+        if let (Some((_, audit)), Some(part)) = (&mut running.audit, report.audit) {
+            audit.add_audit(part);
+        }
         running.counts.max_conflict_count =
             running.counts.max_conflict_count.max(report.counts.max_conflict_count);
         let replicas = running.slowest.take().into_iter().chain(report.slowest);
@@ -565,6 +578,9 @@ impl Control {
     fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
         self.detector.finish_round(running.sync_wait);
         self.slowest = running.slowest;
+        if let Some((member, audit)) = running.audit {
+            self.output.send(member, NodeMessage::ToPlacement(ToPlacement::Audit(audit)));
+        }
         self.placement.set_relays(running.log_only_stores);
         let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);
         let report = StoreReport { slowest_replica, ..running.counts };

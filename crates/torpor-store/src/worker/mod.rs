@@ -1,6 +1,7 @@
 //! A worker owns a share of the store's replicas.
 
 mod admission;
+mod audit;
 mod context;
 mod description;
 mod dispatch;

@@ -8,6 +8,7 @@ use torpor_proto::placement::StoreReport;
 use torpor_proto::{RegionId, Timestamp};
 
 use super::{Context, Worker};
+use crate::Counter;
 use crate::election::Fitness;
 use crate::internal::{ControlEvent, RoundInput, RoundReport};
 use crate::liveness::Liveness;
@@ -74,6 +75,7 @@ impl Worker {
             sessions: self.context.sessions.take_reports(),
             sync_wait: self.context.output.log.get_sync_wait(round.running_time),
             counts,
+            audit: round.is_audit_requested.then(|| self.audit_replicas()),
             slowest: self.find_slowest_replica().map(Box::new),
             neighbors: self.context.sessions.list_neighbors(),
             lagging_stores: self.context.sessions.take_lagging_stores(),
@@ -195,6 +197,7 @@ impl Worker {
             awake_replica_count: context.regions.awake.len() as u64,
             awake_leader_count,
             log_only_count,
+            snapshot_chunk_count: context.output.counters.get(Counter::SnapshotChunks),
             max_conflict_count: self
                 .list_contended_keys()
                 .first()

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use torpor_api::v1;
@@ -64,7 +64,6 @@ pub async fn run_transfer(TransferArgs { to, region }: TransferArgs) -> Result<(
 
 async fn change_region(args: &ClientArgs, title: &str, change: ClusterChange) -> Result<()> {
     let progress = wait_for_change(args, &args.connect().await?, title, change).await?;
-    check_complete(&progress)?;
     let region = progress.region.context("the placement service named no region")?;
     if args.json {
         let object =
@@ -80,7 +79,7 @@ async fn change_region(args: &ClientArgs, title: &str, change: ClusterChange) ->
     ))
 }
 
-/// Shows the progress of `change`. Returns when it is complete, or has been blocked for `--timeout`.
+/// Shows the progress of `change` until it is complete. Fails once it has been blocked for `--timeout`.
 pub async fn wait_for_change(
     args: &ClientArgs,
     client: &Client,
@@ -89,28 +88,26 @@ pub async fn wait_for_change(
 ) -> Result<v1::Progress> {
     let (spinner, timeout) = (start_spinner(title.to_owned()), args.build_config().timeout);
     let mut updates = std::pin::pin!(client.with_timeout(timeout).follow_change(change));
-    let (mut last, mut last_advance_time) = (v1::Progress::default(), Instant::now());
-    while let Some(progress) = updates.try_next().await?.map(v1::Progress::from) {
-        if progress.blocker.is_empty() || progress.remaining_count < last.remaining_count {
-            last_advance_time = Instant::now();
+    let (mut min_remaining_count, mut last_advance_time) = (u64::MAX, Instant::now());
+    loop {
+        let progress = updates.try_next().await?.context("the progress ended before the change")?;
+        let progress = v1::Progress::from(progress);
+        if progress.complete {
+            return Ok(progress);
         }
-        spinner.set_message(format!("{title}: {}", describe_progress(&progress)));
-        last = progress;
+        // A move that is started and canceled again and again lowers the count, but not its minimum.
+        if progress.blocker.is_empty() || progress.remaining_count < min_remaining_count {
+            (min_remaining_count, last_advance_time) = (progress.remaining_count, Instant::now());
+        }
+        let description = describe_progress(&progress);
         if last_advance_time.elapsed() >= timeout {
-            break;
+            bail!(Error::Unavailable(format!("the change is not complete: {description}")));
         }
+        spinner.set_message(format!("{title}: {description}"));
     }
-    Ok(last)
 }
 
-pub fn check_complete(progress: &v1::Progress) -> Result<(), Error> {
-    if progress.complete {
-        return Ok(());
-    }
-    Err(Error::Unavailable(format!("the change is not complete: {}", describe_progress(progress))))
-}
-
-pub fn describe_progress(progress: &v1::Progress) -> String {
+fn describe_progress(progress: &v1::Progress) -> String {
     let count = progress.remaining_count;
     let mut parts = vec![match &progress.region {
         None => {

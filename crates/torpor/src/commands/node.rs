@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use torpor_api::v1;
 use torpor_client::{ClusterChange, NodeId};
 
-use super::change::{check_complete, describe_progress, wait_for_change};
+use super::change::wait_for_change;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, escape_bytes, format_table};
 use crate::output::{print_json, print_line};
@@ -75,21 +75,14 @@ async fn drain_store(args: &ClientArgs, store: NodeId, is_undo: bool) -> Result<
     };
     let title = format!("Draining store {store}");
     let progress = wait_for_change(args, &args.connect().await?, &title, change).await?;
-    check_complete(&progress)?;
     print_result(args, store, &progress, format!("Store {store} {result}."))
 }
 
-/// A blocked rebuild is no failure: the removal is final, and the rebuild resumes by itself.
+/// It succeeds only once no region names the store, because a script may then wipe the machine.
 async fn remove_store(args: &ClientArgs, store: NodeId) -> Result<()> {
     let (title, change) = (format!("Removing store {store}"), ClusterChange::Remove(store));
     let progress = wait_for_change(args, &args.connect().await?, &title, change).await?;
-    let text = match progress.complete {
-        true => format!("Store {store} is removed, and its replicas are rebuilt."),
-        false => format!(
-            "Store {store} is removed. The rebuild waits: {}.",
-            describe_progress(&progress)
-        ),
-    };
+    let text = format!("Store {store} is removed, and its replicas are rebuilt.");
     print_result(args, store, &progress, text)
 }
 

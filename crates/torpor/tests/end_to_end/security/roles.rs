@@ -80,7 +80,7 @@ fn list_forbidden_requests(region: RegionId, allowed_txn: &Txn) -> Vec<Request> 
         PlacementRequest::GetRoutes { range: KeyRange::default(), limit: 10 },
         PlacementRequest::GetLastRoutes { range: KeyRange::default(), limit: 10 },
         PlacementRequest::GetInitialRegions { store: NodeId(4), offset: 0, limit: 10 },
-        PlacementRequest::CreateRegions { split_key_count: 0 },
+        PlacementRequest::CreateRegions { split_key_count: 0, split_key_hash: 0 },
         PlacementRequest::Operate(OperatorRequest::Split("b/3".into())),
     ];
     let commits = txns.iter().map(|txn| RegionOperation::Commit(txn.clone().into()));

@@ -1,0 +1,102 @@
+//! An operator's requests that arrive late, or twice.
+
+use std::time::Duration;
+
+use torpor_placement::{Input, Tuning};
+use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime, Setting};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::{Error, Key, NodeId};
+
+use crate::mock_stores::{MockCluster, make_key};
+use crate::timestamps::get_timestamp;
+
+fn fetch_request_time(mock: &mut MockCluster, timeout_seconds: u64) -> RequestTime {
+    let leader = mock.cluster.get_roles()[0];
+    let issued_ts = get_timestamp(&mut mock.cluster, leader);
+    RequestTime {
+        issued_ts,
+        deadline_ts: issued_ts.saturating_add(Duration::from_secs(timeout_seconds)),
+    }
+}
+
+fn send_request_at(
+    mock: &mut MockCluster,
+    request: &OperatorRequest,
+    time: RequestTime,
+) -> Result<PlacementResponse, Error> {
+    mock.send_request(PlacementRequest::OperateAt(request.clone(), time))
+}
+
+#[test]
+fn late_request_undoes_no_later_one_even_if_that_changed_nothing() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 10);
+    let key = make_key(1000);
+    let voters = mock.find_region(&key).descriptor.voters.clone();
+    let (leader, follower) = (voters[0].store, voters[1].store);
+    let spare = NodeId(if leader.0 < 7 { leader.0 + 3 } else { leader.0 - 3 });
+    let set_retention = |seconds| {
+        OperatorRequest::UpdateSettings(vec![Setting::HistoryRetention(Duration::from_secs(
+            seconds,
+        ))])
+    };
+    for [late, later] in [
+        [OperatorRequest::Drain(spare), OperatorRequest::UndoDrain(spare)],
+        [OperatorRequest::Remove(spare), OperatorRequest::UndoDrain(spare)],
+        [OperatorRequest::Merge(key.clone()), OperatorRequest::Split(key.clone())],
+        [spare, leader].map(|to| OperatorRequest::Move { key: key.clone(), to }),
+        [follower, leader].map(|to| OperatorRequest::TransferLeader { key: key.clone(), to }),
+        [1, 3600].map(set_retention),
+    ] {
+        let [late_time, later_time] = [(); 2].map(|()| fetch_request_time(&mut mock, 60));
+        send_request_at(&mut mock, &later, later_time).unwrap();
+        let error = send_request_at(&mut mock, &late, late_time).unwrap_err();
+        assert!(error.to_string().contains("superseded"), "{late:?}: {error}");
+        // Two commands with the same goal do not supersede each other.
+        send_request_at(&mut mock, &later, late_time).unwrap();
+    }
+}
+
+#[test]
+fn request_expires_at_its_deadline_and_at_a_failover() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    let request = OperatorRequest::UpdateSettings(vec![Setting::Balancing(false)]);
+    let expired = Ok(PlacementResponse::Operator(OperatorResponse::Expired));
+    let [short_time, long_time] = [1, 60].map(|seconds| fetch_request_time(&mut mock, seconds));
+    mock.run_for_seconds(2);
+    assert_eq!(send_request_at(&mut mock, &request, short_time), expired);
+    mock.cluster.restart_member(mock.cluster.get_roles()[0]);
+    mock.run_for_seconds(2);
+    assert_eq!(send_request_at(&mut mock, &request, long_time), expired);
+    let settings = mock.send_operator_request(OperatorRequest::UpdateSettings(Vec::new()));
+    assert_eq!(settings, Ok(OperatorResponse::Settings(Default::default())));
+}
+
+fn merge_region(mock: &mut MockCluster, key: Key) {
+    let response = mock.send_operator_request(OperatorRequest::ChooseMergeBoundary(key));
+    let Ok(OperatorResponse::Boundary(boundary)) = response else { panic!("{response:?}") };
+    mock.complete_request(OperatorRequest::Merge(boundary));
+}
+
+#[test]
+fn repeated_merge_removes_no_other_boundary_after_a_restart_or_a_split() {
+    for (key, split_key) in [(10, 1500), (5500, 4500)] {
+        let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+        merge_region(&mut mock, make_key(key));
+        let members = mock.cluster.get_roles();
+        members.into_iter().for_each(|id| mock.cluster.step_member(id, vec![Input::Checkpoint]));
+        mock.run_for_seconds(1);
+        members.into_iter().for_each(|id| mock.cluster.restart_member(id));
+        mock.run_for_seconds(3);
+        merge_region(&mut mock, make_key(key));
+        assert_eq!(mock.regions.len(), 9);
+
+        mock.complete_request(OperatorRequest::Split(make_key(split_key)));
+        mock.run_for_seconds(1);
+        for _ in 0..2 {
+            merge_region(&mut mock, make_key(key));
+            assert_eq!(mock.regions.len(), 9);
+        }
+        merge_region(&mut mock, make_key(key + 1));
+        assert_eq!(mock.regions.len(), 8);
+    }
+}

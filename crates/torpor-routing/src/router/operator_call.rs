@@ -1,0 +1,85 @@
+//! Sends the requests of one operator's command, so that none of them acts once it is abandoned.
+
+use std::time::Duration;
+
+use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime};
+use torpor_proto::placement::{PlacementRequest, PlacementResponse};
+use torpor_proto::request::{Request, Response};
+use torpor_proto::{Error, MonotonicTime, Timestamp};
+
+use super::{Retry, Router};
+use crate::Network;
+use crate::network::expect_response;
+
+pub(super) struct OperatorCall<N: Network> {
+    pub router: Router<N>,
+    pub timeout: Duration,
+    /// The command's timestamp, and when it arrived.
+    issued: Option<(Timestamp, MonotonicTime)>,
+}
+
+impl<N: Network> OperatorCall<N> {
+    pub fn new(router: &Router<N>, timeout: Duration) -> Self {
+        Self { router: router.clone(), timeout, issued: None }
+    }
+
+    /// Waits before a repetition. It fails if the process was paused for longer than the timeout, since
+    /// a store then relays the command of a caller that has given up.
+    pub async fn delay_request(&self, delay: Duration) -> Result<(), Error> {
+        let (network, wake_time) = (self.router.get_network(), self.router.compute_deadline(delay));
+        network.sleep_until(wake_time).await;
+        match network.now() - wake_time {
+            pause if pause > self.timeout => Err(Error::Unavailable(format!(
+                "the timeout expired during a pause of {pause:.1?}; repeat the request"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn send_request(
+        &mut self,
+        request: &OperatorRequest,
+    ) -> Result<OperatorResponse, Error> {
+        let (router, network) = (&self.router, self.router.get_network());
+        let mut retry = Retry::new(router.compute_deadline(self.timeout));
+        loop {
+            let (issued_ts, issued_at) = match self.issued {
+                Some(issued) => issued,
+                None => {
+                    let issued_ts = router.fetch_member_timestamp(&mut retry).await?;
+                    *self.issued.insert((issued_ts, network.now()))
+                }
+            };
+            let deadline_ts = issued_ts.saturating_add(retry.deadline - issued_at);
+            let request = PlacementRequest::OperateAt(
+                request.clone(),
+                RequestTime { issued_ts, deadline_ts },
+            );
+            let response = router.call_member(&request, &mut retry).await?;
+            match expect_response!(response, PlacementResponse::Operator)? {
+                OperatorResponse::Expired => self.issued = None,
+                response => return Ok(response),
+            }
+            router.back_off(&mut retry).await?;
+        }
+    }
+}
+
+impl<N: Network> Router<N> {
+    /// Unlike [`Self::get_timestamp`], it needs no running store.
+    pub(super) async fn fetch_member_timestamp(
+        &self,
+        retry: &mut Retry,
+    ) -> Result<Timestamp, Error> {
+        loop {
+            // The failed tries reload the topology, which can show that members were replaced.
+            let mut candidates = self.list_candidates(&PlacementRequest::GetStatus);
+            self.demote_slow_nodes(&mut candidates);
+            if let Some(response) =
+                self.run_pass(&candidates, retry, &|| Request::GetTimestamp).await?
+            {
+                return expect_response!(response, Response::Timestamp);
+            }
+        }
+    }
+}

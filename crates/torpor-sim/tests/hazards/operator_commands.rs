@@ -1,0 +1,150 @@
+//! An operator's commands act only on evidence, and are complete only when the requested state holds.
+
+use futures::TryStreamExt;
+use torpor_proto::NodeId;
+use torpor_proto::operator::{OperatorRequest, Progress};
+use torpor_routing::ClusterChange;
+use torpor_sim::{Fault, filters, get_key};
+
+use crate::fixture::*;
+
+/// Returns the progress of `change` during about 6 s, or until it is complete.
+fn follow_change(script: &mut Script, change: ClusterChange) -> Vec<Progress> {
+    let client = script.consumer;
+    let updates = script.execute(client, async move |session| {
+        let updates = session.get_router().follow_change(change, MAX_LAG);
+        futures::StreamExt::take(updates, 60).try_collect().await
+    });
+    updates.unwrap()
+}
+
+fn is_change_complete(script: &mut Script, change: ClusterChange) -> bool {
+    follow_change(script, change).last().unwrap().remaining_count == 0
+}
+
+fn can_stop(script: &mut Script, store: NodeId) -> bool {
+    let client = script.consumer;
+    let reasons = script.execute(client, async move |session| {
+        session.get_router().check_stop(vec![store], MAX_LAG).await
+    });
+    reasons.unwrap().is_empty()
+}
+
+fn find_spare_store(script: &Script, store: NodeId) -> NodeId {
+    (script.get_stores() - store).iter().find(|other| is_same_zone(*other, store)).unwrap()
+}
+
+/// No leader reports the lagging voter, so the failed store holds one of two copies of "new".
+#[test]
+fn failed_leader_is_not_given_up_while_the_other_voters_are_partitioned() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (failed, [lagging, _]) = script.get_roles();
+        let cut = script.make_snapshot_necessary(lagging);
+        script.cut_power(failed);
+        script.advance(4 * SECOND);
+        let successor = script.start_join(failed, true);
+        for request in [OperatorRequest::Drain(failed), OperatorRequest::Remove(failed)] {
+            let error = script.operate(request).unwrap_err().to_string();
+            assert!(error.contains("has not begun") && error.contains("not confirmed"), "{error}");
+        }
+        assert!(!successor.has_answer());
+
+        script.repair(cut);
+        script.finish_join(successor);
+        script.operate(OperatorRequest::Remove(failed)).unwrap();
+    });
+}
+
+/// The two voters exchange checks, but no message of their region.
+#[test]
+fn failed_leader_is_not_given_up_while_its_region_elects_no_successor() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (failed, [lagging, other]) = script.get_roles();
+        script.cut_links(failed, lagging);
+        let hold =
+            script.hold_messages([lagging, other], [lagging, other], filters::REGION_MESSAGES);
+        script.put_value("new");
+        script.cut_power(failed);
+        script.advance(4 * SECOND);
+        let error = script.operate(OperatorRequest::Remove(failed)).unwrap_err().to_string();
+        assert!(error.contains("holds every acknowledged write"), "{error}");
+
+        script.repair(hold);
+        script.operate(OperatorRequest::Remove(failed)).unwrap();
+    });
+}
+
+#[test]
+fn stop_is_refused_at_once_after_a_fault_of_the_other_voters() {
+    for is_pause in [false, true] {
+        run_script(|script| {
+            let (leader, [first, second]) = script.get_roles();
+            assert!(can_stop(script, leader));
+            let fault = match is_pause {
+                true => script.inject(Fault::PauseProcess(first)),
+                false => script.cut_links(first, second),
+            };
+            for _ in 0..3 {
+                assert!(!can_stop(script, leader));
+            }
+            script.repair(fault);
+            script.advance(4 * SECOND);
+            assert!(can_stop(script, leader) && script.is_hibernated(REGION));
+        });
+    }
+}
+
+#[test]
+fn leadership_transfer_is_complete_only_when_the_target_leads() {
+    run_script(|script| {
+        let (leader, [to, _]) = script.get_roles();
+        let change = ClusterChange::TransferLeader { key: script.key.clone(), to };
+        let cut = script.cut_links(leader, to);
+        script.advance(MAX_LAG);
+        let updates = follow_change(script, change.clone());
+        assert_eq!(script.find_leader(REGION), Some(leader));
+        assert!(updates.iter().all(|it| it.remaining_count > 0 && it.blocker.is_some()));
+
+        script.repair(cut);
+        assert!(is_change_complete(script, change));
+        assert_eq!(script.find_leader(REGION), Some(to));
+    });
+}
+
+#[test]
+fn move_to_an_unreachable_store_always_has_a_blocker() {
+    for is_drain in [false, true] {
+        run_script_with_config(create_config(6, 1), |script| {
+            let (from, to) = (script.leader, find_spare_store(script, script.leader));
+            let change = match is_drain {
+                true => ClusterChange::Drain(from),
+                false => ClusterChange::Move { key: script.key.clone(), from: Some(from), to },
+            };
+            let cut = script.cut_links(to, script.get_stores());
+            let updates = follow_change(script, change.clone());
+            assert!(updates.iter().all(|it| it.blocker.is_some()), "{updates:?}");
+
+            script.repair(cut);
+            // The repetition of a complete change succeeds.
+            for _ in 0..2 {
+                assert!(is_change_complete(script, change.clone()));
+            }
+        });
+    }
+}
+
+#[test]
+fn slow_transfer_has_no_blocker() {
+    let mut config = create_config(6, 1);
+    config.store_tuning.snapshot_chunk_bytes = 1;
+    config.store_tuning.rebalance_bytes_per_second = 1000;
+    run_script_with_config(config, |script| {
+        for key_index in 1..50 {
+            script.put(&get_key(REGION, key_index), "x".repeat(200).leak()).unwrap();
+        }
+        let change = ClusterChange::Drain(script.leader);
+        let updates = follow_change(script, change);
+        assert_eq!(updates.len(), 60);
+        assert!(updates[20..].iter().all(|it| it.blocker.is_none()), "{updates:?}");
+    });
+}
