@@ -119,7 +119,7 @@ fn store_with_a_blank_disk_replaces_its_old_identity_among_three_stores() {
             mock.run_for_seconds(4);
         }
         for _ in 0..2 {
-            mock.join_store(new.into(), zone_index, peer, replaces).unwrap();
+            mock.replace_store(new.into(), zone_index, peer, replaces).unwrap();
         }
         mock.run_for_seconds(5);
         assert_eq!([old, new].map(|store| mock.count_replicas(store)), [0, 500]);
@@ -149,10 +149,10 @@ fn repair_comes_before_a_drain() {
     let mut tuning = Tuning::default();
     tuning.scheduling.max_operations = 20;
     let mut mock = MockCluster::start(1, tuning, 3, 900);
-    mock.send_operator_request(OperatorRequest::Drain(NodeId(4))).unwrap();
+    mock.begin_request(OperatorRequest::Drain(NodeId(4)));
     mock.get_store(5).is_down = true;
     mock.run_for_seconds(3);
-    mock.send_operator_request(OperatorRequest::Remove(NodeId(5))).unwrap();
+    mock.begin_request(OperatorRequest::Remove(NodeId(5)));
     mock.run_for_seconds(1);
     let drained_count = mock.count_replicas(4);
     while mock.count_replicas(5) > 40 {
@@ -211,7 +211,7 @@ fn store_with_an_empty_disk_waits_while_another_voter_is_behind() {
         assert!(matches!(mock.join_store(7, 0, "store-4", None), Err(Error::Unavailable(_))));
     }
     mock.run_for_seconds(1);
-    mock.join_store(7, 0, "store-4", None).unwrap();
+    mock.replace_store(7, 0, "store-4", None).unwrap();
 }
 
 #[test]

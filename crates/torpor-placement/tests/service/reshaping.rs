@@ -119,7 +119,7 @@ fn run_seed(seed: u64) -> [u64; 6] {
     let mut mock = MockCluster::start(seed, make_tuning(3), 3, 1 + seed % 3 * 100);
     let timeout = Setting::StoreDownTimeout(Duration::from_secs(4));
     mock.send_operator_request(OperatorRequest::UpdateSettings(vec![timeout])).unwrap();
-    mock.send_operator_request(OperatorRequest::Drain(NodeId(4))).unwrap();
+    mock.begin_request(OperatorRequest::Drain(NodeId(4)));
     mock.rollback_probability = 0.2;
     for _ in 0..1200 {
         if mock.cluster.rng.random_bool(0.06) {

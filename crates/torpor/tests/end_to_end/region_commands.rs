@@ -30,10 +30,12 @@ async fn split_and_merge_keep_the_rows_and_the_feed() {
     for key in ["b7", "b8"] {
         assert_eq!(feed.read_until(|line| line["type"] == "txn").await["changes"][0]["key"], key);
     }
-    for _ in 2..REGION_COUNT {
-        cluster.run("merge a").await.assert_success();
+    // A repetition removes no further boundary.
+    assert_eq!(cluster.run_json_object("merge a").await["end"], "c");
+    for index in 2..REGION_COUNT {
+        cluster.run(&format!("merge a{index}")).await.assert_success();
     }
-    cluster.run("merge a").await.assert_error(&["only one region"]);
+    cluster.run("merge z").await.assert_error(&["only one region"]);
 }
 
 #[tokio::test]
