@@ -4,7 +4,7 @@ use futures::TryStreamExt;
 use torpor_proto::NodeId;
 use torpor_proto::operator::{OperatorRequest, Progress};
 use torpor_routing::ClusterChange;
-use torpor_sim::{Fault, filters, get_key};
+use torpor_sim::{Fault, Links, filters, get_key};
 
 use crate::fixture::*;
 
@@ -28,10 +28,6 @@ fn can_stop(script: &mut Script, store: NodeId) -> bool {
         session.get_router().check_stop(vec![store], MAX_LAG).await
     });
     reasons.unwrap().is_empty()
-}
-
-fn find_spare_store(script: &Script, store: NodeId) -> NodeId {
-    (script.get_stores() - store).iter().find(|other| is_same_zone(*other, store)).unwrap()
 }
 
 /// No leader reports the lagging voter, so the failed store holds one of two copies of "new".
@@ -115,7 +111,7 @@ fn leadership_transfer_is_complete_only_when_the_target_leads() {
 fn move_to_an_unreachable_store_always_has_a_blocker() {
     for is_drain in [false, true] {
         run_script_with_config(create_config(6, 1), |script| {
-            let (from, to) = (script.leader, find_spare_store(script, script.leader));
+            let (from, to) = (script.leader, script.find_spare_store(script.leader));
             let change = match is_drain {
                 true => ClusterChange::Drain(from),
                 false => ClusterChange::Move { key: script.key.clone(), from: Some(from), to },
@@ -147,4 +143,26 @@ fn slow_transfer_has_no_blocker() {
         assert_eq!(updates.len(), 60);
         assert!(updates[20..].iter().all(|it| it.blocker.is_none()), "{updates:?}");
     });
+}
+
+#[test]
+fn merge_completes_with_long_round_trips_and_under_cross_region_transactions() {
+    for (round_trip_ms, client_count) in [(180, 0), (10, 16), (60, 16), (120, 16)] {
+        run_script(|script| {
+            let links = Links::one_way(script.get_stores(), script.get_stores());
+            script.inject(Fault::DelayLinks(links, round_trip_ms * MILLISECOND / 2));
+            let writers = Vec::from_iter((1..=client_count).map(|index| {
+                script.advance(7 * MILLISECOND);
+                let keys = [get_key(REGION, index), get_key(NEXT_REGION, index)];
+                script.start_loop(script.get_clients()[index % 3], async move |session, _| {
+                    session.commit(create_draft(&keys, "both")).await.is_ok()
+                })
+            }));
+            script.advance(2 * SECOND);
+            let change = ClusterChange::Merge(get_key(NEXT_REGION, 0));
+            assert!(is_change_complete(script, change), "round_trip_ms {round_trip_ms}");
+            assert!(script.get_count("merge_rollbacks") <= 1, "round_trip_ms {round_trip_ms}");
+            assert!(writers.iter().all(|writer| writer.max_latency.get() < 2 * MAX_LAG));
+        });
+    }
 }

@@ -21,8 +21,12 @@ use crate::region::{AdminCommand, MergeSource, MergeState};
 use crate::replica::{Activity, Replica};
 use crate::worker::{Context, Worker};
 
-/// The source's resolved timestamp stalls for at most this long, plus an election.
+/// The source's resolved timestamp stalls for at most this long, plus an election. It is granted once
+/// more for long round trips, of which a merge takes 3.5, and once more after a rollback, since the
+/// source may have needed that time to release its locks.
 const MERGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A query is repeated in every round.
+const LOCK_REFUSAL_ROUNDS: u32 = 2;
 
 /// From a target replica to the source replica on the same store.
 #[derive(Clone, Copy, Debug)]
@@ -52,8 +56,17 @@ impl Replica {
             end_key: source.range.end,
         };
         self.propose_admin(AdminCommand::PrepareMerge(source), context);
+        let has_slow_link = self.state.descriptor.voters.iter().any(|voter| {
+            context
+                .env
+                .liveness
+                .find_answering(voter.store)
+                .is_some_and(|it| it.round_trip_rounds > 0)
+        });
         if let Some(administration) = self.get_administration() {
-            administration.merge_deadline = Some(context.env.now + MERGE_TIMEOUT);
+            let is_retry = std::mem::take(&mut administration.has_rolled_back_merge);
+            let timeout = MERGE_TIMEOUT * (1 + u32::from(has_slow_link) + u32::from(is_retry));
+            administration.merge_deadline = Some(context.env.now + timeout);
             administration.merge_ready_voters.clear();
         }
     }
@@ -96,6 +109,7 @@ impl Replica {
 
     fn roll_back_merge(&mut self, context: &mut Context) {
         context.output.counters.increment(Counter::MergeRollbacks);
+        self.get_administration().expect("a leader rolls back").has_rolled_back_merge = true;
         self.propose_admin(AdminCommand::RollBackMerge, context);
     }
 
@@ -120,20 +134,34 @@ impl Replica {
             return (!self.is_log_only()).then_some(SourceStatus::Frozen(self.state.summary));
         } else if self.is_leader() && self.state.merge.is_none() {
             self.wake(context);
-            // A lock could commit at any time, and the frozen log could not take that commit.
-            if self.can_begin_change(context)
-                && self.get_pipeline().is_some_and(|it| !it.has_locks())
-            {
-                self.propose_admin(AdminCommand::Freeze { target: query.target }, context);
+            if self.can_begin_change(context) {
+                self.try_freeze(query.target, context);
             }
         }
         None
+    }
+
+    /// A lock could commit at any time, and the frozen log could not take that commit. A busy region
+    /// always has one, so it grants none until the query is repeated.
+    fn try_freeze(&mut self, target: RegionId, context: &mut Context) {
+        let pipeline = self.get_pipeline().expect("a leader that can append has a pipeline");
+        if !pipeline.has_locks() {
+            return self.propose_admin(AdminCommand::Freeze { target }, context);
+        }
+        let (now, administration) = (context.env.now, &mut pipeline.administration);
+        let was_refusing = administration.is_refusing_locks(now);
+        administration.lock_refusal_end = now + context.env.get_rounds(LOCK_REFUSAL_ROUNDS);
+        if !was_refusing {
+            self.fail_unappended_requests("is changing the region", context);
+        }
     }
 
     pub(crate) fn unfreeze(&mut self, epoch: Epoch, context: &mut Context) {
         if self.is_leader() && self.state.descriptor.epoch == epoch {
             self.wake(context);
             if self.can_append() {
+                self.get_administration().expect("it can append").lock_refusal_end =
+                    context.env.now;
                 self.propose_admin(AdminCommand::Unfreeze, context);
             }
         }

@@ -41,6 +41,9 @@ pub(crate) struct Administration {
     failed_successor: Option<Peer>,
     /// `None` for a merge that an earlier leader prepared.
     merge_deadline: Option<MonotonicTime>,
+    has_rolled_back_merge: bool,
+    /// The source of a merge grants no lock until then.
+    lock_refusal_end: MonotonicTime,
     /// The voters whose stores hold the prepared merge's source frozen.
     merge_ready_voters: SmallVec<[ReplicaId; 3]>,
     sizing: Sizing,
@@ -54,6 +57,8 @@ impl Administration {
             transfer: None,
             failed_successor: None,
             merge_deadline: None,
+            has_rolled_back_merge: false,
+            lock_refusal_end: now,
             merge_ready_voters: SmallVec::new(),
             sizing: Sizing::new(state, applied_index, now),
         }
@@ -62,6 +67,10 @@ impl Administration {
     /// Returns whether the leader must not append.
     pub fn is_blocking(&self) -> bool {
         self.pending.is_some() || self.transfer.is_some()
+    }
+
+    pub fn is_refusing_locks(&self, now: MonotonicTime) -> bool {
+        now < self.lock_refusal_end
     }
 
     pub fn is_idle(&self) -> bool {

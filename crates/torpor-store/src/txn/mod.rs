@@ -156,7 +156,16 @@ impl Replica {
         if is_routed_here && let Some(max_state) = proposal.get_max_disk_state() {
             context.env.liveness.check_disks(&self.state.descriptor, max_state)?;
         }
-        self.check_admission(is_routed_here, context)
+        self.check_admission(is_routed_here, context)?;
+        if matches!(proposal, Proposal::Lock(_))
+            && self
+                .get_pipeline()
+                .is_some_and(|it| it.administration.is_refusing_locks(context.env.now))
+        {
+            let (region, leader) = (self.get_region_id(), Some(context.env.config.store));
+            return Err(Error::NotLeader { region, leader });
+        }
+        Ok(())
     }
 
     fn check_admission(
