@@ -42,6 +42,14 @@ groups:
         annotations:
           summary: "A replica on {{ $labels.instance }} is {{ $value }} s behind; run torpor status."
           runbook: docs/runbook.md#late-feed
+      - alert: TorporStoreCatchingUp
+        expr: torpor_catching_up == 1
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "A replica on {{ $labels.instance }} has not caught up since the store's restart; run torpor status."
+          runbook: docs/runbook.md#late-feed
       - alert: TorporRegionsUnderReplicated
         expr: max by (job) (torpor_regions_under_replicated and torpor_placement_leader == 1) > 0
         for: 30m

@@ -62,6 +62,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="TorporNoPlacementLeader"}', value: 1}
           - {labels: '{alertname="TorporResolvedTimestampLate"}', value: 1}
+  - name: a restarted store does not know its lag
+    interval: 1m
+    input_series:
+      - {series: 'torpor_catching_up{job="torpor", instance="s1"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="TorporStoreCatchingUp"}', value: 1}
   - name: a disk is full
     interval: 1m
     input_series:

@@ -135,3 +135,20 @@ def test_failed_feed_degrades_the_verdict_and_unloaded_feeds_are_unknown(cluster
     for name in ["placement-2", "placement-3"]:
         cluster.run_cluster_command("kill", name)
     expect(page.locator("#feeds")).to_contain_text("Unknown")
+
+
+def test_unconfirmed_data_is_dimmed_when_it_is_old_and_keys_keep_their_spaces(cluster, page):
+    def answer_unconfirmed(route):
+        document = route.fetch().json()
+        document["cluster"] |= {"confirmed": False, "health": "unconfirmed"}
+        document["cluster"]["contended_keys"] = [{"key": "a   b", "conflicts": 7}]
+        route.fulfill(json=document)
+
+    # The later route takes the first request, and every further one stays unanswered.
+    page.route("**/status.json", lambda route: None)
+    page.route("**/status.json", answer_unconfirmed, times=1)
+    page.goto(cluster.get_url("store-1"))
+    expect(page.locator("body")).to_have_class("stale")
+    assert page.locator("#verdict").inner_text() == "Unconfirmed"
+    assert page.locator("#contended-keys code").inner_text() == "a   b"
+    page.unroute_all(behavior="ignoreErrors")

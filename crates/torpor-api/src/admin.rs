@@ -35,6 +35,7 @@ impl From<NodeSummary> for v1::NodeSummary {
             http_address: node.info.addresses.http,
             membership: node.state.to_string(),
             up,
+            unknown: node.is_unknown,
             down_ms: node.down_duration.map_or(0, convert_to_ms),
             disk_full: report.is_disk_full,
             replica_count: node.replica_count,

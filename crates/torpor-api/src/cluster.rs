@@ -66,6 +66,7 @@ impl From<NodeStatus> for v1::Node {
         Self {
             condition: node.describe_state(),
             resolved_lag_ms: report.resolved_lag_ms,
+            catching_up: report.is_catching_up,
             id: node.info.id.0,
             zone: node.info.zone,
             address: node.info.addresses.client,

@@ -13,6 +13,8 @@ pub(crate) type RunningTime = Duration;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(60);
 /// The part of a gap between two calls that counts as running time. The rest was a pause.
 const MAX_RUNNING_GAP: Duration = Duration::from_millis(80);
+/// After a longer pause, a store that has kept reporting could look silent.
+const MAX_UNNOTICED_PAUSE: Duration = Duration::from_secs(1);
 /// Covers several attempts of a store to connect to its neighbors.
 const RESUMPTION_DELAY: Duration = Duration::from_secs(1);
 
@@ -20,16 +22,27 @@ pub(crate) struct Clock {
     pub monotonic: MonotonicTime,
     pub running: RunningTime,
     pub unix_ms: u64,
+    /// The start of the process, or the end of its latest long pause.
+    pub resumed_at: RunningTime,
     resumption_end: RunningTime,
 }
 
 impl Clock {
     pub fn new(monotonic: MonotonicTime, unix_ms: u64) -> Self {
-        Self { monotonic, running: RunningTime::ZERO, unix_ms, resumption_end: RunningTime::ZERO }
+        Self {
+            monotonic,
+            running: RunningTime::ZERO,
+            unix_ms,
+            resumed_at: RunningTime::ZERO,
+            resumption_end: RunningTime::ZERO,
+        }
     }
 
     pub fn advance(&mut self, monotonic: MonotonicTime, unix_ms: u64) {
         self.running += (monotonic - self.monotonic).min(MAX_RUNNING_GAP);
+        if monotonic - self.monotonic > MAX_UNNOTICED_PAUSE {
+            self.resumed_at = self.running;
+        }
         if monotonic - self.monotonic >= PLACEMENT_CONTACT_TIMEOUT {
             self.resumption_end = self.running + RESUMPTION_DELAY;
         }

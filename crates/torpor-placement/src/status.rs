@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::check::Health;
-use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
-use crate::clock::{Clock, PeerSamples};
-use crate::directory::Directory;
+use crate::clock::{Clock, PeerSamples, RunningTime};
+use crate::directory::{Directory, NodeRecord, StoreState};
 
 /// A node that has been silent for this long is down. Stores report once a second.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -25,29 +25,46 @@ pub(crate) struct ReportedStore {
     lagged_at: Option<MonotonicTime>,
     /// When a report last showed new snapshot chunks.
     received_snapshot_at: Option<MonotonicTime>,
+    /// For each of the process's last reports, the newest first: its leader count, and the directory's
+    /// region count at its arrival.
+    recent_counts: [(u64, u64); 3],
     pub sent_collection_point: CollectionPoint,
 }
 
 /// Not replicated: every store reports to every member.
 #[derive(Default)]
-pub(crate) struct StoreReports(FxHashMap<NodeId, ReportedStore>);
+pub(crate) struct StoreReports {
+    stores: FxHashMap<NodeId, ReportedStore>,
+    /// When this process learned of each new highest node ID, in ascending order.
+    join_times: Vec<(NodeId, RunningTime)>,
+}
 
 impl StoreReports {
+    pub fn observe_nodes(&mut self, now: RunningTime, last_id: NodeId) {
+        if self.join_times.last().is_none_or(|(id, _)| *id < last_id) {
+            self.join_times.push((last_id, now));
+        }
+    }
+
     pub fn record(
         &mut self,
         now: MonotonicTime,
         store: NodeId,
         report: StoreReport,
+        region_count: u64,
     ) -> &mut ReportedStore {
-        let previous = self.0.get(&store).filter(|it| now - it.received_at < NODE_TIMEOUT);
+        let previous = self.stores.get(&store).filter(|it| now - it.received_at < NODE_TIMEOUT);
         let same_process = previous.filter(|it| it.report.incarnation == report.incarnation);
         let healthy_since = same_process.and_then(|it| it.healthy_since).unwrap_or(now);
-        let latest = self.0.get(&store);
+        let latest = self.stores.get(&store);
         let received_snapshot_at = match latest {
             Some(it) if report.snapshot_chunk_count > it.report.snapshot_chunk_count => Some(now),
             _ => latest.and_then(|it| it.received_snapshot_at),
         };
+        let counts = (report.leader_count, region_count);
+        let [second, third, _] = same_process.map_or([counts; 3], |it| it.recent_counts);
         let reported = ReportedStore {
+            recent_counts: [counts, second, third],
             received_snapshot_at,
             received_at: now,
             report,
@@ -55,18 +72,18 @@ impl StoreReports {
             lagged_at: previous.and_then(|it| it.lagged_at),
             sent_collection_point: previous.map(|it| it.sent_collection_point).unwrap_or_default(),
         };
-        self.0.entry(store).insert_entry(reported).into_mut()
+        self.stores.entry(store).insert_entry(reported).into_mut()
     }
 
     pub fn record_lagging_stores(&mut self, now: MonotonicTime, stores: &[NodeId]) {
         for store in stores {
-            self.0.entry(*store).and_modify(|reported| reported.lagged_at = Some(now));
+            self.stores.entry(*store).and_modify(|reported| reported.lagged_at = Some(now));
         }
     }
 
     /// The process of `node` has ended, although its latest report has not timed out.
     pub fn handle_refusal(&mut self, node: NodeId) {
-        self.0.entry(node).and_modify(|reported| reported.healthy_since = None);
+        self.stores.entry(node).and_modify(|reported| reported.healthy_since = None);
     }
 }
 
@@ -74,8 +91,10 @@ impl StoreReports {
 #[derive(Clone, Copy)]
 pub(crate) struct Liveness<'a> {
     now: MonotonicTime,
+    running_time: RunningTime,
+    resumed_at: RunningTime,
     observer: NodeId,
-    stores: &'a StoreReports,
+    reports: &'a StoreReports,
     members: &'a PeerSamples,
 }
 
@@ -83,15 +102,16 @@ impl<'a> Liveness<'a> {
     pub fn new(
         clock: &Clock,
         observer: NodeId,
-        stores: &'a StoreReports,
+        reports: &'a StoreReports,
         members: &'a PeerSamples,
     ) -> Self {
-        Self { now: clock.monotonic, observer, stores, members }
+        let Clock { monotonic: now, running: running_time, resumed_at, .. } = *clock;
+        Self { now, running_time, resumed_at, observer, reports, members }
     }
 
     /// Returns `None` for a node that this process has never heard.
     pub fn get_silence(self, node: NodeId) -> Option<Duration> {
-        let received_at = match self.stores.0.get(&node) {
+        let received_at = match self.reports.stores.get(&node) {
             _ if node == self.observer => self.now,
             Some(store) => store.received_at,
             None => self.members.get(node)?.received_at,
@@ -109,23 +129,44 @@ impl<'a> Liveness<'a> {
         self.get_silence(node).is_some_and(|silence| silence < NODE_TIMEOUT)
     }
 
+    /// Returns for how long this member has been able to hear `node`: since the latest of its own start,
+    /// the end of its pause, and the node's join.
+    pub fn get_listening_duration(self, node: NodeId) -> Duration {
+        let times = &self.reports.join_times;
+        let join = times.get(times.partition_point(|(id, _)| *id < node));
+        self.running_time - join.map_or(self.running_time, |(_, time)| self.resumed_at.max(*time))
+    }
+
+    /// Returns whether `node` has been silent for a whole timeout in which it could have been heard.
+    pub fn is_down(self, node: NodeId) -> bool {
+        !self.is_up(node) && self.get_listening_duration(node) >= NODE_TIMEOUT
+    }
+
+    pub fn is_unknown(self, node: NodeId) -> bool {
+        !self.is_up(node) && !self.is_down(node)
+    }
+
     /// Returns for how long a store has been up and healthy, if it is.
     pub fn get_healthy_duration(self, store: NodeId) -> Option<Duration> {
-        Some(self.now - self.stores.0.get(&store).filter(|_| self.is_up(store))?.healthy_since?)
+        Some(
+            self.now
+                - self.reports.stores.get(&store).filter(|_| self.is_up(store))?.healthy_since?,
+        )
     }
 
     pub fn has_lagging_voters(self, store: NodeId) -> bool {
-        let lagged_at = self.stores.0.get(&store).and_then(|store| store.lagged_at);
+        let lagged_at = self.reports.stores.get(&store).and_then(|store| store.lagged_at);
         lagged_at.is_some_and(|time| self.now - time < LAGGING_REPORT_LIFETIME)
     }
 
     pub fn is_receiving_snapshot(self, store: NodeId) -> bool {
-        let received_at = self.stores.0.get(&store).and_then(|store| store.received_snapshot_at);
+        let received_at =
+            self.reports.stores.get(&store).and_then(|store| store.received_snapshot_at);
         received_at.is_some_and(|time| self.now - time < NODE_TIMEOUT)
     }
 
     pub fn get_latest_report(self, store: NodeId) -> Option<StoreReport> {
-        self.stores.0.get(&store).map(|store| store.report)
+        self.reports.stores.get(&store).map(|store| store.report)
     }
 
     pub fn count_regions(self, directory: &Directory) -> RegionCounts {
@@ -134,17 +175,41 @@ impl<'a> Liveness<'a> {
         let counts = RegionCounts::from_reports(directory.count_regions(), reports);
         let count_below = |voter_count| {
             directory.regions.totals.count_regions(|copyset| {
-                copyset.iter().filter(|store| self.is_up(**store)).count() < voter_count
+                copyset.iter().filter(|store| !self.is_down(**store)).count() < voter_count
             })
         };
-        let without_majority = count_below(2);
+        // A joint configuration also needs a majority of its new voters.
+        let joint_regions = directory.regions.list_moving_regions().filter(|region| {
+            let is_live = |store| !self.is_down(store);
+            region.record.get_stores().into_iter().filter(|store| is_live(*store)).count() >= 2
+                && !region.clone().into_descriptor().has_majority(is_live)
+        });
+        let without_majority = count_below(2) + joint_regions.count() as u64;
         RegionCounts {
             // A hibernated leader stays hibernated when it loses both followers, but serves nothing.
             hibernated: counts.hibernated.min(counts.total.saturating_sub(without_majority)),
             under_replicated: count_below(3),
             without_majority,
+            leaderless: self.count_leaderless_regions(directory),
             ..counts
         }
+    }
+
+    /// Returns a lower bound. The reports differ in age, so it takes each store's highest recent count
+    /// and the lowest recent total: a transfer, a split or a merge is then not taken for a lost leader.
+    fn count_leaderless_regions(self, directory: &Directory) -> u64 {
+        let (mut leader_count, mut region_count) = (0, directory.count_regions());
+        for NodeRecord { info, state, .. } in directory.list_stores() {
+            if *state != StoreState::Removed && self.is_unknown(info.id) {
+                return 0;
+            }
+            if let Some(store) = self.reports.stores.get(&info.id).filter(|_| self.is_up(info.id)) {
+                let counts = store.recent_counts.into_iter();
+                leader_count += counts.clone().map(|it| it.0).fold(0, u64::max);
+                region_count = counts.map(|it| it.1).fold(region_count, u64::min);
+            }
+        }
+        region_count.saturating_sub(leader_count)
     }
 }
 
@@ -153,7 +218,8 @@ pub(crate) fn summarize_feeds<'a>(
     current_ts: Timestamp,
 ) -> FeedSummary {
     let mut summary = FeedSummary::default();
-    for shard in feeds.flat_map(|feed| &feed.shards) {
+    // A hold has no consumer, and its expiry is its normal end.
+    for shard in feeds.filter(|feed| !is_hold_name(&feed.name)).flat_map(|feed| &feed.shards) {
         if shard.failed_ts.is_some() {
             summary.failed_shard_count += 1;
         } else {
@@ -174,4 +240,30 @@ pub(crate) fn find_holding_feed<'a>(
         feed.shards.iter().any(|it| it.failed_ts.is_none() && it.retained_ts <= point.history_ts)
     };
     feeds.find(is_holding).map(|feed| feed.name.as_str().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::named_feed::{HOLD_NAME_PREFIX, ShardState};
+
+    use super::*;
+
+    #[test]
+    fn hold_is_neither_a_late_nor_a_failed_feed() {
+        let build_shard = |failed_ts| {
+            let (acknowledged, retained_ts, session, is_attached, seek_ts) = Default::default();
+            ShardState { acknowledged, retained_ts, session, is_attached, seek_ts, failed_ts }
+        };
+        let consumer_summary = FeedSummary { failed_shard_count: 1, lag_ms: 600_000 };
+        for (prefix, expected) in [("", consumer_summary), (HOLD_NAME_PREFIX, Default::default())] {
+            let feed = NamedFeed {
+                name: format!("{prefix}daily"),
+                created_ts: Timestamp::ZERO,
+                definition: Default::default(),
+                shards: [None, Some(Timestamp::ZERO)].map(build_shard).into(),
+            };
+            let current_ts = Timestamp::from_physical_ms(600_000);
+            assert_eq!(summarize_feeds([&feed].into_iter(), current_ts), expected);
+        }
+    }
 }

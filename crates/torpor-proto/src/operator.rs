@@ -100,6 +100,8 @@ pub struct NodeSummary {
     pub state: NodeState,
     /// `None` while the node is up. Otherwise, for how long this leader has not heard it.
     pub down_duration: Option<Duration>,
+    /// That duration is too short for the node to count as down.
+    pub is_unknown: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
     pub replica_count: u64,

@@ -190,6 +190,8 @@ pub struct StoreReport {
     pub slowest_replica: Option<SlowestReplica>,
     /// The age of that replica's resolved timestamp.
     pub resolved_lag_ms: u64,
+    /// A replica has had no resolved timestamp since the store's restart, so that lag is a lower bound.
+    pub is_catching_up: bool,
     /// The conflict count of the store's most contended key.
     pub max_conflict_count: u64,
     /// The voters that have a log without its data, and that reach another voter.
@@ -346,17 +348,21 @@ pub struct ClusterStatus {
 pub struct NodeStatus {
     pub info: NodeInfo,
     pub is_up: bool,
+    /// The node has not been heard, but not for long enough to count as down.
+    pub is_unknown: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
 }
 
 impl NodeStatus {
-    /// Returns `up`, `down`, `disk_full`, or the health of an unhealthy store.
+    /// Returns `up`, `down`, `unknown`, `disk_full`, `catching_up`, or the health of an unhealthy store.
     pub fn describe_state(&self) -> String {
         match self.report.unwrap_or_default() {
+            _ if self.is_unknown => "unknown".into(),
             _ if !self.is_up => "down".into(),
             report if report.health != Health::Healthy => report.health.to_string(),
             report if report.is_disk_full => "disk_full".into(),
+            report if report.is_catching_up => "catching_up".into(),
             _ => "up".into(),
         }
     }
@@ -373,8 +379,7 @@ pub struct RegionCounts {
     pub under_replicated: u64,
     /// Regions with fewer than two voters on live stores.
     pub without_majority: u64,
-    /// Regions that no live store reports as led. The reports are up to a second old, so a region
-    /// that has just split or changed its leader can count too.
+    /// Regions that no live store has recently reported as led.
     pub leaderless: u64,
 }
 

@@ -86,7 +86,7 @@ pub(crate) struct ReportAnswer {
 
 #[derive(Debug)]
 pub(crate) enum ControlEvent {
-    RoundFinished(RoundReport),
+    RoundFinished(Box<RoundReport>),
     RequestExtraRound,
     SendElections { to: NodeId, list: ElectionList },
     RequestTimestamps { count: u32 },

@@ -136,7 +136,7 @@ impl Directory {
         &self,
         request: &JoinRequest,
         config: &MemberConfig,
-        is_up: impl Fn(NodeId) -> bool,
+        may_be_running: impl Fn(NodeId) -> bool,
     ) -> Result<Step, Error> {
         let joined_members = self.nodes.iter().filter(|node| node.info.role == NodeRole::Placement);
         if let Some(node) = joined_members.clone().find(|node| node.token == request.token) {
@@ -159,7 +159,7 @@ impl Directory {
         }
         let zone_index = config.members.iter().position(|founder| founder.zone == request.zone);
         let from = self.membership.voters[zone_index.expect("a successor has a founder's zone")];
-        if request.replaces != Some(from) && is_up(from) {
+        if request.replaces != Some(from) && may_be_running(from) {
             return Err(Error::Unavailable(format!(
                 "placement member {from} of zone {:?} is running; stop it, or name it as the member \
                  to replace",
@@ -172,7 +172,9 @@ impl Directory {
                 let replacement = Replacement { from, to, phase: MovePhase::Learning };
                 (Some(replacement), Some(request.make_record(to, NodeRole::Placement)))
             }
-            Some(Replacement { to, phase: MovePhase::Learning, .. }) if !is_up(to) => (None, None),
+            Some(Replacement { to, phase: MovePhase::Learning, .. }) if !may_be_running(to) => {
+                (None, None)
+            }
             Some(Replacement { from, to, .. }) => {
                 return Err(Error::Unavailable(format!(
                     "placement member {to} is replacing member {from}; retry when it has finished"

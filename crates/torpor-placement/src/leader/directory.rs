@@ -64,7 +64,7 @@ impl Leadership {
                     })
                 }
                 DirectoryRequest::JoinMember(join) => {
-                    directory.plan_member_join(join, config, |member| liveness.is_up(member))
+                    directory.plan_member_join(join, config, |member| !liveness.is_down(member))
                 }
                 DirectoryRequest::Operate(request, time) => {
                     self.scheduler.plan_request(request, *time, context)

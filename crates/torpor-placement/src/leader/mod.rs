@@ -96,7 +96,7 @@ impl Leadership {
     pub fn new(now: RunningTime, id: NodeId, raft: &RaftGroup, membership: Membership) -> Self {
         Self {
             followers: Followers::new(now, id, raft.get_term(), membership),
-            scheduler: Scheduler::new(now),
+            scheduler: Scheduler::default(),
             first_index: raft.get_last_index(),
             allocator: None,
             timestamp_queue: JobQueue::default(),

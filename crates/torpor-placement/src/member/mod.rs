@@ -143,6 +143,8 @@ impl Member {
         self.check_leadership();
         self.write_raft_log();
         let has_unapplied_entries = self.apply_committed_entries();
+        self.store_reports
+            .observe_nodes(self.clock.running, self.state.directory.get_last_node_id());
         self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
         self.hand_over_leadership();
         self.transfer_slow_leadership();

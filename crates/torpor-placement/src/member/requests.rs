@@ -72,7 +72,8 @@ impl Member {
             self.heard_stores.insert(store);
         }
         let point = self.state.store_collection_point;
-        let reported = self.store_reports.record(self.clock.monotonic, store, report);
+        let region_count = self.state.directory.count_regions();
+        let reported = self.store_reports.record(self.clock.monotonic, store, report, region_count);
         let sent_point = std::mem::replace(&mut reported.sent_collection_point, point);
         if sent_point != point {
             let node_count = self.state.directory.list_nodes(&self.config).count();
@@ -202,6 +203,7 @@ impl Member {
         let nodes = directory.list_nodes(&self.config).map(|node| NodeStatus {
             info: node.clone(),
             is_up: liveness.is_up(node.id),
+            is_unknown: liveness.is_unknown(node.id),
             report: liveness.get_latest_report(node.id),
         });
         let current_ts = self.estimate_current_ts();

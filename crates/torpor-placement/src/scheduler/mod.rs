@@ -51,7 +51,7 @@ use crate::config::{MemberConfig, SchedulerTuning};
 use crate::counters::Counters;
 use crate::directory::{Copyset, Directory, DirectoryCommand, PageId, Region, Step, StoreState};
 use crate::links::Links;
-use crate::status::{Liveness, NODE_TIMEOUT};
+use crate::status::Liveness;
 
 /// How often the stores' conditions and the timers of the operations in progress are checked.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -88,7 +88,6 @@ impl<'a> Context<'a> {
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
-    started_at: RunningTime,
     conditions: StoreConditions,
     operations: Operations,
     merges: Merges,
@@ -125,10 +124,6 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(now: RunningTime) -> Self {
-        Self { started_at: now, ..Self::default() }
-    }
-
     pub fn get_deadline(&self) -> RunningTime {
         self.pass_timer.get_deadline(self.is_pass_needed)
     }
@@ -247,11 +242,10 @@ impl Scheduler {
         }
     }
 
-    /// A new leader counts a store as down until its first report, so a refusal may be premature.
+    /// A store counts as down until its first report, so a refusal may be premature.
     fn is_awaiting_reports(&self, context: &Context) -> bool {
-        let Context { now, directory, liveness, .. } = *context;
-        now - self.started_at < NODE_TIMEOUT
-            && directory.list_stores().any(|store| liveness.get_silence(store.info.id).is_none())
+        let mut stores = context.directory.list_stores();
+        stores.any(|it| it.state != StoreState::Removed && context.liveness.is_unknown(it.info.id))
     }
 
     fn dispatch_request(

@@ -249,7 +249,7 @@ impl Scheduler {
 }
 
 fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummary {
-    let Context { now, directory, liveness, .. } = *context;
+    let Context { directory, liveness, .. } = *context;
     let (id, store) = (info.id, view.get_store(info.id));
     let is_joining = directory.membership.replacement.is_some_and(|change| change.to == id);
     let state = match directory.find_node(id).map(|node| node.state) {
@@ -261,7 +261,9 @@ fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummar
     NodeSummary {
         info: info.clone(),
         state,
-        down_duration: (!liveness.is_up(id)).then(|| liveness.get_silence(id).unwrap_or(now)),
+        down_duration: (!liveness.is_up(id))
+            .then(|| liveness.get_silence(id).unwrap_or(liveness.get_listening_duration(id))),
+        is_unknown: liveness.is_unknown(id),
         report: liveness.get_latest_report(id),
         replica_count: store.replica_count,
         preferred_leader_count: store.leader_count,

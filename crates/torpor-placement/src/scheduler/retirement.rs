@@ -17,7 +17,8 @@ const SUCCESSOR_START_TIMEOUT: Duration = Duration::from_secs(10);
 fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String> {
     let Context { now, directory, liveness, .. } = *context;
     let silence = liveness.get_service_silence(node).unwrap_or(now);
-    if silence < NODE_TIMEOUT {
+    if silence < NODE_TIMEOUT || (node <= directory.get_last_node_id() && liveness.is_unknown(node))
+    {
         return Some(format!("another process may still be running as node {node}"));
     }
     // A node that has failed together with `node` counts as up for a while, but has not reported since.

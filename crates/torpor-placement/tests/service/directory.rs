@@ -72,7 +72,7 @@ pub fn list_routes(cluster: &mut Cluster, to: NodeId) -> Vec<RegionDescriptor> {
     )
 }
 
-fn get_status(cluster: &mut Cluster) -> ClusterStatus {
+pub fn get_status(cluster: &mut Cluster) -> ClusterStatus {
     match cluster.send_request(MEMBER, PlacementRequest::GetStatus) {
         Ok(PlacementResponse::Status(status)) => status,
         other => panic!("unexpected response {other:?}"),

@@ -16,4 +16,5 @@ mod report_flood;
 mod request_order;
 mod reshaping;
 mod slow_members;
+mod status;
 mod timestamps;

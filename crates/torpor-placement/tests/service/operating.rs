@@ -134,7 +134,10 @@ fn member_may_stop_only_if_the_other_two_answer_each_other_after_the_request() {
 #[test]
 fn last_active_store_of_a_zone_stays_although_it_has_no_replica_yet() {
     let mut mock = MockCluster::start(1, Tuning::default(), 1, 10);
+    // The mock transfers 50 MB a second.
+    mock.regions.values_mut().for_each(|region| region.size_bytes = 1_000_000_000);
     mock.replace_store(7, 0, "store-7", Some(NodeId(4))).unwrap();
+    mock.run_for_seconds(1);
     assert_refused(&mut mock, OperatorRequest::Remove(NodeId(7)), "no other active store");
     assert_refused(&mut mock, OperatorRequest::Drain(NodeId(7)), "no other active store");
 }

@@ -50,6 +50,9 @@ fn blank_member_replaces_a_lost_one_and_counts_only_once_it_is_a_voter() {
     cluster.run_for_ms(3000);
     // The first successor never starts, so the second one takes its turn.
     let abandoned = join_member(&mut cluster, leader, 1, lost, None).unwrap();
+    let error = join_member(&mut cluster, leader, 2, lost, None).unwrap_err();
+    assert!(error.to_string().contains("is replacing"), "{error}");
+    cluster.run_for_ms(3000);
     let successor = join_member(&mut cluster, leader, 2, lost, None).unwrap();
     assert_eq!((abandoned, successor), (NodeId(4), NodeId(5)));
     assert_eq!(join_member(&mut cluster, survivor, 2, lost, None), Ok(successor));

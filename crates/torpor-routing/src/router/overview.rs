@@ -3,10 +3,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
 use torpor_proto::inspection::{ContendedKey, Inspection, MAX_CONTENDED_KEYS, rank_contended_keys};
 use torpor_proto::placement::{
-    ClusterStatus, NodeRole, NodeStatus, PlacementResponse, RegionCounts, StoreReport,
+    ClusterStatus, NodeRole, NodeStatus, PlacementRequest, PlacementResponse, RegionCounts,
+    StoreReport,
 };
 use torpor_proto::region::{RegionDescriptor, ResolvedBlocker};
 use torpor_proto::request::{Request, Response};
@@ -21,6 +24,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
 /// The report does without the contended keys of a store that takes longer.
 const CONTENTION_TIMEOUT: Duration = Duration::from_millis(400);
+/// One of this many live stores must answer a report's caller.
+const MAX_PROBED_STORES: usize = 5;
 /// How many of the stores' slowest regions are compared.
 const MAX_INSPECTED_REGIONS: usize = 8;
 
@@ -57,14 +62,14 @@ impl ClusterOverview {
                 ResolvedBlocker::NoMajority | ResolvedBlocker::TimestampService
             )
         };
-        self.status.placement_leader.is_some()
+        is_complete(&self.status)
             && self.status.regions.without_majority == 0
             && !self.blocking_region.iter().any(is_stalled)
     }
 }
 
 impl<N: Network> Router<N> {
-    /// Costs one request to a placement member, unless a store reports a late replica or conflicts.
+    /// Costs a few requests, whatever the store count, unless the placement service is down.
     pub async fn get_overview(&self, timeout: Duration) -> Result<ClusterOverview, Error> {
         let step_timeout = get_step_timeout(timeout);
         let status = match self.get_status(step_timeout).await {
@@ -72,7 +77,7 @@ impl<N: Network> Router<N> {
                 .collect_store_reports(self.compute_deadline(step_timeout))
                 .await
                 .ok_or(error)?,
-            result => result?,
+            result => self.confirm_status(result?, step_timeout).await,
         };
         let deadline = self.compute_deadline(step_timeout);
         let inspections = list_late_stores(&status)
@@ -81,6 +86,51 @@ impl<N: Network> Router<N> {
             join(join_all(inspections), self.collect_contention(&status, deadline)).await;
         let blocking_region = regions.into_iter().flatten().min_by_key(|region| region.resolved_ts);
         Ok(ClusterOverview { status, blocking_region, contention })
+    }
+
+    /// A member that has just started or is cut off knows less than the others, and all count a store
+    /// as up for a while after it has failed.
+    async fn confirm_status(&self, mut status: ClusterStatus, timeout: Duration) -> ClusterStatus {
+        if !is_complete(&status) {
+            let deadline = self.compute_deadline(timeout / 3);
+            status = self.find_complete_status(deadline).await.unwrap_or(status);
+        }
+        let (topology, deadline) = (self.get_topology(), self.compute_deadline(timeout * 2 / 3));
+        let is_live_store = |node: &NodeStatus| {
+            node.is_up
+                && node.info.role == NodeRole::Store
+                && topology.find_node(node.info.id) == Some(&node.info)
+        };
+        let stores = status.nodes.iter().filter(|node| is_live_store(node)).take(MAX_PROBED_STORES);
+        let probes = FuturesUnordered::from_iter(stores.map(|store| async move {
+            let request = Request::Inspect(Inspection::GetReport);
+            self.get_network().call(store.info.id, request, deadline).await.is_ok()
+        }));
+        if !probes.any(std::future::ready).await {
+            for store in
+                status.nodes.iter_mut().filter(|node| is_live_store(node)).take(MAX_PROBED_STORES)
+            {
+                (store.is_up, store.is_unknown) = (false, true);
+            }
+        }
+        status
+    }
+
+    async fn find_complete_status(&self, deadline: MonotonicTime) -> Option<ClusterStatus> {
+        let members = self.shared.nodes.list_nodes(NodeRole::Placement, 0).into_iter();
+        let mut calls = FuturesUnordered::from_iter(members.map(|member| {
+            let request = Request::Placement(PlacementRequest::GetStatus.into());
+            self.get_network().call(member, request, deadline)
+        }));
+        while let Some(reply) = calls.next().await {
+            if let Ok(Ok(Response::Placement(response))) = reply
+                && let PlacementResponse::Status(status) = *response
+                && is_complete(&status)
+            {
+                return Some(status);
+            }
+        }
+        None
     }
 
     /// The most contended keys are on at most as many stores, so the cost does not follow the store count.
@@ -148,7 +198,7 @@ impl<N: Network> Router<N> {
                 NodeRole::Placement => None,
             };
             let report = if let Some(Response::Report(it)) = response { Some(*it) } else { None };
-            NodeStatus { info: info.clone(), is_up: report.is_some(), report }
+            NodeStatus { info: info.clone(), is_up: report.is_some(), is_unknown: false, report }
         });
         let nodes = join_all(calls).await;
         let reports = nodes.iter().filter_map(|node| node.report);
@@ -187,6 +237,10 @@ impl<N: Network> Router<N> {
                 .max_by_key(|(_, resolved_ts, _)| *resolved_ts)?;
         Some(BlockingRegion { descriptor, store, resolved_ts, blocker: blocker? })
     }
+}
+
+fn is_complete(status: &ClusterStatus) -> bool {
+    status.placement_leader.is_some() && !status.nodes.iter().any(|node| node.is_unknown)
 }
 
 /// A report has at most three steps that wait.

@@ -48,11 +48,14 @@ impl ClusterOverview {
         });
         let states = status.nodes.iter().filter_map(|node| {
             let state = node.describe_state();
-            (state != "up").then(|| format!("{} {}: {state}", node.info.role, node.info.id))
+            (state != "up" && !node.is_unknown)
+                .then(|| format!("{} {}: {state}", node.info.role, node.info.id))
         });
+        let unknown_count = status.nodes.iter().filter(|node| node.is_unknown).count() as u64;
         let lags = status.nodes.iter().filter(|node| node.is_up).filter_map(|node| {
             let (id, lag_ms) = (node.info.id, node.report?.resolved_lag_ms);
-            (lag_ms > MAX_RESOLVED_LAG_MS).then(|| format!("store {id} lags by {lag_ms} ms"))
+            (lag_ms > MAX_RESOLVED_LAG_MS)
+                .then(|| format!("store {id} lags by at least {lag_ms} ms"))
         });
         let late_feed = (feeds.lag_ms > MAX_FEED_LAG_MS)
             .then(|| format!("a named feed's acknowledgement is {} s old", feeds.lag_ms / 1000));
@@ -74,7 +77,9 @@ impl ClusterOverview {
             ),
             ("no_majority", describe_count(regions.without_majority, "regions without a majority")),
             ("region_blocked", blocked),
+            ("node_unknown", describe_count(unknown_count, "nodes whose state is not known yet")),
             ("node_state", join_messages(states)),
+            ("leaderless", describe_count(regions.leaderless, "regions without a leader")),
             ("feed_holds_disk", holding_feed.map(describe_holding_feed)),
             ("resolved_lag", join_messages(lags)),
             (
@@ -119,7 +124,12 @@ mod tests {
             cluster: ClusterId(1),
             placement_leader: Some(NodeId(1)),
             nodes: vec![
-                NodeStatus { info, is_up: true, report: Some(StoreReport::default()) };
+                NodeStatus {
+                    info,
+                    is_up: true,
+                    is_unknown: false,
+                    report: Some(StoreReport::default())
+                };
                 100
             ],
             regions: RegionCounts { total: 9, hibernated: 9, ..RegionCounts::default() },
@@ -148,6 +158,11 @@ mod tests {
         });
         check_fault("resolved_lag", "degraded", |it| {
             it.nodes[0].report.as_mut().unwrap().resolved_lag_ms = 18_000
+        });
+        check_fault("leaderless", "degraded", |it| it.regions.leaderless = 1);
+        check_fault("node_unknown", "unconfirmed", |it| it.nodes[0].is_unknown = true);
+        check_fault("node_state", "degraded", |it| {
+            it.nodes[0].report.as_mut().unwrap().is_catching_up = true
         });
         check_fault("under_replicated", "degraded", |it| it.regions.under_replicated = 1);
         check_fault("feed_failed", "degraded", |it| it.feeds.failed_shard_count = 1);

@@ -96,6 +96,9 @@ async fn find_silent_predecessor(
         return Err(create_unexpected_error());
     };
     let node = list.nodes.iter().find(|node| node.info.id == predecessor.node);
+    if node.is_some_and(|node| node.is_unknown) {
+        return Err(Error::Unavailable(format!("node {} may still be running", predecessor.node)));
+    }
     Ok(node.filter(|node| node.down_duration.is_some()).map(|node| node.info.id))
 }
 

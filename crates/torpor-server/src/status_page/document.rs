@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use torpor_proto::KeyRange;
-use torpor_proto::named_feed::NamedFeed;
+use torpor_proto::named_feed::{NamedFeed, is_hold_name};
 use torpor_proto::placement::NodeStatus;
 use torpor_routing::{ClusterOverview, MAX_FEED_LAG_MS};
 
@@ -55,7 +55,7 @@ fn describe_node(node: &NodeStatus) -> Value {
         "replicas": report.replica_count,
         "leaders": report.leader_count,
         "awake": report.awake_replica_count,
-        "lag_ms": report.resolved_lag_ms,
+        "lag_ms": (!report.is_catching_up).then_some(report.resolved_lag_ms),
     })
 }
 
@@ -69,6 +69,7 @@ pub fn describe_feed(feed: &NamedFeed, cluster_ms: u64) -> Value {
         "shards": feed.shards.len(),
         "failed_shards": feed.shards.iter().filter(|shard| shard.failed_ts.is_some()).count(),
         "lag_ms": lag_ms,
-        "is_late": lag_ms > Some(MAX_FEED_LAG_MS),
+        "is_hold": is_hold_name(&feed.name),
+        "is_late": lag_ms > Some(MAX_FEED_LAG_MS) && !is_hold_name(&feed.name),
     })
 }

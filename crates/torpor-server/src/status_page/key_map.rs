@@ -1,5 +1,7 @@
 //! The map of the key space: a bounded number of cells, each a span of consecutive regions.
 
+use std::cmp::Reverse;
+
 use serde::Serialize;
 use serde_json::{Value, json};
 use torpor_proto::inspection::{AwakeLeader, RegionSpan};
@@ -19,8 +21,11 @@ struct Cell {
     hot: u64,
 }
 
-/// `leaders` holds each awake region's log entries per second.
-pub fn describe_key_map(spans: &[RegionSpan], mut leaders: Vec<(AwakeLeader, f64)>) -> Value {
+/// `leaders` holds each awake region's log entries per second, if that is known.
+pub fn describe_key_map(
+    spans: &[RegionSpan],
+    mut leaders: Vec<(AwakeLeader, Option<f64>)>,
+) -> Value {
     let mut cells = Vec::from_iter(spans.iter().map(|span| Cell {
         start: describe_key(&span.start_key),
         regions: span.region_count,
@@ -30,11 +35,12 @@ pub fn describe_key_map(spans: &[RegionSpan], mut leaders: Vec<(AwakeLeader, f64
         let end = spans.partition_point(|span| span.start_key <= leader.start_key);
         if let Some(cell) = cells[..end].last_mut() {
             cell.awake += 1;
-            cell.hot += u64::from(*rate >= HOT_ENTRY_RATE);
+            cell.hot += u64::from(*rate >= Some(HOT_ENTRY_RATE));
         }
     }
-    leaders
-        .sort_by(|left, right| right.1.total_cmp(&left.1).then(left.0.region.cmp(&right.0.region)));
+    leaders.sort_by_key(|(leader, rate)| {
+        (Reverse(rate.map(|rate| rate.ceil() as u64)), leader.region)
+    });
     let busiest = leaders.iter().take(LISTED_REGION_COUNT).map(|(leader, rate)| {
         json!({ "region": leader.region.0, "start": describe_key(&leader.start_key), "entries_per_s": rate })
     });
@@ -52,7 +58,7 @@ mod tests {
         let spans = ["", "m"].map(|key| RegionSpan { start_key: key.into(), region_count: 5 });
         let leaders = [(1, "", 0.0), (2, "m", 50.0), (3, "z", 1.0)].map(|(id, key, rate)| {
             let (region, applied_index) = (RegionId(id), LogIndex(1));
-            (AwakeLeader { region, start_key: key.into(), applied_index }, rate)
+            (AwakeLeader { region, start_key: key.into(), applied_index }, Some(rate))
         });
         let key_map = describe_key_map(&spans, leaders.into());
         let expected = json!([

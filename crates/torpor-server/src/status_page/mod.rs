@@ -17,13 +17,13 @@ use axum::routing::get;
 use bytes::Bytes;
 use futures::future::{join_all, join3};
 use tokio::sync::Mutex;
-use torpor_proto::inspection::{Inspection, RegionSpan, StoreActivity};
+use torpor_proto::inspection::{Inspection, RegionSpan};
 use torpor_proto::limits::MAX_RESOLVED_LAG_MS;
 use torpor_proto::placement::{ClusterStatus, PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, NodeId, request};
 use torpor_routing::Router;
 
-use self::activity::ActivityHistory;
+use self::activity::{ActivityHistory, TimedActivity};
 use self::network::PeerNetwork;
 use crate::clock;
 use crate::process::Process;
@@ -117,7 +117,7 @@ impl PageState {
             Vec::from_iter(feeds.iter().map(|feed| document::describe_feed(feed, cluster_ms)))
         });
         let time_ms = clock::get_time().0 / 1000;
-        let leaders = self.history.add_sample(time_ms, &overview.status, activities);
+        let leaders = self.history.add_sample(time_ms, &overview.status.nodes, activities);
         let document = serde_json::json!({
             "time_ms": time_ms,
             "max_lag_ms": MAX_RESOLVED_LAG_MS,
@@ -135,12 +135,15 @@ impl PageState {
 async fn collect_activities(
     router: &Router<PeerNetwork>,
     status: &ClusterStatus,
-) -> Vec<(NodeId, StoreActivity)> {
+) -> Vec<(NodeId, TimedActivity)> {
     let deadline = clock::get_time() + DETAIL_TIMEOUT;
     let stores = status.nodes.iter().filter(|node| node.is_up && node.report.is_some());
     let calls = stores.map(|store| async move {
         match router.inspect_store(store.info.id, Inspection::GetActivity, deadline).await? {
-            request::Response::Activity(activity) => Some((store.info.id, *activity)),
+            request::Response::Activity(activity) => {
+                let time_ms = clock::get_time().0 / 1000;
+                Some((store.info.id, TimedActivity { time_ms, activity: *activity }))
+            }
             _ => None,
         }
     });

@@ -54,8 +54,12 @@ impl Store {
             ),
             ("disk_stalled", "1 if a log sync is overdue.", report.health == Health::DiskStalled),
             ("disk_full", "1 if the store refuses new data.", report.is_disk_full),
+            ("catching_up", "1 from a restart until the lag is known.", report.is_catching_up),
         ];
-        let lag_seconds = report.resolved_lag_ms as f64 / 1000.0;
+        let lag_seconds = match report.is_catching_up {
+            true => f64::NAN,
+            false => report.resolved_lag_ms as f64 / 1000.0,
+        };
         let measurements = [
             (
                 "resolved_lag_seconds",

@@ -12,12 +12,19 @@ pub(super) struct LatestReport {
     round_ts_received_at: MonotonicTime,
     /// The latest round in which every replica had a resolved timestamp, or the store's start.
     resolved_at: MonotonicTime,
+    is_catching_up: bool,
 }
 
 impl LatestReport {
-    pub fn new(now: MonotonicTime) -> Self {
+    pub fn new(now: MonotonicTime, is_restart: bool) -> Self {
         let (report, round_ts) = Default::default();
-        Self { report, round_ts, round_ts_received_at: now, resolved_at: now }
+        Self {
+            report,
+            round_ts,
+            round_ts_received_at: now,
+            resolved_at: now,
+            is_catching_up: is_restart,
+        }
     }
 
     pub fn record_round(&mut self, time: MonotonicTime, round_ts: Timestamp, report: StoreReport) {
@@ -26,7 +33,7 @@ impl LatestReport {
             (self.round_ts, self.round_ts_received_at) = (round_ts, time);
         }
         if report.slowest_replica.is_none_or(|replica| replica.resolved_ts != Timestamp::ZERO) {
-            self.resolved_at = time;
+            (self.resolved_at, self.is_catching_up) = (time, false);
         }
     }
 
@@ -40,7 +47,7 @@ impl LatestReport {
                     + get_age_ms(self.round_ts_received_at)
             }
         };
-        StoreReport { resolved_lag_ms: lag_ms, ..self.report }
+        StoreReport { resolved_lag_ms: lag_ms, is_catching_up: self.is_catching_up, ..self.report }
     }
 }
 
@@ -58,10 +65,20 @@ mod tests {
     }
 
     #[test]
+    fn lag_of_a_restarted_store_is_unknown_until_every_replica_has_a_resolved_timestamp() {
+        let (time, round_ts) = (MonotonicTime(0), Timestamp::from_physical_ms(9_000));
+        let mut latest = LatestReport::new(time, true);
+        for (resolved_ms, expected) in [(0, true), (8_800, false), (0, false)] {
+            latest.record_round(time, round_ts, create_report(resolved_ms));
+            assert_eq!(latest.get_report(time).is_catching_up, expected);
+        }
+    }
+
+    #[test]
     fn lag_grows_without_timestamps_and_starts_at_zero_for_a_new_replica() {
         let get_time = |seconds: u64| MonotonicTime(seconds * 1_000_000);
         let round_ts = Timestamp::from_physical_ms(9_000);
-        let mut latest = LatestReport::new(get_time(0));
+        let mut latest = LatestReport::new(get_time(0), false);
         latest.record_round(get_time(100), round_ts, create_report(8_800));
         assert_eq!(latest.get_report(get_time(100)).resolved_lag_ms, 200);
         latest.record_round(get_time(104), round_ts, create_report(8_800));

@@ -60,7 +60,7 @@ impl Output {
 enum Phase {
     Idle,
     AwaitingTimestamp { deadline: MonotonicTime },
-    Running(RunningRound),
+    Running(Box<RunningRound>),
 }
 
 struct RunningRound {
@@ -162,7 +162,7 @@ impl Control {
             last_urgent_round: 0,
             is_round_timestamp_requested: false,
             next_report_at: now,
-            latest_report: LatestReport::new(now),
+            latest_report: LatestReport::new(now, creation_grace.is_none()),
             slowest: None,
             output: Output::default(),
             config,
@@ -397,7 +397,7 @@ impl Control {
     fn handle_worker_message(&mut self, now: MonotonicTime, message: ToControl) {
         let worker_index = message.worker_index;
         match message.event {
-            ControlEvent::RoundFinished(report) => self.handle_round_report(now, report),
+            ControlEvent::RoundFinished(report) => self.handle_round_report(now, *report),
             ControlEvent::Report(reports) => {
                 reports.into_iter().for_each(|report| self.reporter.add_report(report));
             }
@@ -474,7 +474,7 @@ impl Control {
                 WorkerEvent::Round(input, Arc::clone(&self.liveness)),
             );
         }
-        self.phase = Phase::Running(RunningRound {
+        self.phase = Phase::Running(Box::new(RunningRound {
             round_ts,
             started_at: now,
             is_urgent: mem::take(&mut self.is_next_round_urgent),
@@ -489,7 +489,7 @@ impl Control {
             slowest: None,
             neighbors: BTreeSet::new(),
             log_only_stores: BTreeSet::new(),
-        });
+        }));
     }
 
     /// An election needs no round, and so no timestamp.
@@ -551,7 +551,7 @@ impl Control {
         if running.remaining_report_count == 0
             && let Phase::Running(running) = mem::replace(&mut self.phase, Phase::Idle)
         {
-            self.finish_round(now, running);
+            self.finish_round(now, *running);
         }
     }
 

@@ -83,7 +83,7 @@ impl Worker {
             vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
         };
-        self.context.output.send_to_control(ControlEvent::RoundFinished(report));
+        self.context.output.send_to_control(ControlEvent::RoundFinished(Box::new(report)));
     }
 
     /// Wakes, at a bounded rate, the leaders whose lagging follower or preferred store is back.

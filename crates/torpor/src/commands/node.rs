@@ -8,6 +8,7 @@ use torpor_api::v1;
 use torpor_client::{ClusterChange, NodeId};
 
 use super::change::wait_for_change;
+use super::status::describe_liveness;
 use crate::client_args::ClientArgs;
 use crate::format::{JsonObject, escape_bytes, format_table};
 use crate::output::{print_json, print_line};
@@ -132,6 +133,10 @@ async fn list_nodes(args: &ClientArgs) -> Result<()> {
     print_line(format_args!("{table}\n\n{} changes in progress", list.operation_count))
 }
 
+fn get_state(node: &v1::NodeSummary) -> &'static str {
+    describe_liveness(node.up, node.unknown)
+}
+
 fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
     let object = JsonObject::default()
         .add("id", node.id)
@@ -139,7 +144,7 @@ fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
         .add("zone", &*node.zone)
         .add("address", &*node.address)
         .add("http_address", &*node.http_address)
-        .add("state", if node.up { "up" } else { "down" })
+        .add("state", get_state(node))
         .add("up", node.up)
         .add("down_ms", (!node.up).then_some(node.down_ms))
         .add("membership", &*node.membership);
@@ -159,7 +164,10 @@ fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
 
 fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 10] {
     let down_duration = humantime::format_duration(Duration::from_secs(node.down_ms / 1000));
-    let mut states = vec![if node.up { "up".into() } else { format!("down for {down_duration}") }];
+    let mut states = vec![match get_state(node) {
+        "down" => format!("down for {down_duration}"),
+        state => state.into(),
+    }];
     states.extend(Some(node.membership.clone()).filter(|membership| membership != "active"));
     states.extend(node.disk_full.then(|| "disk full".into()));
     states.extend((node.id == leader_id).then(|| "leader".into()));

@@ -24,8 +24,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn get_state(node: &v1::Node) -> &'static str {
-    if node.up { "up" } else { "down" }
+pub fn describe_liveness(is_up: bool, is_unknown: bool) -> &'static str {
+    match (is_up, is_unknown) {
+        (true, _) => "up",
+        (false, true) => "unknown",
+        (false, false) => "down",
+    }
+}
+
+fn find_lag_ms(store: &v1::Node) -> Option<u64> {
+    (store.up && !store.catching_up).then_some(store.resolved_lag_ms)
 }
 
 fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
@@ -35,7 +43,7 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
             .add("zone", &*node.zone)
             .add("address", &*node.address)
             .add("http_address", &*node.http_address)
-            .add("state", get_state(node))
+            .add("state", describe_liveness(node.up, node.condition == "unknown"))
             .add("up", node.up)
     };
     let stores = status.stores.iter().map(|store| {
@@ -43,7 +51,7 @@ fn format_json(status: &v1::GetStatusResponse) -> JsonObject {
             .add("replicas", store.replica_count)
             .add("leaders", store.leader_count)
             .add("condition", &*store.condition)
-            .add("resolved_lag_ms", Some(store.resolved_lag_ms).filter(|_| store.up))
+            .add("resolved_lag_ms", find_lag_ms(store))
     });
     let members = (status.placement_members.iter())
         .map(|member| format_node(member).add("leader", member.id == status.placement_leader_id));
@@ -153,7 +161,7 @@ fn format_text(status: &v1::GetStatusResponse) -> String {
         format_node(member, role, Default::default())
     });
     let stores = status.stores.iter().map(|store| {
-        let lag = if store.up { format!("{} ms", store.resolved_lag_ms) } else { String::new() };
+        let lag = find_lag_ms(store).map(|lag_ms| format!("{lag_ms} ms")).unwrap_or_default();
         format_node(
             store,
             "store",

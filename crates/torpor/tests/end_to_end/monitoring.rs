@@ -183,6 +183,18 @@ async fn stores_answer_while_the_whole_placement_service_is_down() {
 }
 
 #[tokio::test]
+async fn cluster_is_not_healthy_from_the_moment_that_no_store_answers() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let get_health = async || client.get_overview().await.unwrap().get_health();
+    wait_until("the cluster is healthy", async || get_health().await == "healthy").await;
+    for store in ["store-1", "store-2", "store-3"] {
+        cluster.local.kill_node(store).await.unwrap();
+    }
+    assert_eq!(get_health().await, "unconfirmed");
+}
+
+#[tokio::test]
 async fn log_is_json_on_request() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = build_command(["placement", "--log-format=json", "--zone=a"]);

@@ -2,7 +2,7 @@
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10000;
-// A verdict other than "Unconfirmed" is withdrawn when it is this old. Without a majority, answers take longer.
+// Older data is dimmed, and its verdict is withdrawn unless it is "Unconfirmed": without a majority, answers take longer.
 const VERDICT_LIFETIME_MS = 2500;
 const VERDICTS = { healthy: ["Healthy", "green"], degraded: ["Degraded", "orange"], unconfirmed: ["Unconfirmed", "red"] };
 const MIN_PLOT_SECONDS = 30;
@@ -18,6 +18,7 @@ const BLOCKERS = {
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en");
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const isUp = ({ state }) => state !== "down" && state !== "unknown";
 const formatRange = ({ start, end }) => `[${start || "first key"}, ${end || "last key"})`;
 
 function formatDuration(milliseconds) {
@@ -132,7 +133,7 @@ function drawKeyMap({ cluster, key_map: { cells, busiest, hot_entries_per_s: hot
       );
   });
   const rows = busiest.map(({ start, region, entries_per_s: rate }) =>
-    [createElement("code", "", start || "first key"), region, formatCount(rate)]);
+    [createElement("code", "", start || "first key"), region, rate == null ? "–" : formatCount(rate)]);
   fillTable(getElement("busiest"), ["Start key", "Region", "Rate"], rows, silentCount ? "Unknown." : "No region is awake.");
 }
 
@@ -142,7 +143,7 @@ function describeNode(node, placementLeader, maxLagMs) {
   name.title = node.address;
   const state = node.id === placementLeader && node.state === "up" ? "leader" : node.state;
   const lag = createElement("span", node.lag_ms > maxLagMs ? "red" : "", formatDuration(node.lag_ms));
-  const figures = node.role === "store" && node.state !== "down"
+  const figures = node.role === "store" && isUp(node)
     ? [...[node.replicas, node.leaders].map(formatCount), lag]
     : ["", "", ""];
   return [name, createBadge(state.replaceAll("_", " "), color), ...figures];
@@ -158,7 +159,7 @@ function drawZones({ nodes, placement_leader: placementLeader }, maxLagMs) {
     const zoneNodes = nodes.filter((node) => node.zone === zone);
     zoneNodes.sort((left, right) => (left.state === "up") - (right.state === "up") || left.id - right.id);
     const rows = zoneNodes.map((node) => describeNode(node, placementLeader, maxLagMs));
-    const upCount = zoneNodes.filter((node) => node.state !== "down").length;
+    const upCount = zoneNodes.filter(isUp).length;
     section.replaceChildren(
       createElement("h2", "", zone, createElement("span", "muted", `${upCount} of ${zoneNodes.length} nodes up`)),
       fillTable(createElement("table", ""), ["Node", "State", "Replicas", "Leaders", "Lag"], rows),
@@ -166,16 +167,21 @@ function drawZones({ nodes, placement_leader: placementLeader }, maxLagMs) {
   });
 }
 
+function describeFeedState(feed) {
+  if (feed.is_hold) return [feed.failed_shards ? "expired hold" : "hold", "muted"];
+  if (feed.failed_shards) return [`${feed.failed_shards} failed`, "red"];
+  return feed.is_late ? ["late", "orange"] : ["active", "green"];
+}
+
 function drawFeeds(feeds) {
   const rows = (feeds ?? []).map((feed) => {
-    const state = feed.is_late ? ["late", "orange"] : ["active", "green"];
     const keys = feed.range_count ? formatRange(feed.ranges[0]) : "all keys";
     return [
       feed.name,
       createElement("code", "", feed.range_count > 1 ? `${keys} and ${feed.range_count - 1} more` : keys),
       feed.shards,
       formatDuration(feed.lag_ms),
-      feed.failed_shards ? createBadge(`${feed.failed_shards} failed`, "red") : createBadge(...state),
+      createBadge(...describeFeedState(feed)),
     ];
   });
   const header = ["Name", "Keys", "Shards", "Age of the oldest acknowledgement", "State"];
@@ -200,7 +206,7 @@ function drawVerdict({ cluster: { health, problems, blocking_region: blocking },
     : message;
   const notice = [
     ...problems.map(describeProblem),
-    silentCount && `stores that did not answer, and are missing from the rates: ${silentCount}`,
+    silentCount && `stores that did not answer, so that the rates are unknown: ${silentCount}`,
     health === "unconfirmed" && "This is the nodes' last known state. No majority has confirmed it.",
   ].filter(Boolean).join("\n");
   showVerdict(...VERDICTS[health], notice);
@@ -240,6 +246,7 @@ async function refreshPage() {
     document.body.classList.remove("stale");
     clearTimeout(expiryTimer);
     if (status.cluster.confirmed) expiryTimer = setTimeout(showMissingData, VERDICT_LIFETIME_MS, "its answer is overdue");
+    else expiryTimer = setTimeout(() => document.body.classList.add("stale"), VERDICT_LIFETIME_MS);
   } catch (error) {
     clearTimeout(expiryTimer);
     showMissingData(error.message);

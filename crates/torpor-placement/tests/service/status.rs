@@ -1,0 +1,61 @@
+//! A member's status says nothing that it does not know.
+
+use torpor_placement::{MEMBER_IDS, Tuning};
+use torpor_proto::placement::{ClusterStatus, NodeStatus};
+
+use crate::directory::get_status;
+use crate::mock_stores::MockCluster;
+
+fn start_cluster() -> MockCluster {
+    let mut mock = MockCluster::start(1, Tuning::default(), 1, 900);
+    mock.stores.values_mut().for_each(|store| store.report.leader_count = 300);
+    mock.run_for_seconds(3);
+    mock
+}
+
+fn list_store_states(status: &ClusterStatus) -> Vec<String> {
+    status.nodes[3..].iter().map(NodeStatus::describe_state).collect()
+}
+
+#[test]
+fn stores_are_unknown_and_not_down_after_a_member_restarts_or_resumes() {
+    for is_restart in [false, true] {
+        let mut mock = start_cluster();
+        if is_restart {
+            mock.cluster.restart_member(MEMBER_IDS[1]);
+        } else {
+            mock.cluster.pause_member(MEMBER_IDS[1]);
+            mock.cluster.run_for_ms(5000);
+            mock.cluster.resume_member(MEMBER_IDS[1]);
+        }
+        // The mock stores report only while the mock runs.
+        mock.cluster.run_for_ms(300);
+        let status = get_status(&mut mock.cluster);
+        assert_eq!(list_store_states(&status), ["unknown"; 3]);
+        let regions = status.regions;
+        assert_eq!(
+            [regions.without_majority, regions.under_replicated, regions.leaderless],
+            [0; 3]
+        );
+
+        mock.get_store(4).is_down = true;
+        mock.run_for_ms(2400);
+        let status = get_status(&mut mock.cluster);
+        assert_eq!(list_store_states(&status), ["down", "up", "up"]);
+        assert_eq!((status.regions.under_replicated, status.regions.leaderless), (900, 300));
+    }
+}
+
+#[test]
+fn transfers_are_not_counted_as_leaderless_but_a_lost_leader_is() {
+    let mut mock = start_cluster();
+    for _ in 0..200 {
+        mock.get_store(5).report.leader_count -= 1;
+        mock.get_store(4).report.leader_count += 1;
+        mock.run_for_ms(20);
+        assert_eq!(get_status(&mut mock.cluster).regions.leaderless, 0);
+    }
+    mock.get_store(6).report.leader_count -= 1;
+    mock.run_for_seconds(3);
+    assert_eq!(get_status(&mut mock.cluster).regions.leaderless, 1);
+}
