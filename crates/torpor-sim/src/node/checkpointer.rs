@@ -56,10 +56,14 @@ impl Checkpointer {
     /// healthy one, so no worker is late for it, or for the running one.
     pub fn request_urgent_checkpoint(&mut self, context: &mut Context<'_>) {
         self.is_urgent = true;
+        self.end_delays(context);
+        self.request_checkpoint(context);
+    }
+
+    pub fn end_delays(&self, context: &mut Context<'_>) {
         for &worker_index in self.late_workers.keys() {
             context.schedule_after(Duration::ZERO, LocalEvent::StartLateWorker { worker_index });
         }
-        self.request_checkpoint(context);
     }
 
     pub fn start_late_worker(&mut self, worker_index: usize) -> Option<WorkerInput> {

@@ -307,6 +307,7 @@ impl StoreDriver {
             (&mut self.workers[worker_index], &mut self.worker_threads[worker_index]);
         let change_count = count_changes(worker);
         let step_counts = COUNTED_STEPS.map(|(counter, _)| worker.get_counters().get(counter));
+        let blocked_count = worker.get_counters().get(Counter::SnapshotsBlocked);
         let (batch, mut cpu_time) = (inbox.take_batch(context), CpuTime::default());
         worker.handle_input(now, WorkerInput::SetBacklog(inbox.has_backlog(context)));
         for (input, message_bytes) in batch {
@@ -321,6 +322,10 @@ impl StoreDriver {
             if worker.get_counters().get(counter) != count {
                 context.report_step(step);
             }
+        }
+        // A worker that waits for a late one cannot request the checkpoint that the snapshot needs.
+        if worker.get_counters().get(Counter::SnapshotsBlocked) != blocked_count {
+            self.checkpointer.end_delays(context);
         }
         for action in worker.drain_actions() {
             cpu_time.add_worker_action(&action);
