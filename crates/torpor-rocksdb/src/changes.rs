@@ -6,7 +6,7 @@ use std::sync::Arc;
 use torpor_proto::feed::Shard;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{KeyRange, Timestamp};
-use torpor_store::engine::ChangePage;
+use torpor_store::engine::{ChangePage, MAX_CHANGE_PAGE_STEPS};
 
 use crate::database::Family;
 use crate::error::OrAbort;
@@ -21,6 +21,8 @@ use crate::view::View;
 const ASSUMED_VERSION_BYTES: usize = 256;
 /// RocksDB looks up this many keys together. It also bounds what is read beyond a page's limit.
 const VERSIONS_PER_LOOKUP: usize = 32;
+/// The seeks in one group take as long as visiting this many entries.
+const STEPS_PER_GROUP: usize = 100;
 
 /// Selects the earliest versions in `(from, to]` from sources in key order. A source can have a
 /// hundred times as many as one page, so adding a version allocates nothing.
@@ -100,7 +102,8 @@ impl View<'_> {
     ) -> ChangePage {
         let capacity = byte_limit / ASSUMED_VERSION_BYTES + 1;
         let mut versions = EarliestVersions::new(from, to, capacity);
-        self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
+        let step_count =
+            self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
         let version_keys = versions.list_keys();
         let lookups = version_keys.chunks(VERSIONS_PER_LOOKUP);
         let mut parts = lookups.flat_map(|keys| self.read_parts(keys)).peekable();
@@ -114,20 +117,36 @@ impl View<'_> {
             page_bytes += write.count_bytes();
             writes.push(Arc::new(write));
             if page_bytes > byte_limit {
-                return ChangePage { writes, to: commit_ts };
+                return ChangePage { writes, to: commit_ts, step_count };
             }
         }
-        ChangePage { writes, to: versions.to }
+        ChangePage { writes, to: versions.to, step_count }
     }
 
-    fn find_changes(&self, bounds: &Bounds, shard: Shard, versions: &mut EarliestVersions) {
+    /// Returns the number of steps.
+    fn find_changes(
+        &self,
+        bounds: &Bounds,
+        shard: Shard,
+        versions: &mut EarliestVersions,
+    ) -> usize {
         let directory = self.database.get_directory();
         let get_user_key = |key: &[u8]| decode_user_key(key).or_abort(directory);
         let to_bucket = |timestamp: Timestamp| get_bucket(timestamp.physical_ms());
         let buckets = to_bucket(versions.from)..=to_bucket(versions.to);
         let mut reader = PackReader::new(self.database, Family::Changes, buckets);
-        while reader.get_group().is_some_and(|(bucket, _)| bucket <= to_bucket(versions.to)) {
+        let mut step_count = 0;
+        while let Some((bucket, _)) = reader.get_group()
+            && bucket <= to_bucket(versions.to)
+        {
+            // The page ends with a whole bucket, since each of its groups spans all of its time.
+            let bucket_end_ts = Timestamp::from_physical_ms(get_bucket_end_ms(bucket)).previous();
+            if step_count >= MAX_CHANGE_PAGE_STEPS && bucket_end_ts > versions.from {
+                versions.to = versions.to.min(bucket_end_ts);
+            }
+            step_count += STEPS_PER_GROUP;
             reader.read_group(bounds, |key, value| {
+                step_count += 1;
                 let hash = value.try_into().map_err(|_| FormatError("change index entry"));
                 let get_hash = || u32::from_be_bytes(hash.or_abort(directory));
                 if shard.contains_change(|| get_user_key(key), get_hash) {
@@ -141,6 +160,7 @@ impl View<'_> {
                 continue;
             }
             buffer.visit_versions(bounds, |key, version| {
+                step_count += 1;
                 let is_in_shard = || {
                     let get_hash = || decode_partition_hash(version).or_abort(directory);
                     shard == Shard::ALL || shard.contains_change(|| get_user_key(key), get_hash)
@@ -152,6 +172,7 @@ impl View<'_> {
             });
             versions.discard_latest();
         }
+        step_count
     }
 
     /// Costs a seek for each group of the change index, and a step for each buffered version.

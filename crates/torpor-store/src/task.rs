@@ -162,6 +162,11 @@ impl Task {
         matches!(self.job, Job::CatchUp(_))
     }
 
+    /// Returns whether the task completes the frame of a feed that is not behind.
+    pub fn is_live_feed_read(&self) -> bool {
+        matches!(&self.job, Job::CatchUp(job) if job.is_live)
+    }
+
     /// Returns whether the task writes a snapshot's chunk, which can wait for a whole engine flush.
     pub fn is_import(&self) -> bool {
         matches!(self.job, Job::Import(_))

@@ -20,6 +20,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// A forwarded subscription probes the direct path once in this many polls.
 const POLLS_PER_PROBE: u64 = 10;
+/// A full store frees the slot of an abandoned subscription within 1 s.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(super) struct Connection {
     path: Path,
@@ -39,6 +41,8 @@ pub(super) struct Connection {
     ceiling: Timestamp,
     /// Of the latest frame.
     has_more: bool,
+    /// Since this time, the store has refused every poll as overloaded.
+    overload_time: Option<MonotonicTime>,
 }
 
 impl Connection {
@@ -54,6 +58,7 @@ impl Connection {
             is_direct_path_confirmed: false,
             ceiling: Timestamp::MAX,
             has_more: false,
+            overload_time: None,
         }
     }
 
@@ -135,6 +140,12 @@ impl Connection {
     /// Returns whether the store answers on the direct path, so that it can serve as a proxy.
     pub fn is_direct(&self) -> bool {
         self.sequence > 0 && self.path.proxy.is_none()
+    }
+
+    /// Records the result of a poll. Returns whether the store persistently refuses the feed.
+    pub fn record_overload(&mut self, is_overloaded: bool, now: MonotonicTime) -> bool {
+        self.overload_time = is_overloaded.then(|| self.overload_time.unwrap_or(now));
+        self.overload_time.is_some_and(|time| now - time >= OVERLOAD_TIMEOUT)
     }
 
     /// Abandons the subscription, since a frame may have been lost. The next handshake goes through

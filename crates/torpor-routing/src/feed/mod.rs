@@ -308,6 +308,7 @@ impl<N: Network> Feed<N> {
                 // No region has stalled while the stores are not polled.
                 if !self.is_polling_paused() {
                     self.frontier.handle_tick(self.get_ceiling());
+                    self.order_buffer.handle_tick();
                     self.alignment.iter_mut().for_each(RegionAlignment::handle_tick);
                 }
                 self.route_loads.is_paused = false;

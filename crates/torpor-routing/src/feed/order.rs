@@ -12,9 +12,11 @@ use super::{Delivery, FeedEvent};
 const INITIAL_WINDOW_MS: u64 = 1000;
 /// The widest window of a feed that has caught up. It lets changes flow during a failover.
 const LIVE_WINDOW_MS: u64 = 4000;
+/// If the minimum takes 1 s for half of a wider window, searching it is slow, however little it holds.
+const SLOW_WINDOW_TICKS: u32 = 40;
 
-/// The ceiling is the minimum plus a window. The window doubles while it holds few bytes, and
-/// shrinks at once to the part that holds `target_bytes`.
+/// The ceiling is the minimum plus a window. The window doubles while it holds few bytes and passes
+/// quickly. It shrinks at once to the part that holds `target_bytes`.
 pub(super) struct OrderBuffer {
     delivery: Delivery,
     /// By the physical millisecond of their commit timestamps.
@@ -27,6 +29,8 @@ pub(super) struct OrderBuffer {
     growth_ts: Timestamp,
     /// The highest `byte_count` since the window could last grow.
     peak_byte_count: usize,
+    /// The ticks since then.
+    tick_count: u32,
 }
 
 #[derive(Default)]
@@ -46,7 +50,12 @@ impl OrderBuffer {
             window_ms: INITIAL_WINDOW_MS,
             growth_ts: start_ts.next(),
             peak_byte_count: 0,
+            tick_count: 0,
         }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.tick_count = self.tick_count.saturating_add(1);
     }
 
     /// Always above the minimum, so the regions that hold the minimum back can advance.
@@ -106,7 +115,11 @@ impl OrderBuffer {
     fn adjust_window(&mut self, newest_ts: Timestamp) {
         let minimum_ms = self.minimum.physical_ms();
         if self.minimum >= self.growth_ts {
-            if self.peak_byte_count <= self.target_bytes / 2 {
+            if std::mem::take(&mut self.tick_count) >= SLOW_WINDOW_TICKS
+                && self.window_ms > LIVE_WINDOW_MS
+            {
+                self.window_ms = (self.window_ms / 2).max(LIVE_WINDOW_MS);
+            } else if self.peak_byte_count <= self.target_bytes / 2 {
                 self.window_ms *= 2;
             }
             let lag_ms = newest_ts.physical_ms().saturating_sub(minimum_ms);
@@ -143,5 +156,21 @@ fn merge_parts(writes: impl Iterator<Item = Arc<CommittedWrite>>, events: &mut V
             txn.old_values.sort_by(|left, right| left.0.cmp(&right.0));
         }
         events.push(FeedEvent::Txn(txn));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_window_grows_only_while_it_passes_quickly() {
+        let mut buffer = OrderBuffer::new(Timestamp::ZERO, Delivery::Ordered, 1 << 20);
+        let windows_ms = [0, 0, 0, 0, SLOW_WINDOW_TICKS, SLOW_WINDOW_TICKS, 0].map(|tick_count| {
+            (0..tick_count).for_each(|_| buffer.handle_tick());
+            buffer.release_writes(buffer.get_ceiling(), Timestamp::MAX, &mut Vec::new());
+            buffer.window_ms
+        });
+        assert_eq!(windows_ms, [2000, 4000, 8000, 16_000, 8000, 4000, 8000]);
     }
 }

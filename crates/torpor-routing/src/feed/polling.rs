@@ -89,6 +89,15 @@ impl<N: Network> Feed<N> {
         result: Result<Reply, CallError>,
     ) -> Result<(), Error> {
         let connection = self.connections.get_mut(&store).expect("it is kept while it polls");
+        let overload = match &result {
+            Ok(Err(error @ Error::Overloaded(_))) => Some(error),
+            _ => None,
+        };
+        if connection.record_overload(overload.is_some(), self.router.get_network().now())
+            && let Some(error) = overload.filter(|_| self.frontier.has_unserved_span(store))
+        {
+            return Err(error.clone());
+        }
         let is_refused = match result {
             Ok(Ok(Response::FeedAfterRecovery { generation, frame }))
                 if generation > self.generation =>

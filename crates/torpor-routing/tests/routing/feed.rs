@@ -1,13 +1,16 @@
 //! The feed consumer: exactness under random faults, and lag under single ones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{Either, select};
 use rand::Rng;
 use torpor_proto::placement::PlacementRequest;
 use torpor_proto::request::Request;
 use torpor_proto::txn::{Mutation, Txn};
-use torpor_proto::{ClusterId, Error, Key, KeyRange, NodeId, Timestamp, Value};
+use torpor_proto::{ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, Timestamp, Value};
 use torpor_routing::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
 
 use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_key, run_test};
@@ -504,5 +507,43 @@ fn feed_with_10_000_ranges_starts_within_a_second_at_20_ms_per_call() {
         assert!(matches!(events.unwrap()[..], [FeedEvent::Resolved(_), ..]));
         println!("first resolved timestamp after {duration:?}");
         assert!(duration < SECOND);
+    });
+}
+
+#[test]
+fn feed_fails_only_if_every_store_of_a_region_is_full() {
+    for (full_stores, is_refused) in [(&[1, 2][..], false), (&[1, 2, 3], true)] {
+        run_test(0, 1, async move |cluster| {
+            cluster.lock().model.feed.full_stores =
+                full_stores.iter().copied().map(NodeId).collect();
+            let mut feed = cluster
+                .create_router("a")
+                .subscribe(FeedOptions::default(), TIMEOUT)
+                .await
+                .unwrap();
+            let timeout = pin!(cluster.sleep(3 * SECOND));
+            let Either::Left((result, _)) = select(Box::pin(feed.read_events()), timeout).await
+            else {
+                panic!("the feed has neither an event nor an error");
+            };
+            assert_eq!(
+                result.err().map(|it| it.get_code()),
+                is_refused.then_some(ErrorCode::Overloaded)
+            );
+        });
+    }
+}
+
+#[test]
+fn paused_feed_blocks_no_route_load_of_its_router() {
+    run_test(0, REGION_COUNT, async |cluster| {
+        let router = cluster.create_router("a");
+        let options = FeedOptions { has_initial_scan: true, ..Default::default() };
+        let mut feed = router.subscribe(options, TIMEOUT).await.unwrap();
+        // The first page now waits for its route, with the lock of the empty cache.
+        assert!(feed.read_events().now_or_never().is_none());
+        let get = router.get(make_key(0), Default::default(), SECOND);
+        feed.finish_calls_during(get).await.unwrap();
+        assert!(matches!(feed.read_events().await.unwrap()[0], FeedEvent::ScanPage { .. }));
     });
 }

@@ -24,9 +24,11 @@ const CACHE_MISS_THREAD_COUNT: usize = 16;
 
 /// Client reads other than cache misses run on the blocking pool of the client runtime.
 pub struct TaskPools {
-    /// Only the blocking pools of these four are used. The workers bound the number of their tasks.
+    /// Only the blocking pools of these runtimes are used. The workers bound the number of their tasks.
     cache_miss_runtime: Runtime,
     catch_up_runtime: Runtime,
+    /// So that a live feed waits for no replay.
+    live_feed_runtime: Runtime,
     import_runtime: Runtime,
     long_task_runtime: Runtime,
 }
@@ -43,6 +45,7 @@ impl TaskPools {
         Ok(Self {
             cache_miss_runtime: create_pool("cache-miss", CACHE_MISS_THREAD_COUNT)?,
             catch_up_runtime: create_pool("catch-up", thread_count)?,
+            live_feed_runtime: create_pool("live-feed", thread_count)?,
             import_runtime: create_pool("import", thread_count)?,
             long_task_runtime: create_pool("long-task", thread_count)?,
         })
@@ -59,7 +62,9 @@ impl Store {
         self.spawn_reads(&self.client_runtime, worker_index, other_reads);
         for task in long_tasks {
             let (store, pools) = (self.clone(), &self.task_pools);
-            let runtime = if task.is_feed_catch_up() {
+            let runtime = if task.is_live_feed_read() {
+                &pools.live_feed_runtime
+            } else if task.is_feed_catch_up() {
                 &pools.catch_up_runtime
             } else if task.is_import() {
                 &pools.import_runtime

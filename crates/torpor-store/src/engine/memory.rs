@@ -389,10 +389,10 @@ impl Engine for MemoryEngine {
             page_bytes += write.count_bytes();
             writes.push(Arc::new(write));
             if page_bytes > byte_limit {
-                return ChangePage { writes, to: commit_ts };
+                return ChangePage { writes, to: commit_ts, step_count: 0 };
             }
         }
-        ChangePage { writes, to }
+        ChangePage { writes, to, step_count: 0 }
     }
 
     fn get_outcome(&self, key: &RetryKey) -> Option<RecordedOutcome> {

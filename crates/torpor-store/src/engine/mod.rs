@@ -50,7 +50,12 @@ pub struct ChangePage {
     /// One element per commit timestamp, in ascending order.
     pub writes: Vec<Arc<CommittedWrite>>,
     pub to: Timestamp,
+    /// The work of the search, whatever it found, in visited index entries or their equivalent.
+    pub step_count: usize,
 }
+
+/// A page ends soon after this many steps, which take about 30 ms.
+pub const MAX_CHANGE_PAGE_STEPS: usize = 500_000;
 
 /// A result that is not in memory. The caller can repeat the read on a thread that may block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,7 +131,7 @@ pub trait Engine: Send + Sync {
     /// `from`. Each comes with a timestamp at most a few seconds above those of its versions.
     fn visit_history_sizes(&self, from: Timestamp, visit: &mut dyn FnMut(Timestamp, u64));
 
-    /// Returns `shard`'s writes to `range` in `(from, page.to]`, at a cost that follows their number.
+    /// Returns `shard`'s writes to `range` in `(from, page.to]`, at a bounded cost.
     /// `page.to` is above `from` and at most `to`. Only the page's last write can pass `byte_limit`.
     fn read_changes(
         &self,

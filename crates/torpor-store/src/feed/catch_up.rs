@@ -8,7 +8,7 @@ use torpor_proto::{Error, KeyRange, RegionId, Timestamp};
 
 use super::old_values::{OldValueCache, WriteWithOldValues, read_old_values};
 use super::selection::Selection;
-use crate::engine::{ChangePage, Engine};
+use crate::engine::{ChangePage, Engine, MAX_CHANGE_PAGE_STEPS};
 use crate::io::Token;
 
 /// The most regions in one task, so that a frame is not delayed by many small reads.
@@ -39,7 +39,7 @@ pub(crate) struct CatchUp {
     pub(super) selection: Arc<Selection>,
     pub(super) intervals: Vec<Interval>,
     pub(super) byte_limit: usize,
-    pub(super) is_live: bool,
+    pub is_live: bool,
     pub(super) old_value_cache: Option<Arc<OldValueCache>>,
 }
 
@@ -75,14 +75,19 @@ impl CatchUp {
             },
             incomplete_commits: &mut result.incomplete_commits,
         };
+        let mut step_count = 0;
         for interval in self.intervals {
-            if reader.remaining_bytes == 0 || result.byte_count >= self.byte_limit {
+            if reader.remaining_bytes == 0
+                || step_count >= MAX_CHANGE_PAGE_STEPS
+                || result.byte_count >= self.byte_limit
+            {
                 result.has_more = true;
                 break;
             }
             let Interval { region, from, to, .. } = interval;
             let range = interval.range.clone();
             let page = reader.read_interval(interval);
+            step_count += page.step_count;
             result.byte_count += count_page_bytes(&page);
             match self.selection.check_history(&range, from, engine) {
                 Ok(()) => {
@@ -118,7 +123,7 @@ impl Reader<'_> {
     fn read_interval(&mut self, mut interval: Interval) -> ChangePage {
         let byte_limit = self.remaining_bytes;
         let mut page = match interval.recent_writes.take() {
-            Some(writes) => ChangePage { writes, to: interval.to },
+            Some(writes) => ChangePage { writes, to: interval.to, step_count: 0 },
             None => self.read_changes(&interval),
         };
         if self.selection.filter.has_old_values {
@@ -139,7 +144,7 @@ impl Reader<'_> {
         let page_bytes = count_page_bytes(&page) - excess_sizes.sum::<usize>();
         self.remaining_bytes = self.remaining_bytes.saturating_sub(page_bytes);
         let writes = self.selection.select_writes(page.writes.iter(), range);
-        ChangePage { writes, to: if page.to < last_ts { page.to } else { to } }
+        ChangePage { writes, to: if page.to < last_ts { page.to } else { to }, ..page }
     }
 
     /// Ends `page` at the write that takes it past `byte_limit`. Returns its size.

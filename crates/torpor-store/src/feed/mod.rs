@@ -31,6 +31,10 @@ use crate::worker::{Context, Worker};
 use crate::{Counter, Tuning};
 
 const MAX_SUBSCRIPTIONS: usize = 1024;
+/// The ranges of a named feed are within this size, and only `MAX_SUBSCRIPTIONS` bounds their memory.
+const MAX_UNCOUNTED_RANGE_BYTES: usize = 128 << 10;
+/// Of all other feeds together. It holds the largest ranges three times.
+const MAX_TOTAL_RANGE_BYTES: usize = 100 << 20;
 const MIN_SLOW_START_FEEDS: f32 = 12.0;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -101,6 +105,22 @@ impl Feeds {
         });
     }
 
+    fn check_capacity(&self, added: &Subscription) -> Result<(), Error> {
+        let count_bytes =
+            |it: &Subscription| it.range_bytes.saturating_sub(MAX_UNCOUNTED_RANGE_BYTES);
+        let range_bytes: usize = self.subscriptions.values().chain([added]).map(count_bytes).sum();
+        let cause = if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
+            format!("the store already serves {MAX_SUBSCRIPTIONS} feeds")
+        } else if range_bytes > MAX_TOTAL_RANGE_BYTES {
+            format!(
+                "the key ranges of the store's feeds would exceed {MAX_TOTAL_RANGE_BYTES} bytes"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Error::Overloaded(format!("{cause}; stop other consumers, or use fewer shards")))
+    }
+
     fn admit_poll(
         &mut self,
         poll: &mut FeedPoll,
@@ -108,15 +128,13 @@ impl Feeds {
     ) -> Result<&mut Subscription, Error> {
         let id = poll.subscription;
         if poll.sequence == 0 && !self.subscriptions.contains_key(&id) {
-            if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
-                self.drop_unpolled_subscriptions(FULL_STORE_SUBSCRIPTION_TIMEOUT, now);
-            }
-            if self.subscriptions.len() >= MAX_SUBSCRIPTIONS {
-                let message = format!("the store already serves {MAX_SUBSCRIPTIONS} feeds");
-                return Err(Error::Overloaded(message));
-            }
             let (ranges, filter) = (mem::take(&mut poll.ranges), mem::take(&mut poll.filter));
-            self.subscriptions.insert(id, Subscription::new(Selection { ranges, filter }, now));
+            let subscription = Subscription::new(Selection { ranges, filter }, now);
+            self.check_capacity(&subscription).or_else(|_| {
+                self.drop_unpolled_subscriptions(FULL_STORE_SUBSCRIPTION_TIMEOUT, now);
+                self.check_capacity(&subscription)
+            })?;
+            self.subscriptions.insert(id, subscription);
         }
         let is_expected = |subscription: &&mut Subscription| {
             subscription.next_sequence == poll.sequence
@@ -266,6 +284,25 @@ mod tests {
         let subscription = feeds.admit_poll(&mut poll, create_time(0)).unwrap();
         subscription.update_liveness();
         subscription
+    }
+
+    #[test]
+    fn large_ranges_share_a_limit_that_refuses_no_small_feed() {
+        let create_subscription = |range_count| {
+            let range = torpor_proto::KeyRange::new(vec![1; 1600], vec![2; 1600]);
+            let selection =
+                Selection { ranges: vec![range; range_count], filter: Default::default() };
+            Subscription::new(selection, create_time(0))
+        };
+        let mut feeds = Feeds::default();
+        let results = [10_000, 10_000, 10_000, 10_000, 10].map(|range_count| {
+            let (id, added) = (
+                SubscriptionId(feeds.subscriptions.len() as u64),
+                create_subscription(range_count),
+            );
+            feeds.check_capacity(&added).map(|()| feeds.subscriptions.insert(id, added)).is_ok()
+        });
+        assert_eq!(results, [true, true, true, false, true]);
     }
 
     #[test]

@@ -78,6 +78,7 @@ pub(super) struct Source<'a> {
 
 pub(super) struct Subscription {
     pub selection: Arc<Selection>,
+    pub range_bytes: usize,
     pub next_sequence: u64,
     pub last_poll_at: MonotonicTime,
     pub poll_state: PollState,
@@ -116,6 +117,11 @@ fn prefetch_replicas<'a>(replicas: &Replicas, regions: impl Iterator<Item = &'a 
 impl Subscription {
     pub fn new(selection: Selection, now: MonotonicTime) -> Self {
         Self {
+            range_bytes: selection
+                .ranges
+                .iter()
+                .map(|it| size_of_val(it) + it.start.len() + it.end.len())
+                .sum(),
             selection: Arc::new(selection),
             next_sequence: 0,
             last_poll_at: now,

@@ -206,6 +206,15 @@ impl Frontier {
         self.streams[&store].active.len()
     }
 
+    /// Returns whether a region waits to be subscribed at `store`, and the polls of all its stores fail.
+    pub fn has_unserved_span(&self, store: NodeId) -> bool {
+        let is_down = |store: &NodeId| self.streams.get(store).is_some_and(|it| it.is_down);
+        self.streams[&store]
+            .queued
+            .iter()
+            .any(|id| self.spans[id].get_route().stores.iter().all(is_down))
+    }
+
     /// Yields the stores of one region that waits to be subscribed at `store`.
     pub fn list_neighbors(&self, store: NodeId) -> impl Iterator<Item = NodeId> {
         let span = self.streams[&store].queued.iter().next().map(|id| &self.spans[id]);

@@ -18,6 +18,8 @@ pub struct FeedModel {
     watermarks: BTreeMap<(NodeId, NodeId), Timestamp>,
     /// By store, worker and ID.
     pub subscriptions: BTreeMap<(NodeId, usize, SubscriptionId), Subscription>,
+    /// These refuse every new subscription.
+    pub full_stores: Vec<NodeId>,
     /// A region subscribed below this timestamp is dropped with `TooOld`.
     pub collection_ts: Timestamp,
     /// How often a batch is cut short, or an idle region stays outside its group.
@@ -49,6 +51,9 @@ impl Model {
     }
 
     pub fn serve_poll(&mut self, store: NodeId, worker_index: usize, poll: FeedPoll) -> Reply {
+        if poll.sequence == 0 && self.feed.full_stores.contains(&store) {
+            return Err(Error::Overloaded("the store is full".into()));
+        }
         let key = (store, worker_index, poll.subscription);
         let mut subscription = self.feed.subscriptions.remove(&key).unwrap_or_default();
         if poll.sequence != subscription.next_sequence {
