@@ -1,0 +1,45 @@
+"""Deletions of long, absent keys must stop no store, also with log/ or engine/ on a small volume of its own."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import grpc
+from support import MIB, Cluster, build_delete, finish, get_error_code, pb
+
+with Cluster() as cluster:
+    for node, name in zip(cluster.list_nodes("store"), (".", "log", "engine"), strict=True):
+        cluster.control_node("stop", node["name"])
+        path, original = Path(node["data_dir"], name), cluster.directory / node["name"]
+        path.rename(original)
+        path.mkdir()
+        size = "size=600M" if name == "." else "size=300M"
+        subprocess.run(["mount", "-t", "tmpfs", "-o", size, "tmpfs", path], check=True)
+        cluster.mounts.append(path)
+        subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
+        cluster.control_node("start", node["name"]).check_returncode()
+    stub = cluster.create_stub()
+    stub.Put(pb.PutRequest(key=b"kept", value=b"1"), timeout=30, wait_for_ready=True)
+
+    refusal_count, deadline = 0, time.time() + 300
+    while refusal_count < 30 and time.time() < deadline and not cluster.list_stopped_nodes():
+        deletions = [build_delete(os.urandom(4000)) for _ in range(500)]
+        try:
+            stub.Commit(pb.CommitRequest(mutations=deletions), timeout=10)
+            refusal_count = 0
+        except grpc.RpcError as error:
+            refusal_count += get_error_code(error) == "disk_full"
+            time.sleep(0.1)
+    value = None
+    with contextlib.suppress(grpc.RpcError):
+        value = stub.Get(pb.GetRequest(key=b"kept"), timeout=30).row.value
+    free_mib = [shutil.disk_usage(path).free // MIB for path in cluster.mounts]
+    actual = (cluster.list_stopped_nodes(), refusal_count, value)
+    finish(
+        actual != ([], 30, b"1"),
+        "no exit, 30 refusals and a read",
+        f"{actual}, {free_mib} MiB free",
+    )
