@@ -55,15 +55,16 @@ fn is_fully_expired(family: Family, summary: Summary, point: CollectionPoint) ->
 
 impl Collector {
     pub fn new(storage: Arc<Storage>) -> Self {
-        // The amount of garbage from before a restart is unknown. Unless the disk is full, it waits
-        // for an ordinary compaction, or for RocksDB's periodic one.
+        // Of the garbage from before a restart, only that of deleted ranges is counted. Unless the disk
+        // is full, the rest waits for an ordinary compaction, or for RocksDB's periodic one.
         let unknown = Garbage::new(0, Bounds::from_range(VERSION_SPACE, &KeyRange::default()));
         let max_commit_ts = storage.open_view().layers.summary.max_commit_ts;
+        let version_count = storage.database.deleted_version_count.load(Relaxed);
         Self {
             storage,
             future_garbage: vec![(max_commit_ts, unknown.clone())],
             held_garbage: Vec::new(),
-            garbage: unknown,
+            garbage: Garbage { version_count, ..unknown },
             has_postponed_deletions: false,
             emptied_flush_numbers: [0; 2],
         }
@@ -76,6 +77,7 @@ impl Collector {
         let mut state = storage.pause_flushes();
         let summary = storage.open_view().layers.summary;
         self.future_garbage.append(&mut state.future_garbage);
+        let deleted_version_count = storage.database.deleted_version_count.load(Relaxed);
         let is_idle = self.future_garbage.is_empty()
             && self.held_garbage.is_empty()
             && !self.has_postponed_deletions
@@ -103,7 +105,7 @@ impl Collector {
                 *emptied = summary.flush_number;
             }
         }
-        self.compact_garbage(point.history_ts);
+        self.compact_garbage(point.history_ts, deleted_version_count);
     }
 
     /// The count says nothing about sizes, so on a full disk any garbage is worth a compaction.
@@ -115,7 +117,8 @@ impl Collector {
                 && self.storage.full_disk_bytes.lock().is_some_and(can_compact))
     }
 
-    fn compact_garbage(&mut self, history_ts: Timestamp) {
+    /// The known garbage includes `deleted_version_count` versions of deleted ranges.
+    fn compact_garbage(&mut self, history_ts: Timestamp, deleted_version_count: u64) {
         let database = &self.storage.database;
         let span_ts = history_ts.max(database.filter_state.durable_span_points.get_max_ts());
         for (timestamp, garbage) in self.future_garbage.extract_if(.., |it| it.0 <= span_ts) {
@@ -141,6 +144,7 @@ impl Collector {
                 database.compact_family(Family::Changes);
             }
             dropped_count.store(0, Relaxed);
+            database.deleted_version_count.fetch_sub(deleted_version_count, Relaxed);
         }
     }
 

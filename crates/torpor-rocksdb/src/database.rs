@@ -36,6 +36,7 @@ use crate::pack::PackWriter;
 const SUMMARY_KEY: &[u8] = b"summary";
 /// Is present while RocksDB has only the start of the flush that the [`Summary`] names.
 const PARTIAL_FLUSH_KEY: &[u8] = b"partial_flush";
+const DELETED_COUNT_KEY: &[u8] = b"deleted_version_count";
 const BATCH_BYTES: usize = 64 << 10;
 
 /// A column family.
@@ -68,6 +69,9 @@ pub struct Database {
     pub filter_state: Arc<FilterState>,
     /// The last flush that is durable as a whole.
     complete_flush_number: AtomicU64,
+    /// The versions of deleted ranges that the collector has not compacted yet. Each flush stores it,
+    /// since no later write may push such a range through a compaction.
+    pub deleted_version_count: AtomicU64,
 }
 
 /// Applies updates in order, in batches of bounded size.
@@ -104,8 +108,13 @@ impl Database {
         let db = DB::open_cf_descriptors(&options, directory, families)
             .map_err(|source| OpenError::RocksDb { path: path(), source })?;
         let expected_number = marker.as_ref().map_or(0, |marker| marker.flush_number);
-        let database =
-            Self { db, budget, filter_state, complete_flush_number: expected_number.into() };
+        let database = Self {
+            db,
+            budget,
+            filter_state,
+            complete_flush_number: expected_number.into(),
+            deleted_version_count: 0.into(),
+        };
         let summary: Summary = database
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
             .map_or_else(Summary::default, |summary| summary.or_abort(directory));
@@ -114,6 +123,10 @@ impl Database {
         if actual_number < expected_number {
             let cause = format!("it ends at flush {actual_number} of {expected_number}");
             return Err(OpenError::Corrupt { path: manifest_path, cause });
+        }
+        if let Some(count) = database.read_value(Family::Metadata, DELETED_COUNT_KEY, codec::decode)
+        {
+            database.deleted_version_count.store(count.or_abort(directory), SeqCst);
         }
         if marker.is_none() {
             write_marker(directory, &Marker::default())?;
@@ -196,6 +209,8 @@ impl Database {
         // The summary is first, so that it covers any prefix and no flush number is used twice.
         updater.put_value(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
         updater.put_value(Family::Metadata, PARTIAL_FLUSH_KEY, &[]);
+        let deleted_count = codec::encode(&self.deleted_version_count.load(SeqCst));
+        updater.put_value(Family::Metadata, DELETED_COUNT_KEY, &deleted_count);
         let mut changes = PackWriter::new(Family::Changes, summary.flush_number);
         let mut retry_records = PackWriter::new(Family::RetryRecords, summary.flush_number);
         buffer.visit_entries(|key, value| {

@@ -1,6 +1,7 @@
 //! The layers of the engine, and the operations that move or remove data across them.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{iter, thread};
@@ -224,6 +225,8 @@ impl Storage {
             Some(key)
         };
         self.apply_removal(updater, iter::from_fn(take_key));
-        self.pause_flushes().future_garbage.push((Timestamp::ZERO, garbage));
+        let mut state = self.pause_flushes();
+        self.database.deleted_version_count.fetch_add(garbage.version_count, SeqCst);
+        state.future_garbage.push((Timestamp::ZERO, garbage));
     }
 }

@@ -169,6 +169,18 @@ fn deleted_range_frees_the_disk() {
 }
 
 #[test]
+fn deleted_range_frees_the_disk_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = create_history(directory.path(), 1);
+    engine.delete_range(&KeyRange::default());
+    engine.flush();
+    drop(engine);
+    let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    engine.collect_garbage();
+    assert!(count_table_bytes(directory.path()) < ROW_COUNT * VALUE_BYTES / 10);
+}
+
+#[test]
 fn gets_during_a_range_deletion_leave_no_removed_row_in_the_cache() {
     const REMOVED_ROW_COUNT: u64 = 20_000;
     let directory = tempfile::tempdir().unwrap();

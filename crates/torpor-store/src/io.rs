@@ -10,7 +10,7 @@ use torpor_proto::message::{NodeMessage, RegionMessage};
 use torpor_proto::placement::{Decision, DecisionRequest, FromPlacement, ToPlacement};
 use torpor_proto::request::{RegionRequest, Reply};
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{NodeId, Timestamp};
+use torpor_proto::{KeyRange, NodeId, Timestamp};
 
 use crate::internal::{ToControl, ToWorker};
 use crate::task::{Task, TaskResult};
@@ -60,6 +60,8 @@ pub enum WorkerInput {
         truncated_sequence: u64,
     },
     CheckpointFinished,
+    /// For any one worker: deletes the [unowned data](crate::UnownedDataFinder) in this range.
+    DeleteUnownedData(Box<KeyRange>),
 }
 
 #[derive(Debug)]

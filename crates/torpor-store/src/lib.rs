@@ -32,6 +32,7 @@ pub use counters::{Counter, Counters};
 pub use internal::{ToControl, ToWorker};
 pub use inventory::find_commits;
 pub use io::{ControlAction, ControlInput, Token, WorkerAction, WorkerInput};
+pub use lifecycle::UnownedDataFinder;
 pub use recovery::{RecordVisitor, Recovery, RecoveryError, create_replicas};
 pub use task::{Task, TaskOutput, TaskResult};
 pub use torpor_flow::Cost;

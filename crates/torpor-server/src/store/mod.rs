@@ -10,6 +10,7 @@ mod saturation;
 mod startup;
 mod tasks;
 mod topology;
+mod unowned_data;
 mod worker;
 
 use std::sync::Arc;

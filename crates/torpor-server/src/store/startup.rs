@@ -14,7 +14,7 @@ use torpor_proto::{Error, KeyRange};
 use torpor_rocksdb::RocksEngine;
 use torpor_routing::Gateway;
 use torpor_store::engine::Engine;
-use torpor_store::{Recovery, StoreConfig, Worker};
+use torpor_store::{Recovery, StoreConfig, UnownedDataFinder, Worker};
 
 use super::Store;
 use super::checkpoint::Checkpointer;
@@ -117,7 +117,7 @@ async fn start_store(
         disk_use: Default::default(),
         node,
     });
-    start_gateway(process, &store);
+    start_gateway(process, &store, workers[0].create_unowned_data_finder());
     start_threads(process, store, workers, options)
 }
 
@@ -169,7 +169,7 @@ fn start_threads(
 }
 
 /// Makes the store receive messages and requests.
-fn start_gateway(process: &Arc<Process>, store: &Arc<Store>) {
+fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedDataFinder) {
     let node = &store.node;
     let host = StoreHost(store.clone());
     let gateway = Gateway::new(host, node.membership.node, node.topology.get_topology());
@@ -178,6 +178,7 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>) {
         .public_routes
         .get_or_init(|| crate::api::add_services(Routes::default(), router.clone()));
     node.set_core(Arc::new(StoreCore::new(store.clone(), gateway)));
+    tokio::spawn(store.clone().delete_unowned_data(finder, router.clone()));
     tokio::spawn(store.clone().refresh_topology(process.clone(), router));
     tokio::spawn(store.clone().follow_placement_members(process.get_identity().zone));
 }

@@ -72,6 +72,10 @@ impl Coverage {
         is_vacant
     }
 
+    pub fn list_vacant_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
+        self.0.lock().update(range, 0, |count| count)
+    }
+
     /// Becomes the holder of the parts of `range` that have none, and returns them.
     pub fn add_vacant_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
         self.0.lock().update(range, 0, |count| count.max(1))

@@ -11,6 +11,7 @@ mod log_only;
 mod log_only_followers;
 mod ranges;
 mod snapshot;
+mod unowned_data;
 mod vacancy;
 
 use torpor_proto::message::{RegionBody, RegionMessage};
@@ -29,6 +30,7 @@ pub(crate) use self::snapshot::{
     BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls, RateLimit,
     build_offer, is_offer_urgent,
 };
+pub use self::unowned_data::UnownedDataFinder;
 pub(crate) use self::vacancy::VacancyRequest;
 use crate::Counter;
 use crate::internal::LocalMessage;

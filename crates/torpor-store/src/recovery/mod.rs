@@ -466,10 +466,7 @@ impl Recovery {
             worker.context.sessions.compact();
             worker.context.elections.voter_sets.compact();
         }
-        let Context { ranges, output, .. } = &mut workers[0].context;
-        for range in self.released_ranges {
-            ranges.schedule_deletion(coverage.add_vacant_parts(&range), now, output);
-        }
+        self.released_ranges.iter().for_each(|range| workers[0].release_vacant_parts(range));
         Ok((control, workers))
     }
 }

@@ -116,6 +116,7 @@ impl Worker {
                 self.start_checkpoint(truncated_sequence)
             }
             WorkerInput::CheckpointFinished => self.finish_checkpoint(),
+            WorkerInput::DeleteUnownedData(range) => self.release_vacant_parts(&range),
         }
     }
 
