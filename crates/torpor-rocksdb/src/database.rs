@@ -72,6 +72,7 @@ pub struct Database {
     /// The versions of deleted ranges that the collector has not compacted yet. Each flush stores it,
     /// since no later write may push such a range through a compaction.
     pub deleted_version_count: AtomicU64,
+    pub applied_batch_count: AtomicU64,
 }
 
 /// Applies updates in order, in batches of bounded size.
@@ -114,6 +115,7 @@ impl Database {
             filter_state,
             complete_flush_number: expected_number.into(),
             deleted_version_count: 0.into(),
+            applied_batch_count: 0.into(),
         };
         let summary: Summary = database
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
@@ -317,5 +319,6 @@ impl Updater<'_> {
     pub fn apply_batch(&mut self) {
         let batch = mem::replace(&mut self.batch, WriteBatch::with_capacity_bytes(2 * BATCH_BYTES));
         self.database.db.write_without_wal(batch).or_abort(self.database.get_directory());
+        self.database.applied_batch_count.fetch_add(1, SeqCst);
     }
 }

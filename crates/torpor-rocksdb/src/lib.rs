@@ -27,6 +27,7 @@ mod view;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
@@ -92,6 +93,11 @@ impl RocksEngine {
     /// Runs a pass of the collector on this thread. A rising collection point starts one by itself.
     pub fn collect_garbage(&self) {
         self.collector.lock().run_pass();
+    }
+
+    /// Returns a number that rises while a flush prepares its files in memory.
+    pub fn count_applied_batches(&self) -> u64 {
+        self.storage.database.applied_batch_count.load(Ordering::SeqCst)
     }
 
     /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.

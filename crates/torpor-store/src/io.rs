@@ -125,6 +125,8 @@ pub enum ControlInput {
     SetPlacementMembers(Vec<NodeId>),
     /// While the disk is full, the store's regions refuse new data.
     SetDiskState(DiskState),
+    /// While the engine's disk makes no progress, the store counts as stalled, as if its log did not sync.
+    SetEngineStalled(bool),
     /// Starts handing over leadership before a stop. [`ControlAction::HandedOver`] follows, unless a
     /// region has no other majority, so the driver needs a timeout.
     HandOver,

@@ -133,7 +133,7 @@ fn measure_disk_use(
 }
 
 /// A file that is deleted during the walk counts as empty.
-fn measure_file_bytes(directory: &Path) -> u64 {
+pub(super) fn measure_file_bytes(directory: &Path) -> u64 {
     let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => measure_file_bytes(&entry.path()),
         metadata => metadata.map_or(0, |metadata| metadata.len()),

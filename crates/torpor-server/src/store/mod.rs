@@ -4,6 +4,7 @@ mod checkpoint;
 mod control;
 mod disk;
 mod dispatch;
+mod engine_watchdog;
 mod host;
 mod monitoring;
 mod saturation;

@@ -63,8 +63,8 @@ async fn start_store(
         None => join::join_store(process, &endpoints, options.node.replaces).await?,
     };
     let engine_path = process.data_directory.get_engine_path();
-    let engine: Arc<dyn Engine> =
-        Arc::new(RocksEngine::open(&engine_path, options.get_engine_bytes())?);
+    let rocks_engine = Arc::new(RocksEngine::open(&engine_path, options.get_engine_bytes())?);
+    let engine: Arc<dyn Engine> = rocks_engine.clone();
     let is_first_start = !process.get_identity().is_bootstrapped;
     if is_first_start {
         join::create_initial_replicas(process, &endpoints, membership, &*engine).await?;
@@ -118,6 +118,7 @@ async fn start_store(
         node,
     });
     start_gateway(process, &store, workers[0].create_unowned_data_finder());
+    store.clone().start_engine_watchdog(rocks_engine)?;
     start_threads(process, store, workers, options)
 }
 

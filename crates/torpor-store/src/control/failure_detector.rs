@@ -82,6 +82,7 @@ pub(super) struct FailureDetector {
     stall_series_end: Duration,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
+    pub is_engine_stalled: bool,
     pub is_stopping: bool,
 }
 
@@ -106,6 +107,7 @@ impl FailureDetector {
             stall_series_end: Duration::ZERO,
             disk_state: DiskState::Normal,
             holding_feed: None,
+            is_engine_stalled: false,
             is_stopping: false,
         }
     }
@@ -288,7 +290,7 @@ impl FailureDetector {
         let round_duration = self.round_started_at.map(|time| self.running_time - time);
         if round_duration > Some(self.tuning.get_stall_timeout()) {
             Health::WorkerStalled
-        } else if self.sync_wait > self.tuning.get_stall_timeout() {
+        } else if self.is_engine_stalled || self.sync_wait > self.tuning.get_stall_timeout() {
             Health::DiskStalled
         } else if self.get_placement_wait() > self.tuning.get_response_timeout() {
             Health::NoTimestamps

@@ -148,6 +148,12 @@ impl Worker {
             return self.start_request(pending);
         };
         let (state, now) = (self.get_class_state(class), self.context.env.now);
+        // Only writes are ever closed. Their caller must learn of another leader, however long that lasts.
+        if state == ClassState::Closed
+            && !self.replicas.get(&pending.request.region).is_some_and(|it| it.is_leader())
+        {
+            return self.start_request(pending);
+        }
         let (client, deadline) = (pending.request.client, pending.deadline);
         let estimator = self.context.output.admission.estimators.get(class as usize);
         let response_cost = estimator.map_or(Cost(0), |it| it.get_client_estimate(client));

@@ -1,0 +1,107 @@
+//! Tells the control while the engine is stalled.
+//!
+//! No write waits for the engine's disk until the write buffer is full, and the store then only refuses
+//! writes. So the log's syncs and the workers' rounds do not show such a stall.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use torpor_rocksdb::RocksEngine;
+use torpor_store::ControlInput;
+use torpor_store::engine::{Engine, FlushBacklog};
+
+use super::Store;
+use super::disk::measure_file_bytes;
+
+/// Time is counted in ticks, so that a pause of the process counts as one.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// The sync of a whole table file takes far longer than that of the log, also on a healthy disk.
+const FLUSH_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_FILE: &str = "PROBE";
+
+/// A thread that repeats a check, which may block for ever.
+struct Probe {
+    ticks_since_success: Arc<AtomicU32>,
+    timeout: Duration,
+}
+
+impl Probe {
+    fn spawn(
+        timeout: Duration,
+        mut check: impl FnMut() -> bool + Send + 'static,
+    ) -> io::Result<Self> {
+        let ticks_since_success = Arc::<AtomicU32>::default();
+        let tick_count = ticks_since_success.clone();
+        thread::Builder::new().name("engine-probe".into()).spawn(move || {
+            loop {
+                if check() {
+                    tick_count.store(0, Relaxed);
+                }
+                thread::sleep(TICK_INTERVAL);
+            }
+        })?;
+        Ok(Self { ticks_since_success, timeout })
+    }
+
+    /// Returns whether the check is overdue.
+    fn count_tick(&self) -> bool {
+        TICK_INTERVAL * self.ticks_since_success.fetch_add(1, Relaxed) > self.timeout
+    }
+}
+
+/// An error, such as that of a full disk, is an answer too. The engine reports its own errors.
+fn sync_probe_file(directory: &Path) -> io::Result<()> {
+    let mut file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(directory.join(PROBE_FILE))?;
+    file.write_all(b"\n")?;
+    file.sync_data()
+}
+
+impl Store {
+    pub fn start_engine_watchdog(self: Arc<Self>, engine: Arc<RocksEngine>) -> io::Result<()> {
+        let directory = &self.process.data_directory;
+        let (engine_path, mut previous_progress) = (directory.get_engine_path(), (0, 0));
+        // It also covers a stall of some files only, or of the compactions that a flush waits for.
+        let is_flush_progressing = move || {
+            engine.get_flush_backlog() == FlushBacklog::Small || {
+                let progress = (engine.count_applied_batches(), measure_file_bytes(&engine_path));
+                std::mem::replace(&mut previous_progress, progress) != progress
+            }
+        };
+        let mut probes = vec![Probe::spawn(FLUSH_STALL_TIMEOUT, is_flush_progressing)?];
+        let engine_path = directory.get_engine_path();
+        if engine_path.metadata()?.dev() != directory.get_log_path().metadata()?.dev() {
+            probes.push(Probe::spawn(self.config.tuning.get_stall_timeout(), move || {
+                let _ = sync_probe_file(&engine_path);
+                true
+            })?);
+        }
+        self.process.peer_runtime.clone().spawn(self.watch_probes(probes));
+        Ok(())
+    }
+
+    async fn watch_probes(self: Arc<Self>, probes: Vec<Probe>) {
+        let mut was_stalled = false;
+        loop {
+            tokio::time::sleep(TICK_INTERVAL).await;
+            let is_stalled = probes.iter().filter(|probe| probe.count_tick()).count() > 0;
+            if std::mem::replace(&mut was_stalled, is_stalled) != is_stalled {
+                self.run_control([ControlInput::SetEngineStalled(is_stalled)]);
+                match is_stalled {
+                    true => tracing::warn!("the engine's disk has stalled"),
+                    false => tracing::info!("the engine's disk answers again"),
+                }
+            }
+        }
+    }
+}
