@@ -107,7 +107,7 @@ impl Database {
         // Opening the database replaces its MANIFEST.
         let manifest_path = find_manifest_path(directory).unwrap_or_else(path);
         let db = DB::open_cf_descriptors(&options, directory, families)
-            .map_err(|source| OpenError::RocksDb { path: path(), source })?;
+            .map_err(|source| OpenError::from_rocksdb(directory, source))?;
         let expected_number = marker.as_ref().map_or(0, |marker| marker.flush_number);
         let database = Self {
             db,

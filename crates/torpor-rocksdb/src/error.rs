@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use crate::damage::find_damaged_file;
 use crate::marker::FORMAT_VERSION;
 
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +22,20 @@ pub enum OpenError {
     RocksDb { path: PathBuf, source: rocksdb::Error },
 }
 
+impl OpenError {
+    pub(crate) fn from_rocksdb(directory: &Path, source: rocksdb::Error) -> Self {
+        let message = source.as_ref();
+        match find_damaged_file(directory, message) {
+            Some(path) => {
+                // RocksDB appends a sentence that blames its MANIFEST.
+                let cause = message.split("  The file ").next().unwrap_or_default().into();
+                Self::Corrupt { path, cause }
+            }
+            None => Self::RocksDb { path: directory.to_owned(), source },
+        }
+    }
+}
+
 pub trait OrAbort<T> {
     /// Stops the process on an error. A panic would stop only one thread, and the others could
     /// acknowledge writes that the engine has lost. RocksDB's own messages name the file.
@@ -30,6 +45,10 @@ pub trait OrAbort<T> {
 impl<T, E: Display> OrAbort<T> for Result<T, E> {
     fn or_abort(self, directory: &Path) -> T {
         self.unwrap_or_else(|error| {
+            let mut error = error.to_string();
+            if let Some(path) = find_damaged_file(directory, &error) {
+                error += &format!(" in {}", path.display());
+            }
             let directory = directory.display();
             // A closed standard error must not prevent the abort.
             let _ = writeln!(io::stderr(), "fatal: the engine in {directory} failed: {error}");

@@ -1,7 +1,7 @@
 //! Damaged and unsupported files are refused, and never served.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs};
@@ -48,6 +48,15 @@ fn get_open_error(directory: &Path) -> OpenError {
     RocksEngine::open(directory, MEMORY_BYTES).err().expect("the engine opened")
 }
 
+fn read_rows_in_child_process(directory: &Path) -> Output {
+    Command::new(env::current_exe().unwrap())
+        .args(["--exact", "flipped_bit_stops_the_process_and_names_the_file", "--nocapture"])
+        .env(DIRECTORY_VARIABLE, directory)
+        .current_dir(directory)
+        .output()
+        .unwrap()
+}
+
 /// The reads run in a child process, which is this test with `DIRECTORY_VARIABLE` set.
 #[test]
 fn flipped_bit_stops_the_process_and_names_the_file() {
@@ -65,12 +74,7 @@ fn flipped_bit_stops_the_process_and_names_the_file() {
         let index = content.len() * 2 / 3;
         content[index] ^= 1;
     });
-    let output = Command::new(env::current_exe().unwrap())
-        .args(["--exact", "flipped_bit_stops_the_process_and_names_the_file"])
-        .env(DIRECTORY_VARIABLE, directory.path())
-        .current_dir(directory.path())
-        .output()
-        .unwrap();
+    let output = read_rows_in_child_process(directory.path());
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success());
     assert!(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()), "{stderr}");
@@ -155,6 +159,36 @@ fn manifest_that_ends_within_a_flush_is_refused_only_if_that_flush_had_completed
         }
     }
     assert!(partial_count > 0, "RocksDB has stored the buffer in one step");
+}
+
+/// Flips a bit in every `step_bytes` of the last `tail_bytes` of a file, each time in a new copy. A child
+/// process then opens that copy and reads every row.
+fn check_flips_name_the_file(pattern: &str, tail_bytes: usize, step_bytes: usize) {
+    let original = tempfile::tempdir().unwrap();
+    create_engine(original.path());
+    let file_bytes = fs::read(find_file(original.path(), pattern)).unwrap().len();
+    let mut refusal_count = 0;
+    for offset in (file_bytes - tail_bytes..file_bytes).step_by(step_bytes) {
+        let copy = copy_directory(original.path());
+        let path = find_file(copy.path(), pattern);
+        edit_file(&path, |content| content[offset] ^= 1 << (offset % 8));
+        let output = read_rows_in_child_process(copy.path());
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let is_named = stderr.contains(path.to_str().unwrap());
+        assert!(output.status.success() || is_named, "offset {offset} of {file_bytes}: {stderr}");
+        refusal_count += usize::from(is_named);
+    }
+    assert!(refusal_count > 0);
+}
+
+#[test]
+fn flipped_bit_in_the_properties_or_the_footer_names_the_table() {
+    check_flips_name_the_file(".sst", 1200, 7);
+}
+
+#[test]
+fn flipped_bit_in_the_current_file_names_it() {
+    check_flips_name_the_file("CURRENT", 16, 1);
 }
 
 #[test]
