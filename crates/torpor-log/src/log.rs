@@ -167,6 +167,11 @@ impl<D: Disk> Log<D> {
         self.end.offset
     }
 
+    /// Returns the size of all segments. A crash in a checkpoint leaves more than one.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.manifest.closed.iter().map(|closed| closed.length).sum::<u64>() + self.end.offset
+    }
+
     pub fn get_synced_position(&self) -> SyncPosition {
         self.synced_position
     }

@@ -117,7 +117,7 @@ impl LogWriter {
         self.node.advance_stamp(synced_position);
         if let Some(core) = self.node.get_core() {
             let is_checkpointing = self.newest_segment.is_some();
-            let segment_bytes = if is_checkpointing { 0 } else { self.log.get_segment_bytes() };
+            let segment_bytes = if is_checkpointing { 0 } else { self.log.get_total_bytes() };
             core.handle_log_synced(&self.unsynced_positions, segment_bytes);
         }
         self.unsynced_positions.clear();

@@ -1,6 +1,6 @@
 //! A worker's part in a checkpoint, and the deletion of released data after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,6 @@ enum Phase {
     /// A parent's record forgets its split, so it waits until the child is durable by itself. Later
     /// splits are not in the records, so they do not extend the wait.
     AwaitingHandoffs(Vec<(RegionId, Vec<u8>)>),
-    AwaitingTasks,
     AwaitingFinish,
 }
 
@@ -33,12 +32,19 @@ enum Phase {
 pub(crate) struct Checkpoints {
     phase: Phase,
     started_at: MonotonicTime,
-    /// The guard of the tasks that began before the current checkpoint.
-    previous_task_guard: Arc<()>,
     /// The children that the current checkpoint's records have split off, and that are not yet durable.
     pending_children: BTreeSet<RegionId>,
-    /// The ranges that the current checkpoint makes safe to delete.
-    deletable: Vec<KeyRange>,
+    /// What the current checkpoint makes safe to delete.
+    deletion: Deletion,
+    /// Those of the finished checkpoints, the oldest first.
+    waiting_deletions: VecDeque<Deletion>,
+}
+
+#[derive(Default)]
+struct Deletion {
+    ranges: Vec<KeyRange>,
+    /// The guard of the tasks that began between the previous checkpoint and this one.
+    task_guard: Arc<()>,
 }
 
 impl Worker {
@@ -47,13 +53,15 @@ impl Worker {
         assert!(checkpoints.phase == Phase::Idle, "a checkpoint is already running");
         (checkpoints.phase, checkpoints.started_at) =
             (Phase::AwaitingFailover, self.context.env.now);
-        checkpoints.previous_task_guard = mem::take(&mut self.context.output.task_guard);
-        checkpoints.deletable =
-            self.context.ranges.take_released(truncated_sequence, self.context.env.now);
+        checkpoints.deletion = Deletion {
+            ranges: self.context.ranges.take_released(truncated_sequence, self.context.env.now),
+            task_guard: mem::take(&mut self.context.output.task_guard),
+        };
     }
 
     /// Runs in every flush, after the replicas have advanced.
     pub(crate) fn advance_checkpoint(&mut self) {
+        self.start_deletions();
         let context = &mut self.context;
         let checkpoints = &mut self.checkpoints;
         match &mut checkpoints.phase {
@@ -71,10 +79,6 @@ impl Worker {
             Phase::AwaitingHandoffs(records) if checkpoints.pending_children.is_empty() => {
                 context.output.engine_batch.region_records = mem::take(records);
                 context.output.flush_engine_batch(&*context.env.engine);
-                checkpoints.phase = Phase::AwaitingTasks;
-                self.advance_checkpoint();
-            }
-            Phase::AwaitingTasks if Arc::strong_count(&checkpoints.previous_task_guard) == 1 => {
                 checkpoints.phase = Phase::AwaitingFinish;
                 context.output.actions.push(WorkerAction::CheckpointReady);
             }
@@ -117,9 +121,53 @@ impl Worker {
 
     pub(crate) fn finish_checkpoint(&mut self) {
         self.checkpoints.phase = Phase::Idle;
-        let ranges = mem::take(&mut self.checkpoints.deletable);
-        if !ranges.is_empty() {
-            self.context.output.run_task(Job::Delete(ranges), self.context.env.now);
+        let deletion = mem::take(&mut self.checkpoints.deletion);
+        self.checkpoints.waiting_deletions.push_back(deletion);
+    }
+
+    /// Only a deletion waits for the tasks that may read its ranges, so a long task delays no checkpoint.
+    fn start_deletions(&mut self) {
+        let is_unused = |deletion: &mut Deletion| Arc::strong_count(&deletion.task_guard) == 1;
+        while let Some(deletion) = self.checkpoints.waiting_deletions.pop_front_if(is_unused) {
+            if !deletion.ranges.is_empty() {
+                self.context.output.run_task(Job::Delete(deletion.ranges), self.context.env.now);
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::engine::MemoryEngine;
+    use crate::{Recovery, StoreConfig, WorkerInput};
+
+    fn run_input(worker: &mut Worker, input: WorkerInput) -> Vec<WorkerAction> {
+        worker.handle_input(MonotonicTime(0), input);
+        worker.flush(MonotonicTime(0));
+        worker.drain_actions().collect()
+    }
+
+    #[test]
+    fn running_task_delays_the_deletion_and_no_checkpoint() {
+        let recovery = Recovery::new(Arc::new(MemoryEngine::new())).unwrap();
+        let config = StoreConfig::create_for_test();
+        let worker = &mut recovery.finish(config, MonotonicTime(0), false).unwrap().1[0];
+        let running_task_guard = worker.context.output.task_guard.clone();
+        run_input(worker, WorkerInput::DeleteUnownedData(Box::default()));
+        let has_deletion = |actions: Vec<WorkerAction>| {
+            actions
+                .iter()
+                .any(|it| matches!(it, WorkerAction::RunTask(task) if task.is_range_deletion()))
+        };
+        // The release is in the first log record, so the second checkpoint makes it safe.
+        for truncated_sequence in [0, 2] {
+            run_input(worker, WorkerInput::Checkpoint { truncated_sequence });
+            let actions = run_input(worker, WorkerInput::LogSynced { sequence: u64::MAX });
+            assert!(actions.iter().any(|action| matches!(action, WorkerAction::CheckpointReady)));
+            assert!(!has_deletion(run_input(worker, WorkerInput::CheckpointFinished)));
+        }
+        drop(running_task_guard);
+        assert!(has_deletion(run_input(worker, WorkerInput::SetBacklog(false))));
     }
 }
