@@ -1,5 +1,6 @@
 //! A leader's part in changing its region: splits, merges, replica moves and leadership transfers.
 
+mod deleted_rows;
 mod membership;
 mod merge;
 mod sizing;

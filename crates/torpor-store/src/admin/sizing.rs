@@ -9,6 +9,7 @@ use torpor_proto::message::DataSummary;
 use torpor_proto::placement::RegionStatistics;
 use torpor_proto::{Epoch, Key, KeyRange, LogIndex, MonotonicTime, RegionId, Timestamp};
 
+use super::deleted_rows::{DeletedRows, measure_deleted_rows};
 use crate::Counter;
 use crate::engine::Engine;
 use crate::region::{Command, Measurement, RegionState};
@@ -24,6 +25,7 @@ const MIN_REPORTED_RATE: u32 = 50;
 const SPLIT_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// What a deleted key is assumed to have freed, to decide whether to measure. It is high, so that a
 /// region of large rows is measured when it is emptied. Only a region that goes idle pays for that.
+/// Rows that were larger still are subtracted from its size.
 const ASSUMED_ROW_BYTES: u64 = 16 << 10;
 const MAX_SAMPLES: usize = 512;
 
@@ -33,6 +35,8 @@ pub(super) struct Sizing {
     next_measurement_at: Option<MonotonicTime>,
     reported_size_class: u32,
     window_start: (MonotonicTime, LogIndex),
+    /// The oldest deletion that this leader has applied since its latest measurement began.
+    first_delete_ts: Option<Timestamp>,
 }
 
 /// Sizes within about an eighth of each other, or below 64 KiB, share a class.
@@ -49,6 +53,7 @@ impl Sizing {
             next_measurement_at: None,
             reported_size_class: get_size_class(state.get_estimated_bytes()),
             window_start: (now, applied_index),
+            first_delete_ts: None,
         }
     }
 
@@ -65,13 +70,16 @@ pub(crate) struct MeasureJob {
     range: KeyRange,
     summary: DataSummary,
     sample_bytes: u64,
+    /// If set, it looks up the rows that were deleted from here on instead, while they are retained.
+    first_delete_ts: Option<Timestamp>,
 }
 
 #[derive(Debug)]
 pub(crate) struct MeasureResult {
     pub region: RegionId,
     epoch: Epoch,
-    measurement: Measurement,
+    /// `None` if the estimate needs no correction.
+    measurement: Option<Measurement>,
     split_key: Option<Key>,
 }
 
@@ -92,6 +100,27 @@ fn choose_separator(separators: &[Key]) -> Option<Key> {
 
 impl MeasureJob {
     pub fn run(self, engine: &dyn Engine) -> MeasureResult {
+        let deleted_rows = self.first_delete_ts.and_then(|first_ts| {
+            let (from_ts, to_ts) = (first_ts.previous(), self.summary.newest_delete_ts);
+            measure_deleted_rows(engine, &self.range, from_ts, to_ts)
+        });
+        let (measurement, split_key) = match deleted_rows {
+            Some(rows) => (self.subtract_large_rows(rows), None),
+            None => self.scan_rows(engine),
+        };
+        MeasureResult { region: self.region, epoch: self.epoch, measurement, split_key }
+    }
+
+    fn subtract_large_rows(&self, rows: DeletedRows) -> Option<Measurement> {
+        (rows.byte_count > ASSUMED_ROW_BYTES * rows.key_count).then(|| Measurement {
+            measured_bytes: self.summary.measured_bytes.saturating_sub(rows.byte_count),
+            written_bytes: rows.byte_count.saturating_sub(self.summary.measured_bytes),
+            deleted_key_count: rows.key_count,
+        })
+    }
+
+    /// Also returns a key at which the region can split.
+    fn scan_rows(&self, engine: &dyn Engine) -> (Option<Measurement>, Option<Key>) {
         let (mut measured_bytes, mut previous_key) = (0, None::<Key>);
         // The shortest separator in each stretch of `sample_bytes`.
         let mut separators: Vec<(u64, Key)> = Vec::new();
@@ -111,12 +140,8 @@ impl MeasureJob {
         });
         let separators: Vec<_> = separators.into_iter().map(|(_, key)| key).collect();
         let DataSummary { written_bytes, deleted_key_count, .. } = self.summary;
-        MeasureResult {
-            region: self.region,
-            epoch: self.epoch,
-            measurement: Measurement { measured_bytes, written_bytes, deleted_key_count },
-            split_key: choose_separator(&separators),
-        }
+        let measurement = Measurement { measured_bytes, written_bytes, deleted_key_count };
+        (Some(measurement), choose_separator(&separators))
     }
 }
 
@@ -125,10 +150,23 @@ impl Replica {
         Some(&mut self.get_administration()?.sizing)
     }
 
+    pub(crate) fn record_deletion(&mut self, commit_ts: Timestamp) {
+        if let Some(sizing) = self.get_sizing() {
+            sizing.first_delete_ts =
+                Some(commit_ts.min(sizing.first_delete_ts.unwrap_or(commit_ts)));
+        }
+    }
+
     /// A measurement's entry restarts the hibernation delay, so it does not wait for that delay too.
     fn is_going_idle(&self, context: &Context) -> bool {
         let delay = context.env.config.tuning.hibernation_delay / 4;
         self.get_awake().is_some_and(|awake| context.env.now - awake.last_active_at >= delay)
+    }
+
+    /// A region that goes idle may have become small enough to merge.
+    fn needs_accurate_size(&self, context: &Context) -> bool {
+        self.state.get_estimated_bytes() > context.env.config.tuning.split_bytes / 64
+            && self.is_going_idle(context)
     }
 
     fn needs_measurement(&self, context: &Context) -> bool {
@@ -137,22 +175,22 @@ impl Replica {
         let changed_bytes = summary.written_bytes + ASSUMED_ROW_BYTES * summary.deleted_key_count;
         let may_be_too_large =
             estimated_bytes > tuning.split_bytes && summary.written_bytes > tuning.split_bytes / 8;
-        // A region that goes idle may have become small enough to merge.
-        let is_going_idle = self.is_going_idle(context);
-        let is_estimate_poor =
-            estimated_bytes > tuning.split_bytes / 64 && 4 * changed_bytes > summary.measured_bytes;
-        may_be_too_large || (is_going_idle && is_estimate_poor)
+        let is_estimate_poor = 4 * changed_bytes > summary.measured_bytes;
+        may_be_too_large || (is_estimate_poor && self.needs_accurate_size(context))
     }
 
     /// Once a round, on an awake leader.
     pub(super) fn check_size(&mut self, context: &mut Context) {
         let needs_measurement = self.needs_measurement(context);
+        let needs_accurate_size = self.needs_accurate_size(context);
         let size_bytes = self.state.get_estimated_bytes();
         let applied_index = self.get_applied().index;
         let is_going_idle = self.is_past_hibernation_delay(context);
         let Some(sizing) = self.get_sizing() else { return };
         sizing.next_measurement_at.take_if(|time| !needs_measurement || context.env.now >= *time);
-        let should_measure = needs_measurement && sizing.is_idle();
+        let needs_lookup = needs_accurate_size && sizing.first_delete_ts.is_some();
+        let should_measure = (needs_measurement || needs_lookup) && sizing.is_idle();
+        let first_delete_ts = sizing.first_delete_ts.take_if(|_| should_measure);
         sizing.is_measuring |= should_measure;
         let (started_at, start_index) = sizing.window_start;
         let elapsed = context.env.now - started_at;
@@ -180,6 +218,7 @@ impl Replica {
                 range: self.state.descriptor.range.clone(),
                 summary: self.state.summary,
                 sample_bytes: (context.env.config.tuning.split_bytes / MAX_SAMPLES as u64).max(1),
+                first_delete_ts: first_delete_ts.filter(|_| !needs_measurement),
             };
             context.output.run_task(Job::Measure(job), context.env.now);
         }
@@ -200,11 +239,10 @@ impl Replica {
         let is_current =
             self.state.has_range_of(epoch) && !self.state.is_frozen() && self.can_append();
         let is_going_idle = self.is_going_idle(context);
+        let written_bytes = self.state.summary.written_bytes;
         let Some(sizing) = self.get_sizing() else { return };
         sizing.is_measuring = false;
-        if !is_current {
-            return;
-        }
+        let Some(measurement) = measurement.filter(|_| is_current) else { return };
         let size_bytes = measurement.measured_bytes;
         // Without a `Measure` entry the region stays due, so a request that is lost is repeated.
         if size_bytes > context.env.config.tuning.split_bytes && split_key.is_some() {
@@ -214,6 +252,7 @@ impl Replica {
                 context,
             );
         } else {
+            let size_bytes = size_bytes + written_bytes.saturating_sub(measurement.written_bytes);
             // The next leader takes the size as reported, so the report cannot wait for hibernation.
             let size_class = get_size_class(size_bytes);
             if is_going_idle
@@ -231,6 +270,7 @@ impl Replica {
 mod tests {
     use std::sync::Arc;
 
+    use torpor_proto::placement::CollectionPoint;
     use torpor_proto::txn::{CommittedWrite, Mutation};
 
     use super::*;
@@ -247,10 +287,49 @@ mod tests {
         let engine = MemoryEngine::new();
         engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
         let (region, epoch, summary) = (RegionId(1), Epoch(1), DataSummary::default());
-        let job =
-            MeasureJob { region, epoch, range: KeyRange::default(), summary, sample_bytes: 1000 };
+        let job = MeasureJob {
+            region,
+            epoch,
+            range: KeyRange::default(),
+            summary,
+            sample_bytes: 1000,
+            first_delete_ts: None,
+        };
         let result = job.run(&engine);
-        assert_eq!(result.measurement.measured_bytes, 700 * 121);
+        assert_eq!(result.measurement.unwrap().measured_bytes, 700 * 121);
         assert_eq!(result.split_key.unwrap(), "shipment/005");
+    }
+
+    #[test]
+    fn large_deleted_rows_are_subtracted_or_else_the_region_is_scanned() {
+        const ROW_BYTES: u64 = 100_000;
+        let engine = MemoryEngine::new();
+        let create_put = |key: &'static str, row_bytes| Mutation::Put {
+            key: key.into(),
+            value: vec![0; row_bytes as usize - 1].into(),
+        };
+        let puts =
+            vec![create_put("a", ROW_BYTES), create_put("b", ROW_BYTES), create_put("c", 10)];
+        let deletions = ["a", "c"].map(|key| vec![Mutation::Delete { key: key.into() }]);
+        for (commit_ts, mutations) in (1..).zip([puts].into_iter().chain(deletions)) {
+            let write = CommittedWrite::new(Timestamp(commit_ts), Default::default(), mutations);
+            engine.write(WriteBatch { writes: vec![Arc::new(write)], ..WriteBatch::default() });
+        }
+        let measure_from = |first_delete_ts| {
+            let summary = DataSummary {
+                newest_delete_ts: Timestamp(3),
+                measured_bytes: 5 * ROW_BYTES,
+                ..DataSummary::default()
+            };
+            let (region, epoch, range) = (RegionId(1), Epoch(1), KeyRange::default());
+            let first_delete_ts = Some(Timestamp(first_delete_ts));
+            let job =
+                MeasureJob { region, epoch, range, summary, sample_bytes: 1, first_delete_ts };
+            job.run(&engine).measurement.map(|measurement| measurement.measured_bytes)
+        };
+        assert_eq!([2, 3].map(measure_from), [Some(4 * ROW_BYTES - 10), None]);
+        engine
+            .raise_collection_point(CollectionPoint { history_ts: Timestamp(2), first_try_ms: 0 });
+        assert_eq!(measure_from(2), Some(ROW_BYTES));
     }
 }

@@ -59,7 +59,7 @@ fn pick_newer(left: Option<Version>, right: Option<Version>) -> Option<Version> 
 
 /// Refuses a read of `ranges` whose history may have been collected. The collection points never fall,
 /// so a check after the read also covers the read.
-pub(super) fn check_history(
+pub(crate) fn check_history(
     engine: &dyn Engine,
     read_ts: Timestamp,
     ranges: impl IntoIterator<Item = impl Borrow<KeyRange>>,

@@ -56,6 +56,7 @@ impl Replica {
     /// Returns whether the entry changed the region.
     fn apply_entry(&mut self, index: LogIndex, data: &Bytes, context: &mut Context) -> bool {
         let region = self.get_region_id();
+        let deleted_key_count = self.state.summary.deleted_key_count;
         let effects = self.state.apply_entry(index, data);
         // A pull's source may lack this entry. Its chunks could then restore a version whose deletion
         // has been collected here, or write to keys that this replica no longer holds.
@@ -69,6 +70,9 @@ impl Replica {
                  resolved timestamp {:?}",
                 self.resolved_ts
             );
+            if self.state.summary.deleted_key_count > deleted_key_count {
+                self.record_deletion(commit_ts);
+            }
         }
         if let (Some(write), Activity::Awake(awake)) = (&effects.write, &mut self.activity) {
             awake.recent_writes.insert(write);
