@@ -37,6 +37,7 @@ use serde::{Deserialize, Serialize};
 pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk, MemoryFile};
 pub use error::{LogError, ReplayError};
 pub use log::Log;
+pub use manifest::FILE_NAME as MANIFEST_FILE_NAME;
 
 /// The component that owns a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

@@ -10,7 +10,7 @@ use torpor_proto::codec;
 
 use crate::{Disk, DiskFile, LogError, SegmentId, SyncPosition};
 
-const FILE_NAME: &str = "MANIFEST";
+pub const FILE_NAME: &str = "MANIFEST";
 const TEMPORARY_FILE_NAME: &str = "MANIFEST.tmp";
 const SEGMENT_SUFFIX: &str = ".wal";
 const MAGIC: &[u8] = b"TORPORLG";

@@ -156,7 +156,6 @@ impl Process {
             Some(opened) => opened,
             None => DataDirectory::create(path, role, zone)?,
         };
-        data_directory.upgrade_format(&identity)?;
         let identity = data_directory.set_old_files_aside(identity)?;
         let identity = data_directory.bind_token(identity, &listeners.addresses.peer)?;
         data_directory.complete_recovery(&identity)?;
@@ -191,6 +190,10 @@ impl Process {
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
         spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));
         Ok((process, listeners.peer))
+    }
+
+    pub fn upgrade_format(&self) -> Result<()> {
+        self.data_directory.upgrade_format(&self.identity.lock())
     }
 
     pub fn get_identity(&self) -> Identity {

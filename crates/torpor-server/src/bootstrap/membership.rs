@@ -28,6 +28,7 @@ pub async fn prepare_endpoints(process: &Process, endpoints: &mut Endpoints) -> 
     if let Some(membership) = membership {
         check_cluster(membership, endpoints).await?;
     }
+    process.upgrade_format()?;
     let known_topology = process.data_directory.read_topology()?;
     known_topology.iter().for_each(|topology| endpoints.add_known_nodes(topology));
     if let Some(membership) = membership
