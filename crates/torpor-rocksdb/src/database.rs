@@ -236,9 +236,31 @@ impl Database {
         }
         updater.delete_key(Family::Metadata, PARTIAL_FLUSH_KEY);
         updater.apply_batch();
-        let handles: Vec<_> = Family::VARIANTS.iter().map(|&it| self.get_handle(it)).collect();
-        self.db.flush_cfs_opt(&handles, &FlushOptions::default()).or_abort(self.get_directory());
+        self.flush_memtables();
         self.complete_flush_number.store(summary.flush_number, SeqCst);
+    }
+
+    /// RocksDB 11.8 compares each family's memtables with the ID of another family's when it waits for
+    /// an atomic flush. So it can return too early if an earlier flush of other families is running.
+    fn flush_memtables(&self) {
+        let handles: Vec<_> = Family::VARIANTS.iter().map(|&it| self.get_handle(it)).collect();
+        loop {
+            self.db
+                .flush_cfs_opt(&handles, &FlushOptions::default())
+                .or_abort(self.get_directory());
+            if !self.has_unflushed_memtables() {
+                return;
+            }
+        }
+    }
+
+    /// Counts only the memtables that a flush has closed.
+    fn has_unflushed_memtables(&self) -> bool {
+        Family::VARIANTS.iter().any(|&family| {
+            let handle = self.get_handle(family);
+            let count = self.db.property_int_value_cf(handle, properties::NUM_IMMUTABLE_MEM_TABLE);
+            count.or_abort(self.get_directory()).expect("RocksDB has that property") > 0
+        })
     }
 
     pub fn get_complete_flush_number(&self) -> u64 {
@@ -320,5 +342,30 @@ impl Updater<'_> {
         let batch = mem::replace(&mut self.batch, WriteBatch::with_capacity_bytes(2 * BATCH_BYTES));
         self.database.db.write_without_wal(batch).or_abort(self.database.get_directory());
         self.database.applied_batch_count.fetch_add(1, SeqCst);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_buffer_is_durable_although_a_flush_of_another_family_was_running() {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, _) = Database::open(directory.path(), MemoryBudget::new(64 << 20)).unwrap();
+        let mut options = FlushOptions::default();
+        options.set_wait(false);
+        for flush_number in 1..=20 {
+            // The metadata is flushed more often, so its memtables have the higher IDs.
+            if flush_number % 4 == 0 {
+                let mut updater = database.start_updates();
+                updater.put_value(Family::Deletions, b"key", &vec![1; 4 << 20]);
+                updater.apply_batch();
+                database.db.flush_cf_opt(database.get_handle(Family::Deletions), &options).unwrap();
+            }
+            let summary = Summary { flush_number, ..Summary::default() };
+            database.store_buffer(&WriteBuffer::new(flush_number, Vec::new()), summary);
+            assert!(!database.has_unflushed_memtables(), "flush {flush_number} is not durable");
+        }
     }
 }

@@ -55,7 +55,8 @@ pub fn build_database_options(budget: MemoryBudget) -> Options {
     options.set_allow_concurrent_memtable_write(false);
 
     // Hundreds of small stores can share one machine, and an idle one must do nothing.
-    options.set_max_background_jobs((budget.buffer_bytes / (32 * MIB)).clamp(2, 8) as i32);
+    // With eight jobs, two flushes of different families could run at once, and end in either order.
+    options.set_max_background_jobs((budget.buffer_bytes / (32 * MIB)).clamp(2, 7) as i32);
     // Otherwise a file reaches the disk all at once, and the log's syncs queue behind it.
     options.set_bytes_per_sync(MIB as u64);
     options.set_max_file_opening_threads(1);
