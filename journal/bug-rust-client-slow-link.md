@@ -8,7 +8,7 @@
 further copies over the same link.
 
 **Fix.** Received bytes, and a send buffer that regains room, count as contact. The kernel keeps at most 64 KiB unsent,
-so that it cannot hide a transfer. A large request is resent only after its transfer time at 3 Mbit/s. That commit now
+so that it cannot hide a transfer. A large request is resent only after its transfer time at 1.6 Mbit/s. That commit now
 takes 1.5 s.
 
 **Tests.** `tests/processes/limits/rust_client_slow_link.py`.

@@ -44,7 +44,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeouts suffice for this many parts. Each further one extends them by `DURATION_PER_PART`.
 const MAX_ORDINARY_PART_COUNT: usize = 1000;
-const DURATION_PER_PART: Duration = Duration::from_millis(1);
+/// `MAX_PARALLEL_PARTS` locks take two round trips, of up to 200 ms each.
+const DURATION_PER_PART: Duration = Duration::from_millis(2);
 
 fn compute_extra_duration(part_count: usize) -> Duration {
     DURATION_PER_PART * part_count.saturating_sub(MAX_ORDINARY_PART_COUNT) as u32

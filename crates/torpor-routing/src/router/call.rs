@@ -18,8 +18,8 @@ use crate::{CallError, Network};
 /// A store answers a region's request sooner than this, also after a wait for a key. So a request is
 /// sent again to a store that is not silent only if it or its reply was lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(5);
-/// A large request gets longer: its transfer time at 3 Mbit/s.
-const LOSS_TIMEOUT_PER_COST: Duration = Duration::from_micros(250);
+/// A large request gets longer: its transfer time at 1.6 Mbit/s.
+const LOSS_TIMEOUT_PER_COST: Duration = Duration::from_micros(500);
 /// An operation that overloaded stores have held for this long fails, or the backlog of an overload
 /// would return until its deadline.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(900);

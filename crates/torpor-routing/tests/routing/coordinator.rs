@@ -213,3 +213,20 @@ fn transactions_on_a_lost_region_hold_no_lock_and_keep_no_other_transaction_out(
         join(lost_commits, healthy_commit).await;
     });
 }
+
+#[test]
+fn attempt_in_thousands_of_regions_gets_time_in_proportion() {
+    run_test(0, 5000, async |cluster| {
+        let delays = (1..=6).map(|store| (NodeId(store), Duration::from_millis(400)));
+        cluster.lock().faults.queue_delays.extend(delays);
+        let request = make_commit(&Vec::from_iter((0..50_000).step_by(10)), "v");
+        let router = cluster.create_router("a");
+        let observation = async {
+            cluster.sleep(Duration::from_secs(5)).await;
+            assert!(cluster.lock().model.locks[0].1.extra_duration >= Duration::from_secs(6));
+        };
+        let (outcome, ()) = join(router.commit(request, 2 * TIMEOUT), observation).await;
+        assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
+        assert_eq!(cluster.lock().model.decisions.len(), 1);
+    });
+}
