@@ -1,6 +1,8 @@
 //! Permanent losses of a majority under load, each followed by `torpor recover`. Since they can lose
 //! acknowledged writes, they have their own load and checker.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,17 +16,18 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::task::JoinSet;
-use torpor_client::{Client, ClientConfig, KeyRange, ScanOptions};
+use torpor_client::{Client, ClientConfig, KeyRange, NodeId, ScanOptions};
 use torpor_local::{ClusterOptions, LocalCluster, Node, Role};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 
 use super::command::{CommandLine, parse_timestamp, send_signal};
 use super::disaster_load::{Load, REGION_COUNT, SPLIT_PREFIX, list_versions};
+use super::old_disk::copy_directory;
 use super::testbed::{HISTORY_FILE, STEP_TIMEOUT};
 use super::{Form, SuiteOptions};
 use crate::check::disaster::{DisasterEvent, ReportedGap, check_disaster_history};
-use crate::history::{HistoryWriter, Span, read_history};
+use crate::history::{HistoryWriter, Span, Timestamp, read_history};
 use crate::wait::wait_until;
 
 const WRITER_COUNT: usize = 32;
@@ -44,6 +47,12 @@ enum Disaster {
     StoreMajority,
     /// The members and the stores of two zones are lost.
     TwoZones,
+    /// Two stores are lost during splits and merges, the last of which the survivor has missed.
+    StoresDuringMerges,
+    /// The target of repeated moves is lost with a store of another zone.
+    StoresDuringMoves,
+    /// Every store returns on a copy, and regions have split and merged between the copies.
+    RestoredStores,
 }
 
 struct DisasterRun {
@@ -51,6 +60,7 @@ struct DisasterRun {
     command_line: CommandLine,
     load: Arc<Load>,
     rng: SmallRng,
+    reported_gaps: RefCell<BTreeSet<Timestamp>>,
 }
 
 pub async fn run_disasters(directory: &Path, options: &SuiteOptions) -> Result<()> {
@@ -59,6 +69,7 @@ pub async fn run_disasters(directory: &Path, options: &SuiteOptions) -> Result<(
     if options.form == Form::Long {
         use Disaster::*;
         disasters.extend([PlacementAndPower, InterruptedRecovery, StoreMajority, TwoZones]);
+        disasters.extend([StoresDuringMerges, StoresDuringMoves, RestoredStores, RestoredStores]);
         disasters.shuffle(&mut run.rng);
     }
     let result = run.run_load(&disasters).await;
@@ -91,7 +102,13 @@ impl DisasterRun {
             txn_count: 0.into(),
         });
         let command_line = CommandLine::new(&options.binary, cluster.get_endpoints(), directory)?;
-        Ok(Self { cluster, command_line, load, rng: SmallRng::seed_from_u64(options.seed) })
+        Ok(Self {
+            cluster,
+            command_line,
+            load,
+            rng: SmallRng::seed_from_u64(options.seed),
+            reported_gaps: Default::default(),
+        })
     }
 
     async fn run_load(&mut self, disasters: &[Disaster]) -> Result<()> {
@@ -158,11 +175,53 @@ impl DisasterRun {
                 self.start_nodes(&stores[..2])?;
                 self.recover_regions(&lost_ids).await
             }
+            Disaster::StoresDuringMerges => {
+                let lost_ids = self.find_store_ids(&stores[..2]).await?;
+                let changes = self.load.start_merges_and_splits().await?;
+                self.lose_nodes(&[], &stores[2..]).await?;
+                tokio::time::sleep(Duration::from_millis(self.rng.random_range(0..1000))).await;
+                self.lose_nodes(&stores[..2], &[]).await?;
+                drop(changes);
+                self.start_nodes(&stores)?;
+                self.recover_regions(&lost_ids).await?;
+                self.load.restore_boundaries().await
+            }
+            Disaster::StoresDuringMoves => {
+                let lost = [self.cluster.add_store(&stores[0].zone).await?, stores[1].clone()];
+                let lost_ids = self.find_store_ids(&lost).await?;
+                let source = self.find_store_ids(&stores[..1]).await?.parse()?;
+                let target = self.find_store_ids(&lost[..1]).await?.parse()?;
+                let changes = self.load.start_moves(NodeId(source), NodeId(target)).await?;
+                self.lose_nodes(&lost, &[]).await?;
+                drop(changes);
+                self.start_nodes(&lost[1..])?;
+                self.recover_regions(&lost_ids).await
+            }
+            Disaster::RestoredStores => self.restore_stores(&members, &stores).await,
         }
     }
 
+    async fn restore_stores(&mut self, members: &[Node], stores: &[Node]) -> Result<()> {
+        let get_copy_path = |store: &Node| store.data_dir.with_extension("copy");
+        for store in stores {
+            let _changes = self.load.start_merges_and_splits().await?;
+            self.cluster.kill_node(&store.name).await?;
+            copy_directory(&store.data_dir, &get_copy_path(store)).await?;
+            self.cluster.start_node(&store.name)?;
+        }
+        self.wait_for_commits().await?;
+        // With one member left, the recovery does not depend on a witness that finds a copy old.
+        self.lose_nodes(&[stores, &members[1..]].concat(), &members[..1]).await?;
+        stores.iter().try_for_each(|store| fs::rename(get_copy_path(store), &store.data_dir))?;
+        self.start_nodes(&[members, stores].concat())?;
+        let lines = self.command_line.run(&self.build_placement_line("--restored")).await?;
+        self.record_output(&lines, true)?;
+        self.load.restore_boundaries().await
+    }
+
+    /// Omits the stores that were added as targets of moves, which never return.
     fn list_nodes(&self, role: Role) -> Vec<Node> {
-        self.cluster.get_nodes().iter().filter(|node| node.role == role).cloned().collect()
+        self.cluster.get_nodes().iter().filter(|node| node.role == role).take(3).cloned().collect()
     }
 
     /// A store that has returned with an empty disk has a new ID.
@@ -179,7 +238,9 @@ impl DisasterRun {
         for node in lost.iter().chain(killed) {
             ensure!(self.cluster.is_node_running(&node.name)?, "{} has exited", node.name);
         }
-        killed.iter().chain(lost).try_for_each(|node| send_signal(node.pid, Signal::KILL))?;
+        killed.iter().chain(lost).try_for_each(|node| {
+            send_signal(self.cluster.get_node(&node.name)?.pid, Signal::KILL)
+        })?;
         for node in lost.iter().chain(killed) {
             self.cluster.kill_node(&node.name).await?;
         }
@@ -233,7 +294,14 @@ impl DisasterRun {
             self.command_line.run(&line).await
         })
         .await?;
-        self.record_output(&self.command_line.run(&format!("{line} --yes")).await?, true)
+        // Only the last run's output counts, so it must have the gaps of the killed ones.
+        let line = format!("{line} --yes");
+        for delay_ms in [10, 20, 40, 80] {
+            let command = self.command_line.spawn(&line)?;
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            command.kill().await?;
+        }
+        self.record_output(&self.command_line.run(&line).await?, true)
     }
 
     fn record_output(&self, lines: &[Value], is_of_regions: bool) -> Result<()> {
@@ -243,7 +311,10 @@ impl DisasterRun {
                 self.load.history.append(DisasterEvent::InDoubtReported { is_completed });
             } else if line["type"] == "gap" {
                 let gap = parse_gap(line)?;
-                self.load.history.append(DisasterEvent::GapReported { gap, is_of_regions });
+                // A recovery of regions also prints the gaps of the placement service's recoveries.
+                if self.reported_gaps.borrow_mut().insert(gap.to_ts) {
+                    self.load.history.append(DisasterEvent::GapReported { gap, is_of_regions });
+                }
             }
         }
         Ok(())

@@ -19,7 +19,7 @@ use crate::history::{HistoryWriter, Span, Timestamp};
 pub const SPLIT_PREFIX: &str = "faults/";
 pub const REGION_COUNT: u64 = 16;
 const FEED_NAME: &str = "disasters";
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Load {
     pub client: Client,

@@ -5,6 +5,7 @@ mod bulk;
 mod command;
 mod damage;
 mod disaster;
+mod disaster_changes;
 mod disaster_load;
 mod disruption;
 mod fault;
