@@ -222,6 +222,38 @@ fn survivor_that_missed_splits_continues_every_part_that_has_no_majority() {
     }
 }
 
+/// The survivor misses a split, after which `moved_region` leaves one of the lost stores. That half needs
+/// the survivor's store for its majority, and the other half has no other copy.
+fn lose_one_half_of_a_missed_split(moved_region: RegionId) {
+    let script = &mut create_script();
+    let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
+    let absence = script.cut_power(survivor);
+    script.advance(SECOND);
+    script.start_split();
+    script.advance(SECOND);
+    let to = script.start_move(moved_region, lost[1]);
+    script.wait_for_move(moved_region, to);
+    script.advance(SECOND);
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.advance(MAX_LAG);
+    script.repair(absence);
+
+    recover_regions(script, &lost);
+    assert_keys_are_served(script);
+}
+
+#[test]
+fn snapshot_of_the_child_does_not_displace_the_last_copy_of_the_parent() {
+    lose_one_half_of_a_missed_split(CHILD);
+}
+
+/// An open bug: the store never had a replica of the child, so nothing holds its keys.
+#[test]
+#[should_panic = "has no replica of it"]
+fn snapshot_of_the_parent_does_not_release_the_last_copy_of_the_child() {
+    lose_one_half_of_a_missed_split(REGION);
+}
+
 #[test]
 fn survivor_that_missed_a_merge_and_a_later_split_continues_the_regions() {
     let split_keys = [get_key(REGION, 2), get_key(NEXT_REGION, 2)].map(Some);

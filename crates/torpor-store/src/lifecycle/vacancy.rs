@@ -92,7 +92,8 @@ impl Worker {
     /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
     /// its log lacks that entry, the two other voters committed it, and both have everything before
     /// it. So dropping the holder leaves every acknowledged write on a majority. A holder with an unapplied
-    /// change is never dropped. It applies that change, if it is a confirmed split.
+    /// change is never dropped. It applies that change, if it is a confirmed split. Nor is one that
+    /// reaches no other replica of its region: if those are lost, it is the last copy of its other keys.
     fn list_outdated_holders(
         &self,
         region: RegionId,
@@ -102,7 +103,9 @@ impl Worker {
         let is_outdated = |holder: &RegionId| {
             self.replicas.get(holder).is_some_and(|replica| {
                 let descriptor = &replica.state.descriptor;
+                let mut others = descriptor.list_peers().filter(|peer| peer.replica != replica.id);
                 descriptor.id != region
+                    && others.any(|peer| self.context.env.liveness.is_answering(peer.store))
                     && descriptor.epoch < epoch
                     && descriptor.range.intersect(range).is_some()
                     && replica.state.merge.is_none()
