@@ -7,6 +7,7 @@
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
 //! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::seal) |
+//! | `losses`, `timestamp` | What a store keeps for a recovery of the placement service |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
 //! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them |
 //! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |

@@ -25,6 +25,7 @@ use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
+use crate::bootstrap::disaster::save_timestamps;
 use crate::bootstrap::{join, membership};
 use crate::clock;
 use crate::data_directory::{DataDirectory, Membership};
@@ -164,6 +165,11 @@ fn start_threads(
     let (disk_store, disk_process) = (store.clone(), process.clone());
     thread::Builder::new().name("disk".into()).spawn(move || {
         disk_store.watch_disk(&disk_process.data_directory, disk_limit, memory_bytes)
+    })?;
+    let timestamp_store = store.clone();
+    thread::Builder::new().name("timestamp-file".into()).spawn(move || {
+        let Store { process, control, .. } = &*timestamp_store;
+        save_timestamps(process.data_directory.get_path(), || control.get_newest_timestamp())
     })?;
     thread::Builder::new().name("checkpoint".into()).spawn(move || store.run_checkpoints())?;
     Ok(())

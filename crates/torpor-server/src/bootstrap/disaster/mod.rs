@@ -11,6 +11,7 @@ mod driver;
 mod majority;
 mod service;
 mod survey;
+mod timestamp_file;
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,7 @@ use torpor_proto::{Timestamp, TxnId};
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
 pub use self::majority::MajorityLoss;
 pub use self::service::{CoreExport, OfflineNode, RecoveryState, handle_request};
+pub use self::timestamp_file::save_timestamps;
 use crate::data_directory::Membership;
 
 /// The size of one part of an export or of a staged log.

@@ -10,6 +10,7 @@ use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::{Error, Timestamp, codec};
 use torpor_store::engine::Engine;
 
+use super::timestamp_file::read_timestamp_bound;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
 use crate::data_directory::{Identity, name_set_aside_directory};
 use crate::node::RecoveredLog;
@@ -156,7 +157,8 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
 fn get_newest_timestamp(process: &Process) -> Timestamp {
     let received_ts = process.get_core().ok().map(|core| core.get_newest_timestamp());
     let fenced_ts = process.get_identity().fence.map(|fence| fence.newest_ts);
-    received_ts.max(fenced_ts).unwrap_or_default()
+    let saved_ts = read_timestamp_bound(process.data_directory.get_path());
+    received_ts.max(fenced_ts).max(saved_ts).unwrap_or_default()
 }
 
 fn fence_store(process: &Process, topology: Topology, awaits_rollback: bool) -> Result<(), Error> {
