@@ -38,7 +38,19 @@ pub fn record_delivery<N: Network, S: Stream<Item = Result<Vec<Event>, Error>>>(
             result.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
             ack_time = Instant::now() + AUTO_ACK_INTERVAL;
         }
-        let Some(events) = source.next().await.transpose()? else {
+        let result = source.next().await.transpose();
+        // The consumer resumes from the stored checkpoint once it has accepted the gap.
+        if let (Err(Error::Gap(_)), Some(recorder), Some(checkpoint)) =
+            (&result, &recorder, &delivered)
+            && recorder.is_auto_ack
+        {
+            // A failure only repeats changes, and must not hide the gap.
+            _ = recorder
+                .router
+                .acknowledge_feed(&recorder.name, checkpoint, recorder.timeout)
+                .await;
+        }
+        let Some(events) = result? else {
             // Stops the feed's own reports, which can be ahead of its end.
             drop(source);
             if let (Some(recorder), Some(checkpoint)) = (recorder, delivered) {
