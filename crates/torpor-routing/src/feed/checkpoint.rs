@@ -18,7 +18,7 @@ const MAX_QUOTED_LENGTH: usize = 120;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub cluster: ClusterId,
-    /// The timeline in which the subscription started.
+    /// The latest timeline that the subscription had confirmed.
     pub timeline: TimelineId,
     pub timestamp: Timestamp,
     /// Set during an initial scan: the rows from this key on are still to come.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use torpor_proto::timeline::TimelineId;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, Timestamp};
 
@@ -40,6 +41,8 @@ struct Entries {
     /// By resolved timestamp. Most have no entry.
     spans: BTreeMap<Timestamp, Vec<DeliveredSpan>>,
     byte_count: usize,
+    /// The latest timeline that the subscription has confirmed after its start.
+    timeline: TimelineId,
 }
 
 impl CheckpointTable {
@@ -54,7 +57,8 @@ impl CheckpointTable {
     /// Returns the checkpoint of a [`FeedEvent::Resolved`]. Request them in ascending order.
     pub fn get_checkpoint(&self, timestamp: Timestamp) -> Checkpoint {
         let mut checkpoint = self.get_inherited_checkpoint(timestamp);
-        let Entries { spans, byte_count } = &mut *self.entries.lock();
+        let Entries { spans, byte_count, timeline } = &mut *self.entries.lock();
+        checkpoint.timeline = checkpoint.timeline.max(*timeline);
         checkpoint.delivered_spans.extend(spans.get(&timestamp).into_iter().flatten().cloned());
         if let Some((&kept_ts, _)) = spans.range(..timestamp).nth_back(KEPT_CHECKPOINT_COUNT) {
             let kept_spans = spans.split_off(&kept_ts);
@@ -62,6 +66,12 @@ impl CheckpointTable {
             *spans = kept_spans;
         }
         checkpoint
+    }
+
+    /// A feed confirms the timeline after an outage before it passes that outage. That timeline then
+    /// tells a checkpoint within the outage, such as the feed's end, from one of an abandoned history.
+    pub(super) fn set_timeline(&self, timeline: TimelineId) {
+        self.entries.lock().timeline = timeline;
     }
 
     /// Has only the spans that earlier subscriptions have delivered.

@@ -353,6 +353,7 @@ impl<N: Network> Feed<N> {
                 return self.handle_poll_result(store, Ok(reply));
             }
             Completion::HistoryCheck(result) => {
+                result.iter().for_each(|status| self.checkpoints.set_timeline(status.timeline));
                 for (store, frame) in self.timeline_guard.finish_check(result)? {
                     self.handle_poll_result(store, Ok(Ok(Response::Feed(frame))))?;
                 }
