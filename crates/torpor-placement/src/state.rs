@@ -139,7 +139,7 @@ impl State {
     /// Raising the bound keeps the IDs ascending, even if the timeline issues no timestamp.
     pub fn start_timeline(&mut self, timeline: Timeline) {
         self.timestamp_bound = self.timestamp_bound.max(timeline.id.0);
-        self.timelines.add_timeline(timeline);
+        self.timelines.add_timeline(timeline, self.store_collection_point.history_ts);
     }
 
     fn raise_store_point(&mut self, point: CollectionPoint) {

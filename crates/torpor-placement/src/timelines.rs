@@ -8,7 +8,7 @@ use torpor_proto::timeline::{
 };
 use torpor_proto::{Error, Timestamp};
 
-/// Bounds the list's chunk of an image to about 80 KB.
+/// About 80 KB of an image. The list is longer only while the retained history has more timelines.
 const MAX_TIMELINES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,11 +33,12 @@ impl Timeline {
 pub(crate) struct Timelines(VecDeque<Timeline>);
 
 impl Timelines {
-    pub fn add_timeline(&mut self, timeline: Timeline) {
+    /// Keeps every timeline and outage above `history_ts`, where a feed can still start.
+    pub fn add_timeline(&mut self, timeline: Timeline, history_ts: Timestamp) {
         // The time before the creation of the cluster is no outage.
         let is_contiguous = timeline.is_contiguous && timeline.previous_end_ts > Timestamp::ZERO;
         self.0.push_back(Timeline { is_contiguous, ..timeline });
-        if self.0.len() > MAX_TIMELINES {
+        while self.0.len() > MAX_TIMELINES && self.0[1].id.0 <= history_ts {
             self.0.pop_front();
             (self.0[0].previous_end_ts, self.0[0].is_contiguous) = (Timestamp::ZERO, false);
         }
@@ -79,15 +80,17 @@ impl Timelines {
         id != TimelineId::UNKNOWN && !self.list_from(id.0).next().is_some_and(is_possible)
     }
 
-    /// The first timestamp of a millisecond stands for a time that a user chose, which can be in an
-    /// outage. The service starts no batch at such a timestamp.
+    /// A position in an outage of this history has a later timeline. Without any timeline, the first
+    /// timestamp of a millisecond stands for a time that a user chose. The service starts no batch there.
     fn is_timestamp_abandoned(
         &self,
         HistoryPosition { timeline, timestamp }: HistoryPosition,
     ) -> bool {
         let outage = self.list_from(timestamp).next().and_then(Timeline::get_outage);
+        let is_chosen_time = timeline == TimelineId::UNKNOWN
+            && timestamp == Timestamp::from_physical_ms(timestamp.physical_ms());
         timestamp > timeline.0
-            && timestamp != Timestamp::from_physical_ms(timestamp.physical_ms())
+            && !is_chosen_time
             && outage.is_some_and(|outage| outage.contains(timestamp))
     }
 
@@ -110,7 +113,7 @@ mod tests {
         let mut timelines = Timelines::default();
         for (previous_end, start, is_contiguous) in entries {
             let (id, previous_end_ts) = (TimelineId(create_ts(start)), create_ts(previous_end));
-            timelines.add_timeline(Timeline { id, previous_end_ts, is_contiguous });
+            timelines.add_timeline(Timeline { id, previous_end_ts, is_contiguous }, Timestamp::MAX);
         }
         timelines
     }
@@ -141,8 +144,38 @@ mod tests {
             {
                 assert_eq!(is_accepted(&timelines, timeline_seconds, create_ts(seconds)), expected);
             }
-            assert!(is_accepted(&timelines, timeline_seconds, Timestamp::from_physical_ms(25_000)));
         }
+        let time = Timestamp::from_physical_ms(25_000);
+        assert_eq!([0, 10, 30].map(|it| is_accepted(&timelines, it, time)), [true, false, true]);
+        assert!(is_accepted(&timelines, 30, create_ts(25)));
+    }
+
+    #[test]
+    fn limit_drops_no_timeline_of_the_retained_history() {
+        let mut timelines = create_timelines([(0, 10, true), (20, 30, true)]);
+        for seconds in 40..5000 {
+            let (id, previous_end_ts) = (TimelineId(create_ts(seconds)), create_ts(seconds - 1));
+            timelines
+                .add_timeline(Timeline { id, previous_end_ts, is_contiguous: true }, create_ts(24));
+        }
+        assert_eq!([10, 22].map(|it| is_accepted(&timelines, it, create_ts(25))), [false; 2]);
+    }
+
+    /// An open bug: the copy of a running member has a bound that is ahead of its last timestamp.
+    #[test]
+    #[should_panic = "the abandoned position is accepted"]
+    fn position_between_a_copy_of_running_nodes_and_their_bound_is_refused() {
+        let timelines = create_timelines([(0, 10, true), (20, 30, true)]);
+        let abandoned_ts = create_ts(20).saturating_sub(std::time::Duration::from_millis(100));
+        assert!(!is_accepted(&timelines, 10, abandoned_ts), "the abandoned position is accepted");
+    }
+
+    /// An open bug: only the members know the timelines, and the rollback preceded their loss.
+    #[test]
+    #[should_panic = "the abandoned position is accepted"]
+    fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
+        let timelines = create_timelines([(0, 40, false)]);
+        assert!(!is_accepted(&timelines, 22, create_ts(25)), "the abandoned position is accepted");
     }
 
     #[test]
