@@ -55,12 +55,10 @@ pub async fn export_rows(
     progress: &Progress,
 ) -> Result<ExportSummary> {
     let client = &client.with_overload_wait();
-    let read_ts = match options.read_ts {
-        Some(read_ts) => read_ts,
-        None => client.get_timestamp().await?,
-    };
+    let start_ts = client.get_timestamp().await?;
+    let read_ts = options.read_ts.unwrap_or(start_ts);
     let (hold_guard, hold_task) = start_hold(client, read_ts, progress).await;
-    let result = write_snapshot(client, output, options, read_ts, progress).await;
+    let result = write_snapshot(client, output, options, read_ts, start_ts, progress).await;
     drop(hold_guard);
     hold_task.await?;
     result
@@ -95,6 +93,7 @@ async fn write_snapshot(
     mut output: impl AsyncWrite + Unpin,
     ExportOptions { format, range, .. }: ExportOptions,
     read_ts: Timestamp,
+    start_ts: Timestamp,
     progress: &Progress,
 ) -> Result<ExportSummary> {
     const WRITE_ERROR: &str = "cannot write the export";
@@ -103,7 +102,8 @@ async fn write_snapshot(
     let checkpoint =
         Checkpoint { timeline, ..Checkpoint::new(client.get_topology().cluster, read_ts) };
     let create_encoder = || Ok(TextEncoder { format, pages: Vec::new() });
-    let mut reader = SnapshotReader::new(client, vec![range], read_ts, create_encoder, progress);
+    let mut reader =
+        SnapshotReader::new(client, vec![range.clone()], read_ts, create_encoder, progress);
     let mut summary = ExportSummary { read_ts, checkpoint, row_count: 0, byte_count: 0 };
     // The first read precedes the header, so a refused timestamp writes nothing.
     let mut next_segment = reader.read_segment().await?;
@@ -118,6 +118,8 @@ async fn write_snapshot(
     }
     // A rollback during the export would have mixed two histories.
     client.check_history(summary.checkpoint.get_history_position()).await?;
+    (client.get_router().check_snapshot(range, read_ts, start_ts, client.get_timeout()).await)
+        .context("the export is not one snapshot; discard it, and export again")?;
     output.flush().await.context(WRITE_ERROR)?;
     Ok(summary)
 }

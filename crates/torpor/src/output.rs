@@ -73,7 +73,7 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         ErrorCode::PermissionDenied => {
             "pass --tls-dir with credentials from this cluster's authority that allow the request; `torpor cert client` creates them"
         }
-        ErrorCode::Gap => "resume the feed with --accept-gap",
+        ErrorCode::Gap => "a feed continues with --accept-gap",
         ErrorCode::TooOld => "use a later timestamp; `torpor settings` shows the history retention",
         ErrorCode::Fenced => {
             "stop this consumer, and acknowledge only the checkpoints of the latest one"

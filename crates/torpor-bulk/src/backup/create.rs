@@ -157,11 +157,14 @@ async fn write_layer(
             copy_changes(client, start_ts, timestamp, &mut writer, progress).await
         }
     };
-    // A rollback during the copy would have mixed two histories.
-    let result = match result {
-        Ok(()) => client.check_history(position).await.map(drop).map_err(Into::into),
-        error => error,
+    // A rollback or a recovery during the copy would have mixed two histories.
+    let check_layer = async {
+        result?;
+        client.check_history(position).await?;
+        let (router, timeout) = (client.get_router(), client.get_timeout());
+        Ok(router.check_snapshot(KeyRange::default(), timestamp, timestamp, timeout).await?)
     };
+    let result = check_layer.await;
     writer.finish(result).await.map_err(|error| match error.downcast_ref() {
         Some(Error::TooOld(_)) => error.context(
             "the history that this backup needs has been collected; back up to a new directory, \
@@ -169,7 +172,7 @@ async fn write_layer(
         ),
         // The feed's own message advises accepting the gap, which a backup cannot do.
         Some(Error::Gap(_)) => anyhow::Error::new(Error::Gap(
-            "a disaster recovery may have lost commits since its last complete layer".into(),
+            "a disaster recovery may have lost commits since or within its last layer".into(),
         ))
         .context(BackupGap),
         Some(Error::InvalidArgument(_)) => error.context(BackupGap),

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
 use torpor_api::v1::RecoverRegionsRequest;
 use torpor_api::v1::admin_client::AdminClient;
 use torpor_client::{
@@ -125,6 +126,32 @@ async fn lost_write_is_reported_and_feeds_pass_the_gap_only_by_a_rescan() {
     assert_eq!(list_txn_keys(&lines), ["b", "a-new"]);
     let resume = format!("feed --name billing --until {}", cluster.put("b-new", "new").await);
     assert_eq!(list_txn_keys(&cluster.run(&resume).await.parse_json_lines()), ["b-new"]);
+}
+
+#[tokio::test]
+async fn export_that_spans_a_recovery_fails_and_a_later_one_succeeds() {
+    let mut cluster = TestCluster::start().await;
+    write_keys(&cluster).await;
+    let read_ts = cluster.put("d", "kept").await;
+    let (client, progress) = (cluster.connect().await, Default::default());
+    let (output, mut input) = tokio::io::duplex(1);
+    let export = torpor_bulk::export_rows(&client, output, Default::default(), &progress);
+    let recover = async {
+        input.read_u8().await.unwrap();
+        let command = kill_stores(&cluster, &["store-1", "store-2"]).await;
+        cluster.add_store("zone-a").await;
+        cluster.add_store("zone-b").await;
+        wait_for_plan(&cluster, &command).await;
+        // The survivor's restart resets its resolved timestamps, so the gap starts below the export.
+        cluster.local.kill_node("store-3").await.unwrap();
+        cluster.local.start_node("store-3").unwrap();
+        wait_for_plan(&cluster, &command).await;
+        wait_for_gap(&cluster, &format!("{command} --yes")).await;
+        input.read_to_end(&mut Vec::new()).await.unwrap();
+    };
+    let error = tokio::join!(export, recover).0.unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(torpor_client::Error::Gap(_))), "{error:#}");
+    cluster.run(&format!("export --at {read_ts}")).await.assert_success();
 }
 
 /// Repeats `command` until the new stores can take replicas, and returns the gap that it prints.

@@ -80,6 +80,26 @@ impl<N: Network> Router<N> {
         }
     }
 
+    /// Gives `Gap` if a recovery since `start_ts` may have changed the snapshot of `range` at `read_ts`.
+    /// A gap is recorded before its regions serve, so this covers every read that has completed.
+    pub async fn check_snapshot(
+        &self,
+        range: KeyRange,
+        read_ts: Timestamp,
+        start_ts: Timestamp,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let gaps = self.list_gaps(&[range], timeout).await?;
+        match gaps.iter().find(|gap| gap.get_from_ts() < read_ts && start_ts < gap.to_ts) {
+            None => Ok(()),
+            Some(gap) => Err(Error::Gap(format!(
+                "a disaster recovery with gap {} may have changed the snapshot at {read_ts} while it \
+                 was read",
+                gap.to_ts
+            ))),
+        }
+    }
+
     /// Returns the parts in `ranges` of every gap that was recorded before this call began.
     pub(crate) async fn list_gaps(
         &self,

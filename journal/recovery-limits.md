@@ -1,0 +1,21 @@
+# What a recovery or a rollback cannot repair
+
+The model that fixed `torpor recover` went through its recorded limits. These stay, each by argument and without a measurement.
+
+| Limit | Why it stays |
+| --- | --- |
+| Two replaced zones that resume and reach no survivor serve as the old cluster | They receive exactly what they would if the third zone had failed, and then they must serve. The command states that lost nodes must never run again |
+| Two replaced stores answer a get if a hypervisor hides their pause | The same precondition. Without a clock, only a round trip to a member or the third voter in every get could tell, and gets would stop with the first zone and placement failure |
+| A recovery loses writes in its gap, a transaction can be partial, and a resend can apply twice | The only copies of those writes and their retry records are gone. The surviving parts may have been read, and do not list the lost keys, so they cannot be completed or undone |
+| A live feed has delivered writes that a recovery then loses | They were committed when they were delivered. Waiting for the third replica would stall the feed at every single failure. The feed stops at the gap, and the rescan replaces them |
+| A rollback of every node records no gap | The disks equal those after a power failure at the time of the copy. `recover --restored` records one |
+| A consumer with a plain timestamp, or only a stored checkpoint, is not told of that rollback | For the same reason, the cluster sees an outage and a request that is valid after an outage. A timestamp can be computed, and a stored checkpoint is part of the copy |
+| A refused region lags for ever, and delays the retirement of its stores' neighbors | A region is now refused only if no running store has its data. The cluster then needs a restore in any case |
+
+Two cases remain open, each with a test in `timelines.rs` that expects its failure.
+
+- **A checkpoint within 250 ms after a copy of running nodes is accepted.** The copy's timestamp bound is that far ahead, and after a
+  mere crash the same checkpoint is valid. A shorter lead only narrows the window. Closing it needs a sync of a majority of the members between
+  each resolved timestamp and its checkpoint, or a digest of the delivered changes, which the history no longer confirms after its retention.
+- **An abandoned checkpoint is accepted if the members that knew the rollback are lost later.** Refusing every unknown timeline would
+  refuse all valid checkpoints after that recovery. The stores would have to keep the list of timelines.
