@@ -350,9 +350,7 @@ impl Reader<'_> {
                 {
                     awake.apply_waiters.retain(|(_, waiter)| *waiter != id);
                 }
-            } else if self.env.is_retry_round
-                && let Some(replica) = replicas.get(&region)
-            {
+            } else if let Some(replica) = replicas.get(&region) {
                 self.repeat_confirmation_request(replica, id);
             }
         }

@@ -92,13 +92,13 @@ impl Reader<'_> {
         }
     }
 
-    /// A leader asks its other follower too, and a follower asks a new leader.
+    /// A leader asks its other follower too, and a follower asks a new leader in the first round that knows it.
     pub(super) fn repeat_confirmation_request(&mut self, replica: &Replica, id: ReadId) {
         let awaiting = self.reads.pending.get(&id).map(|read| &read.awaiting);
         let Some(&Awaiting::Confirmation(asked_leader)) = awaiting else { return };
         if replica.find_leader().is_some_and(|leader| Some(leader) != asked_leader) {
             self.request_read_index(replica, id);
-        } else {
+        } else if self.env.is_retry_round {
             for link in replica
                 .get_links()
                 .iter()
