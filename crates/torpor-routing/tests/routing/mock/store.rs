@@ -129,13 +129,15 @@ impl Model {
                 let mut child = self.regions[index].clone();
                 (child.id, child.range.start) = (RegionId(self.next_region_id), key.clone());
                 self.next_region_id += 1;
+                child.epoch.0 += 1;
                 self.regions[index].range.end = key;
                 self.regions.insert(index + 1, child);
             }
             1 if index + 1 < self.regions.len() => {
                 let end = self.regions[index + 1].range.end.clone();
                 let start = self.regions[index].range.start.clone();
-                self.regions.remove(index + self.rng.random_range(0..2));
+                let source = self.regions.remove(index + self.rng.random_range(0..2));
+                self.regions[index].epoch = self.regions[index].epoch.max(source.epoch);
                 self.regions[index].range = KeyRange::new(start, end);
             }
             _ => {
@@ -164,6 +166,9 @@ impl Model {
             self.directory.iter().filter(move |region| region.range.overlaps(&range)).cloned()
         };
         let response = match request {
+            PlacementRequest::GetTopologyAbove(NodeId(0)) => {
+                PlacementResponse::Topology(self.get_topology())
+            }
             PlacementRequest::GetTopologyAbove(_) => PlacementResponse::Done,
             PlacementRequest::CheckHistory(position) if position.timestamp > self.last_ts => {
                 return Err(Error::InvalidArgument("the timestamp is in the future".into()));
