@@ -133,7 +133,8 @@ impl LocalCluster {
         // Standard input is inherited for `--split-keys /dev/stdin`.
         command.arg("init").stdin(Stdio::inherit()).kill_on_drop(true);
         command.args(["--endpoints", &self.manifest.list_addresses(Role::Placement).join(",")]);
-        command.env_remove("TORPOR_TLS_DIR");
+        // The caller's values describe another cluster.
+        command.env_remove("TORPOR_TLS_DIR").env_remove("TORPOR_CLUSTER_ID");
         command.envs(self.get_admin_directory().map(|directory| ("TORPOR_TLS_DIR", directory)));
         command.args(["--stores", &options.store_count.to_string()]);
         command.args(["--timeout", &format!("{}s", STARTUP_TIMEOUT.as_secs())]);

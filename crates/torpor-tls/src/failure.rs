@@ -16,6 +16,8 @@ pub enum FailureKind {
     NotListening,
     /// One end refused the other's certificate, or the node has no TLS.
     Tls,
+    /// The node has reached its limit of connections.
+    Overloaded,
     Other,
 }
 

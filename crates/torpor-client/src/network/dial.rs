@@ -8,7 +8,7 @@ use futures::{Stream, TryFutureExt};
 use hyper_util::rt::TokioIo;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::transport::Endpoint;
-use tonic::{Status, Streaming};
+use tonic::{Code, Status, Streaming};
 use torpor_api::MAX_MESSAGE_BYTES;
 use torpor_api::direct::direct_client::DirectClient;
 use torpor_api::direct::{Envelope, FEED_HEADER, Handshake};
@@ -41,6 +41,9 @@ impl Target {
     fn convert_status(&self, status: Status) -> DialError {
         match status.source() {
             Some(source) => DialError::classify(source, self.credentials.as_ref()),
+            None if status.code() == Code::ResourceExhausted => {
+                DialError { cause: status.message().into(), kind: FailureKind::Overloaded }
+            }
             None if status.message().is_empty() => create_dial_error(status.code()),
             None => create_dial_error(status.message()),
         }

@@ -56,9 +56,11 @@ pub async fn discover_cluster(config: &ClientConfig) -> Result<Discovery, Error>
             silence_deadline = Instant::now() + SILENCE_TIMEOUT;
         }
         started_count = due_count;
-        let is_refused = failures
-            .iter()
-            .all(|failure| failure.as_ref().is_some_and(|f| f.kind != FailureKind::Other));
+        let is_refused = failures.iter().all(|failure| {
+            failure
+                .as_ref()
+                .is_some_and(|f| matches!(f.kind, FailureKind::NotListening | FailureKind::Tls))
+        });
         let time_limit =
             if is_refused { config.refusal_timeout.min(config.timeout) } else { config.timeout };
         let has_untried_endpoint = started_count < addresses.len();
@@ -174,6 +176,11 @@ fn describe_failures(
     }
     let causes = causes.join("; ");
     let has_kind = |kind| failures.iter().flatten().any(|failure| failure.kind == kind);
+    if has_kind(FailureKind::Overloaded) {
+        return Error::Overloaded(format!(
+            "no endpoint accepted a connection in {elapsed:.1?} ({causes})"
+        ));
+    }
     if has_kind(FailureKind::Tls) && !has_kind(FailureKind::Other) {
         return Error::PermissionDenied(format!("the TLS handshake failed ({causes})"));
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{MissedTickBehavior, sleep, timeout};
@@ -12,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::{Reply, Request};
 use torpor_routing::CallError;
+use torpor_tls::FailureKind;
 
 use super::SILENCE_TIMEOUT;
 use super::connection::{Connection, Health};
@@ -34,6 +36,8 @@ struct Shared {
     state: watch::Sender<LinkState>,
     /// Notified by each call that finds no working connection.
     demand: Notify,
+    /// The cause, if TLS has refused the latest dial of the present outage.
+    tls_refusal: Mutex<Option<String>>,
 }
 
 pub enum LinkState {
@@ -48,8 +52,12 @@ type Submission = Result<oneshot::Receiver<Reply>, CallError>;
 
 impl Link {
     pub fn new(runtime: &Handle, target: Target, state: LinkState) -> Self {
-        let shared =
-            Arc::new(Shared { target, state: watch::Sender::new(state), demand: Notify::new() });
+        let shared = Arc::new(Shared {
+            target,
+            state: watch::Sender::new(state),
+            demand: Notify::new(),
+            tls_refusal: Mutex::default(),
+        });
         let task = runtime.spawn(shared.clone().maintain_connection());
         Self { shared, _maintenance_task: AbortOnDropHandle::new(task) }
     }
@@ -68,6 +76,14 @@ impl Link {
             LinkState::Connected(connection) => connection.get_transfer_time(),
             LinkState::Disconnected | LinkState::Unreachable => MonotonicTime::default(),
         }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        matches!(*self.shared.state.borrow(), LinkState::Connected(_))
+    }
+
+    pub fn find_tls_refusal(&self) -> Option<String> {
+        self.shared.tls_refusal.lock().clone()
     }
 
     /// Returns `None` if the call must wait for a dial.
@@ -110,6 +126,7 @@ impl Shared {
                     self.dial_while_demanded().await
                 }
             };
+            *self.tls_refusal.lock() = None;
             self.state
                 .send_replace(connection.map_or(LinkState::Disconnected, LinkState::Connected));
         }
@@ -148,8 +165,12 @@ impl Shared {
         loop {
             tokio::select! {
                 biased;
-                Some(result) = dials.next() => if let Ok(Ok((connection, _))) = result {
-                    return Some(connection);
+                Some(result) = dials.next() => match result {
+                    Ok(Ok((connection, _))) => return Some(connection),
+                    Ok(Err(error)) if error.kind == FailureKind::Tls => {
+                        *self.tls_refusal.lock() = Some(error.cause);
+                    }
+                    Ok(Err(_)) | Err(_) => *self.tls_refusal.lock() = None,
                 },
                 _ = redials.tick() => {
                     if self.demand.notified().now_or_never().is_some() {

@@ -79,6 +79,18 @@ impl DirectNetwork {
         Ok((network, topology))
     }
 
+    /// Returns a final error if TLS refuses `link` and another node, and no node is connected. Retries
+    /// would hide the cause, and a feed retries without a limit. One refusing node is only skipped.
+    fn find_tls_error(&self, link: &Link) -> Option<Error> {
+        let (cause, nodes) = (link.find_tls_refusal()?, self.nodes.read());
+        let count_nodes = |is_match: fn(&Link) -> bool| {
+            nodes.values().filter(|it| is_match(&it.requests) || is_match(&it.feed_polls)).count()
+        };
+        (count_nodes(Link::is_connected) == 0
+            && count_nodes(|it| it.find_tls_refusal().is_some()) >= 2)
+            .then(|| Error::PermissionDenied(format!("the TLS handshake failed ({cause})")))
+    }
+
     fn create_links(&self, node: &NodeInfo, address: &str, state: LinkState) -> Arc<NodeLinks> {
         let expected = Handshake { cluster: Some(self.cluster), node: Some(node.id) };
         let target = Target {
@@ -118,7 +130,11 @@ impl Network for DirectNetwork {
         deadline: MonotonicTime,
     ) -> Result<Reply, CallError> {
         let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
-        links.select_link(&request).call(&request, self.clock.convert_to_instant(deadline)).await
+        let link = links.select_link(&request);
+        match link.call(&request, self.clock.convert_to_instant(deadline)).await {
+            Err(CallError::NotSent) => self.find_tls_error(link).map(Err).ok_or(CallError::NotSent),
+            result => result,
+        }
     }
 
     async fn sleep_until(&self, deadline: MonotonicTime) {

@@ -160,3 +160,11 @@ async fn interrupted_creation_leaves_no_process_and_no_file() {
     assert_eq!(count_running_nodes(&cluster), 0);
     assert!(!cluster.get_directory().exists());
 }
+
+#[tokio::test]
+async fn up_creates_a_cluster_while_the_environment_names_another() {
+    let (_slot, workspace) = (acquire_cluster_slot().await, Workspace::new());
+    let mut command = workspace.build_up_command("--regions 1 --detach");
+    run_command(command.env("TORPOR_CLUSTER_ID", "1"), b"").await.assert_success();
+    workspace.run("put key value").await.assert_success();
+}

@@ -36,7 +36,10 @@ async fn idle_connections_are_refused_before_the_store_lacks_descriptors() {
     let endpoint_flag = format!("--endpoints={}", store.get_address());
     wait_until("a new client is told the limit", async || {
         let result = run_command(&["status", "--timeout=1s", &endpoint_flag]).await;
-        result.is_err_and(|message| message.contains("client connections; close idle clients"))
+        result.is_err_and(|message| {
+            message.contains("[overloaded]")
+                && message.contains("client connections; close idle clients")
+        })
     })
     .await;
 

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use super::*;
-use crate::harness::wait_until;
+use crate::harness::{limit_time, wait_until};
 use crate::upgrades::send_future_hello;
 
 #[tokio::test]
@@ -101,6 +101,22 @@ async fn open_connection_ends_when_its_certificate_expires() {
 
     secure.run_cert("client brief --ca ca --role read-only").await;
     wait_until("the client reloads", async || client.get("key").await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn feed_ends_with_an_error_when_its_certificate_expires() {
+    let secure = SecureCluster::start().await;
+    let credentials = secure.issue_client("brief", "--role read-only --lifetime 15s").await;
+    let client = secure.connect(&credentials).await.unwrap();
+    let mut feed = client.subscribe(Default::default()).await.unwrap();
+    let result = limit_time(async {
+        loop {
+            if let result @ Err(_) = feed.read_events().await {
+                break result;
+            }
+        }
+    });
+    assert_denied(result.await);
 }
 
 fn concatenate_files(directory: &Path, sources: &[&str], target: &str) {
