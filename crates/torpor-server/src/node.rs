@@ -328,7 +328,7 @@ impl Node {
     }
 
     /// Passes the frame's witness messages to the witness. Returns whether it admits the others.
-    fn admit_frame(&self, from: NodeId, frame: &Frame) -> bool {
+    fn admit_frame(&self, from: NodeId, lane: Lane, frame: &Frame) -> bool {
         let now = clock::get_time();
         for (message, _) in &frame.messages {
             if let NodeMessage::Witness(payload) = message {
@@ -342,14 +342,30 @@ impl Node {
         let is_admitted = self.witness.lock().admit(now, from, frame.stamp);
         if !is_admitted {
             self.update_witness(|_| {});
-            // Once the peer is verified it answers pings, so the caller would wait until its deadline.
+            let mut targets = Vec::new();
             for (message, _) in &frame.messages {
-                if let NodeMessage::Reply { id, .. } = message {
-                    self.transport.fail_call(*id);
+                match *message {
+                    NodeMessage::Reply { id, .. } => self.transport.fail_call(id),
+                    NodeMessage::Request { id, .. } => {
+                        targets.push(ReplyTarget::Peer { node: from, lane, id });
+                    }
+                    _ => {}
                 }
             }
+            self.refuse_requests(targets, "has not verified the sender's disk yet");
         }
         is_admitted
+    }
+
+    /// No call is dropped silently. This node can answer pings a moment later, and its caller would
+    /// then keep waiting.
+    fn refuse_requests(&self, targets: impl IntoIterator<Item = ReplyTarget>, cause: &str) {
+        let mut outbox = self.create_outbox();
+        for target in targets {
+            let message = format!("node {} {cause}", self.membership.node);
+            outbox.add_reply(target, Err(Error::Unavailable(message)));
+        }
+        outbox.send_output();
     }
 }
 
@@ -392,7 +408,8 @@ impl FrameHandler for Node {
         }
         let message_count = frames.iter().map(|frame| frame.messages.len()).sum();
         let (mut messages, mut requests) = (Vec::with_capacity(message_count), Vec::new());
-        let admitted_frames = frames.into_iter().filter(|frame| self.admit_frame(from, frame));
+        let admitted_frames =
+            frames.into_iter().filter(|frame| self.admit_frame(from, lane, frame));
         for (message, encoded_bytes) in admitted_frames.flat_map(|frame| frame.messages) {
             match message {
                 NodeMessage::Witness(_) => {}
@@ -409,10 +426,12 @@ impl FrameHandler for Node {
                 message => messages.push(ReceivedMessage { from, message, encoded_bytes }),
             }
         }
-        if let Some(core) = self.get_core()
-            && !(messages.is_empty() && requests.is_empty())
-        {
-            core.handle_batch(messages, requests);
+        match self.get_core() {
+            _ if messages.is_empty() && requests.is_empty() => {}
+            Some(core) => core.handle_batch(messages, requests),
+            None => {
+                self.refuse_requests(requests.into_iter().map(|it| it.target), "does not serve yet")
+            }
         }
     }
 }

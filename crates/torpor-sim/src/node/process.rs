@@ -205,6 +205,11 @@ impl Process {
                 }
                 if stamp.is_none_or(|stamp| self.admit(environment, packet.from, stamp, &message)) {
                     self.handle_message(environment, packet.from, message);
+                } else if let NodeMessage::Request { id, .. } = message {
+                    let error = Error::Unavailable("the sender's disk is not verified".into());
+                    let reply = NodeMessage::Reply { id, reply: Box::new(Err(error)) };
+                    Context { environment, machine: &mut self.machine }
+                        .send_message(packet.from, reply);
                 } else if let NodeMessage::Reply { id, .. } = message
                     && let Some(driver) = self.get_runtime_driver()
                 {

@@ -8,7 +8,7 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Resp
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, RegionId, Timestamp};
 
-use crate::harness::{STORES, TEST_TIMEOUT, TestCluster};
+use crate::harness::{MEMBERS, STORES, TEST_TIMEOUT, TestCluster, wait_until};
 
 struct RawStream {
     requests: UnboundedSender<Envelope>,
@@ -91,4 +91,31 @@ async fn burst_above_the_queue_limit_is_partly_refused_and_each_request_has_one_
 
     stream.send_batch(RegionOperation::GetReplicaStatus, 1);
     assert!(matches!(stream.receive_batch().await.unwrap()[..], [(0, Ok(_))]));
+}
+
+/// Without the placement members, the restarted store waits for the confirmation of its disk.
+#[tokio::test]
+async fn starting_store_refuses_a_forwarded_request() {
+    let mut cluster = TestCluster::create().await;
+    let topology = cluster.connect_client().await.get_router().get_topology();
+    let address = cluster.nodes[STORES[1]].get_address();
+    let store = topology.nodes.iter().find(|node| node.addresses.client == address).unwrap().id;
+    let mut stream = RawStream::open(&cluster).await;
+    for slot in MEMBERS.into_iter().chain([STORES[1]]) {
+        cluster.nodes[slot].kill().await;
+    }
+    cluster.nodes[STORES[1]].start();
+
+    let mut payload = Vec::new();
+    direct::append_entry(
+        &mut payload,
+        0,
+        &Request::Forward { store, request: Request::Ping.into() },
+    );
+    wait_until("the store refuses the request", async || {
+        stream.send_payload(payload.clone());
+        let replies = stream.receive_batch().await.unwrap();
+        matches!(&replies[0].1, Err(Error::Unavailable(message)) if message.contains("does not serve"))
+    })
+    .await;
 }
