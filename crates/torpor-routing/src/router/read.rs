@@ -256,11 +256,9 @@ impl<N: Network> Router<N> {
             let error = Error::InvalidArgument(format!(
                 "store {store} has no replica of region {region}; its stores are {stores:?}"
             ));
-            // The region may have moved to that store since its route was cached. A route that names a
-            // removed store is about to change, or is from a placement member that is behind.
-            let topology = self.get_topology();
+            // The region may have moved to that store since its route was cached.
             if std::mem::replace(&mut retry.is_route_reloaded, true)
-                && !route.stores.iter().any(|store| topology.is_removed(*store))
+                && !self.may_replace_removed_store(route, store)
             {
                 return Err(error);
             }
@@ -277,6 +275,17 @@ impl<N: Network> Router<N> {
         let response = expect_response!(response, Response::Read)?;
         self.charge_response(&response)?;
         Ok(response)
+    }
+
+    /// A route that names a removed store is about to change, but only in that store's zone.
+    fn may_replace_removed_store(&self, route: Route, store: NodeId) -> bool {
+        let topology = self.get_topology();
+        let find_zone = |node| topology.find_node(node).map(|info| &info.zone);
+        let has_replica_in_zone =
+            find_zone(store).is_some_and(|zone| route.stores.map(find_zone).contains(&Some(zone)));
+        route.stores.iter().any(|voter| topology.is_removed(*voter))
+            && !topology.is_removed(store)
+            && !has_replica_in_zone
     }
 
     /// Returns the consistency of the first read of an operation that needs a `read_ts`.

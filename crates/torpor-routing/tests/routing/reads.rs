@@ -285,3 +285,32 @@ fn read_of_no_region_refuses_a_future_timestamp() {
         }
     });
 }
+
+#[test]
+fn read_at_a_chosen_store_waits_only_if_that_can_replace_a_removed_voter() {
+    run_test(0, 1, async |cluster| {
+        let (router, successor) = (cluster.create_router("a"), NodeId(4));
+        let mut topology = cluster.lock().model.get_topology();
+        topology.nodes.retain(|node| ![1, 6].contains(&node.id.0));
+        router.merge_topology(&topology);
+        let read_at = |store| {
+            let options = ReadOptions { store: Some(store), ..ReadOptions::default() };
+            cluster.measure(router.get(make_key(0), options, TIMEOUT))
+        };
+        for store in [NodeId(5), NodeId(6)] {
+            let (result, duration) = read_at(store).await;
+            assert_eq!(result.unwrap_err().get_code(), ErrorCode::InvalidArgument);
+            assert!(duration < Duration::from_millis(100), "{duration:?}");
+        }
+
+        let repaired_cluster = cluster.clone();
+        cluster.spawn(async move {
+            repaired_cluster.sleep(Duration::from_secs(2)).await;
+            let model = &mut repaired_cluster.lock().model;
+            model.regions[0].voters[0].store = successor;
+            model.regions[0].epoch.0 += 1;
+            model.publish_routes();
+        });
+        assert_eq!(read_at(successor).await.0.unwrap().store, successor);
+    });
+}
