@@ -17,8 +17,6 @@ use crate::message::{BatchRequest, BatchResult, Body, Outbox};
 const MAX_BATCHES_IN_FLIGHT: usize = 4;
 /// The queues of descriptor reports and of statistics reports.
 const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
-/// The first queues, of timestamps and decisions. A store needs them to keep its leaderships.
-const RELAYED_QUEUE_COUNT: usize = 2;
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 const MAX_MERGED_TIMESTAMPS: u32 = 1 << 16;
 const MAX_MERGED_ATTEMPTS: usize = 4096;
@@ -43,8 +41,16 @@ pub(crate) enum Requester {
 }
 
 impl BatchRequest {
-    pub fn can_be_relayed(&self) -> bool {
-        matches!(self, Self::Timestamps { .. } | Self::Decisions(_))
+    fn get_queue_index(&self) -> usize {
+        match self {
+            Self::Timestamps { .. } => 0,
+            Self::Decisions(_) => 1,
+            Self::Directory(_) => 2,
+            Self::Regions(reports) => {
+                REPORT_QUEUE_INDEXES[usize::from(is_statistics_batch(reports))]
+            }
+            Self::Feed(_) | Self::CheckHistory(_) => 4,
+        }
     }
 
     /// Returns the number of timestamps, decisions or flags in the result.
@@ -182,15 +188,7 @@ impl Batcher {
         requester: Requester,
         request: BatchRequest,
     ) -> Result<(), Error> {
-        let queue = &mut self.queues[match &request {
-            BatchRequest::Timestamps { .. } => 0,
-            BatchRequest::Decisions(_) => 1,
-            BatchRequest::Directory(_) => 2,
-            BatchRequest::Regions(reports) => {
-                REPORT_QUEUE_INDEXES[usize::from(is_statistics_batch(reports))]
-            }
-            BatchRequest::Feed(_) | BatchRequest::CheckHistory(_) => 4,
-        }];
+        let queue = &mut self.queues[request.get_queue_index()];
         if queue.byte_count >= MAX_QUEUE_BYTES {
             return Err(Error::Overloaded(format!(
                 "the placement member has {} bytes of requests queued; retry later",
@@ -216,7 +214,7 @@ impl Batcher {
     }
 
     /// Returns the batches to send: new ones, and those whose answer is overdue or was expected from
-    /// another leader. Without a `leader`, it returns only those that can be relayed.
+    /// another leader.
     pub fn take_due_batches(
         &mut self,
         now: RunningTime,
@@ -224,8 +222,7 @@ impl Batcher {
         leader: Option<NodeId>,
     ) -> Vec<(BatchId, BatchRequest)> {
         let mut due_batches = Vec::new();
-        let queue_count = if leader.is_some() { self.queues.len() } else { RELAYED_QUEUE_COUNT };
-        for queue in &mut self.queues[..queue_count] {
+        for queue in &mut self.queues {
             for batch in queue.batches.iter_mut().take(queue.max_in_flight_count) {
                 let is_due = batch.last_sent.is_none_or(|(recipient, sent_at)| {
                     recipient != (term, leader) || now >= sent_at + queue.resend_interval
@@ -239,16 +236,9 @@ impl Batcher {
         due_batches
     }
 
-    /// Returns whether a batch with the request `id` of `store` still waits for the leader's answer.
-    pub fn has_region_reports(&self, store: NodeId, id: BatchId) -> bool {
-        let batches = REPORT_QUEUE_INDEXES.iter().flat_map(|index| &self.queues[*index].batches);
-        let mut requesters = batches.flat_map(|batch| &batch.requesters);
-        requesters.any(|(requester, _)| *requester == Requester::Store { store, id, relay: None })
-    }
-
-    /// Returns whether a batch that can be relayed still waits for the answer to `requester`.
-    pub fn has_relayed_request(&self, requester: Requester) -> bool {
-        let batches = self.queues[..RELAYED_QUEUE_COUNT].iter().flat_map(|queue| &queue.batches);
+    /// Returns whether an earlier copy of `request` still waits for the leader's answer.
+    pub fn has_request(&self, requester: Requester, request: &BatchRequest) -> bool {
+        let batches = self.queues[request.get_queue_index()].batches.iter();
         batches.flat_map(|batch| &batch.requesters).any(|entry| entry.0 == requester)
     }
 

@@ -17,6 +17,8 @@ const MAX_RUNNING_GAP: Duration = Duration::from_millis(80);
 const MAX_UNNOTICED_PAUSE: Duration = Duration::from_secs(1);
 /// Covers several attempts of a store to connect to its neighbors.
 const RESUMPTION_DELAY: Duration = Duration::from_secs(1);
+/// A relayed sample has two transit times, so it replaces only a direct one that is this much older.
+const RELAYED_SAMPLE_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Clock {
     pub monotonic: MonotonicTime,
@@ -89,6 +91,8 @@ impl PeerSample {
 #[derive(Default)]
 pub(crate) struct PeerSamples {
     samples: BTreeMap<NodeId, PeerSample>,
+    /// Samples of one member's clock that another has passed on. They show no liveness.
+    relayed_samples: BTreeMap<NodeId, PeerSample>,
     /// When another member last said that it had heard each store.
     pub store_contacts: BTreeMap<NodeId, MonotonicTime>,
     /// The voters of the other two zones. Only their clocks and disks count.
@@ -102,6 +106,30 @@ impl PeerSamples {
 
     pub fn get(&self, member: NodeId) -> Option<PeerSample> {
         self.samples.get(&member).copied()
+    }
+
+    pub fn record_relayed(&mut self, member: NodeId, sample: PeerSample) {
+        self.relayed_samples.insert(member, sample);
+    }
+
+    /// Returns the clock of the voter that is not `receiver`, if that was heard within `max_age`.
+    pub fn find_third_clock(
+        &self,
+        receiver: NodeId,
+        clock: &Clock,
+        max_age: Duration,
+    ) -> Option<(NodeId, u64)> {
+        let voter = self.voters.into_iter().find(|voter| *voter != receiver)?;
+        let sample = self.get(voter).filter(|it| clock.monotonic - it.received_at < max_age)?;
+        Some((voter, sample.estimate_unix_ms(clock)))
+    }
+
+    fn find_clock_sample(&self, member: NodeId) -> Option<PeerSample> {
+        let (direct, relayed) = (self.get(member), self.relayed_samples.get(&member).copied());
+        let is_newer = |it: &PeerSample| {
+            direct.is_none_or(|direct| it.received_at > direct.received_at + RELAYED_SAMPLE_DELAY)
+        };
+        relayed.filter(is_newer).or(direct)
     }
 
     fn list_voter_samples(&self) -> impl Iterator<Item = &PeerSample> {
@@ -124,7 +152,10 @@ impl PeerSamples {
     /// is ignored, so the estimate is never ahead. Of only two clocks the lower one counts, because
     /// a timestamp that is too high cannot be taken back.
     pub fn get_median_unix_ms(&self, clock: &Clock) -> u64 {
-        let mut estimates = self.list_voter_samples().map(|peer| peer.estimate_unix_ms(clock));
+        let mut estimates = self
+            .voters
+            .iter()
+            .filter_map(|voter| Some(self.find_clock_sample(*voter)?.estimate_unix_ms(clock)));
         match (estimates.next(), estimates.next()) {
             (Some(first), Some(second)) => {
                 clock.unix_ms.clamp(first.min(second), first.max(second))

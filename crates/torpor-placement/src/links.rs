@@ -82,6 +82,11 @@ impl Links {
         latencies.min().unwrap_or_default().min(MAX_SAMPLE_AGE)
     }
 
+    /// Returns a time after which `peer` has sent its latest message, however long that was delayed.
+    pub fn find_echoed_time(&self, peer: NodeId) -> Option<RunningTime> {
+        Some(self.0.get(&peer)?.round_trip?.1)
+    }
+
     pub fn are_all_slow(&self, now: RunningTime, voters: [NodeId; 2]) -> bool {
         voters.iter().all(|voter| self.0.get(voter).is_none_or(|link| link.slowness.is_slow(now)))
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::message::Lane;
 use torpor_proto::named_feed::FeedRequest;
 use torpor_proto::placement::{
-    BatchId, Decision, DecisionRequest, PlacementResponse, RegionReport,
+    BatchId, Decision, DecisionRequest, PlacementRequest, PlacementResponse, RegionReport,
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::timeline::HistoryPosition;
@@ -25,6 +25,8 @@ pub(crate) struct Envelope {
     /// `body`, so every message that a leader handles as the leader confirms its term.
     pub term: Term,
     pub unix_ms: u64,
+    /// The wall clock of the third voter, which the receiver may not reach.
+    pub third_clock: Option<(NodeId, u64)>,
     pub sync_latency: Duration,
     pub link: LinkReport,
     /// The stores that have reported to a follower since its previous message to the leader.
@@ -82,12 +84,24 @@ pub(crate) enum Body {
     },
     /// The sender has applied the removal of the receiver.
     Removal,
+    /// A read of the directory, from a member whose own state is not current.
+    Read {
+        id: BatchId,
+        request: PlacementRequest,
+    },
+    /// `result` is `None` if the sender's state is not current either.
+    ReadResult {
+        id: BatchId,
+        result: Option<Result<PlacementResponse, Error>>,
+    },
 }
 
 impl Body {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::SnapshotChunk(_)
+            | Self::Read { .. }
+            | Self::ReadResult { .. }
             | Self::Batch {
                 request:
                     BatchRequest::Directory(DirectoryRequest::StageSplitKeys { .. })

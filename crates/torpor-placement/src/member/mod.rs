@@ -2,6 +2,7 @@
 
 mod images;
 mod peers;
+mod reads;
 mod replication;
 mod requests;
 mod transfer;
@@ -16,6 +17,7 @@ use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
 
 use self::images::Images;
+use self::reads::Reads;
 use self::transfer::TransferBackoff;
 use crate::batcher::Batcher;
 use crate::clock::{Clock, ClockReading, PeerSamples, RunningTime};
@@ -52,6 +54,7 @@ pub struct Member {
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     batcher: Batcher,
+    reads: Reads,
     peer_samples: PeerSamples,
     links: Links,
     disk_slowness: SlownessDetector,
@@ -59,7 +62,7 @@ pub struct Member {
     /// When each member is due to get a message.
     presence_deadlines: BTreeMap<NodeId, RunningTime>,
     store_reports: StoreReports,
-    /// The stores that have reported since the previous message to the leader.
+    /// The stores that have reported since the previous message toward the leader.
     heard_stores: BTreeSet<NodeId>,
     /// Another member has applied the removal of this one.
     is_removal_reported: bool,
@@ -97,6 +100,7 @@ impl Member {
             election: ElectionTimer::new(&config, membership),
             leadership: None,
             batcher: Batcher::new(config.incarnation),
+            reads: Reads::default(),
             peer_samples: PeerSamples::default(),
             links: Links::default(),
             disk_slowness: SlownessDetector::default(),
@@ -146,6 +150,7 @@ impl Member {
         self.store_reports
             .observe_nodes(self.clock.running, self.state.directory.get_last_node_id());
         self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
+        self.advance_reads();
         self.hand_over_leadership();
         self.transfer_slow_leadership();
         self.send_batches();
@@ -212,12 +217,18 @@ impl Member {
         self.is_leader() || self.get_leader().is_some_and(is_answering)
     }
 
+    /// Returns the leader if it answers, or else a voter that does, and so may reach the leader.
+    fn find_peer_toward_leader(&self) -> Option<NodeId> {
+        let mut peers = self.get_leader().into_iter().chain(self.peer_samples.voters);
+        peers.find(|peer| !self.is_leader() && self.links.is_answering(self.clock.running, *peer))
+    }
+
     /// One cut link deposes no leader, so the other follower relays. A store may reach only this member.
     fn send_batches(&mut self) {
         let (now, term, leader) = (self.clock.running, self.get_term(), self.get_leader());
         for (id, request) in self.batcher.take_due_batches(now, term, leader) {
             self.counters.add(Counter::BatchesSent, 1);
-            if request.can_be_relayed() && !self.is_leader_answering() {
+            if !self.is_leader_answering() {
                 for voter in self.peer_samples.voters.into_iter().filter(|it| Some(*it) != leader) {
                     self.outbox.push((voter, Body::Batch { id, request: request.clone() }));
                 }

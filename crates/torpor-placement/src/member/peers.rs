@@ -26,7 +26,8 @@ impl Member {
             Ok(envelope) if from != self.config.id => envelope,
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        let Envelope { term, unix_ms, sync_latency, link, heard_stores, body } = envelope;
+        let Envelope { term, unix_ms, third_clock, sync_latency, link, heard_stores, body } =
+            envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
         if matches!(body, Body::Removal) {
             self.is_removal_reported = true;
@@ -35,7 +36,13 @@ impl Member {
         }
         let sample = PeerSample { received_at: self.clock.monotonic, unix_ms, sync_latency };
         self.peer_samples.record(from, sample);
+        if let Some((voter, unix_ms)) = third_clock {
+            self.peer_samples.record_relayed(voter, PeerSample { unix_ms, ..sample });
+        }
         self.links.handle_report(self.clock.running, from, link);
+        if !self.is_leader() && self.is_leader_answering() {
+            self.heard_stores.extend(&heard_stores);
+        }
         let contacts = heard_stores.into_iter().map(|store| (store, sample.received_at));
         self.peer_samples.store_contacts.extend(contacts);
         if term > self.get_term() {
@@ -53,6 +60,7 @@ impl Member {
             (Body::Heartbeat { id, commit, broadcast_at }, _) => {
                 if self.accept_leader(from, id.term) {
                     self.raft.observe_commit(commit);
+                    self.record_leader_commit(from, commit.index);
                 }
                 // A deposed leader learns the newer term from the envelope.
                 self.outbox.push((from, Body::HeartbeatAck { id, broadcast_at }));
@@ -61,6 +69,8 @@ impl Member {
             (Body::BatchResult { id, result }, _) => {
                 self.batcher.handle_result(now, id, result, &mut self.actions, &mut self.outbox);
             }
+            (Body::Read { id, request }, _) => self.handle_peer_read(from, id, &request),
+            (Body::ReadResult { id, result }, _) => self.finish_relayed_read(id, result),
             (Body::SnapshotChunk(chunk), _) => {
                 if self.accept_leader(from, chunk.transfer.term) {
                     self.handle_snapshot_chunk(from, chunk);
@@ -240,16 +250,24 @@ impl Member {
         let (term, unix_ms) = (self.get_term(), self.clock.unix_ms);
         let sync_latency = self.log.get_sync_latency(now);
         self.counters.add(Counter::MemberMessagesSent, self.outbox.len() as u64);
-        let leader = self.get_leader();
+        let next_peer = self.find_peer_toward_leader().or(self.get_leader());
         for (to, body) in self.outbox.drain(..) {
-            let heard_stores = match Some(to) == leader {
+            let heard_stores = match Some(to) == next_peer {
                 true => std::mem::take(&mut self.heard_stores),
                 false => Default::default(),
             };
+            let third_clock = self.peer_samples.find_third_clock(to, &self.clock, MAX_SAMPLE_AGE);
             let lane = body.get_lane();
             let link = self.links.create_report(now, to, self.peer_samples.voters);
-            let payload =
-                codec::encode(&Envelope { term, unix_ms, sync_latency, link, heard_stores, body });
+            let payload = codec::encode(&Envelope {
+                term,
+                unix_ms,
+                third_clock,
+                sync_latency,
+                link,
+                heard_stores,
+                body,
+            });
             self.actions.push(Action::Send {
                 to,
                 lane,

@@ -6,7 +6,6 @@ use torpor_proto::placement::{
     BatchId, ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
     PlacementResponse, RegionReport, StoreReport, ToPlacement, Topology,
 };
-use torpor_proto::request::Response;
 use torpor_proto::{Error, NodeId, Timestamp, codec};
 
 use super::Member;
@@ -27,9 +26,11 @@ impl Member {
         // The request counts as its origin's, so a store that was declared lost gets nothing by a relay.
         let (store, relay, message) = match message {
             ToPlacement::Relayed { origin, payload } => match codec::decode(&payload) {
-                Ok(message @ (ToPlacement::Timestamps { .. } | ToPlacement::Decisions { .. })) => {
-                    (origin, Some(from), message)
-                }
+                Ok(
+                    message @ (ToPlacement::Timestamps { .. }
+                    | ToPlacement::Decisions { .. }
+                    | ToPlacement::Regions { .. }),
+                ) => (origin, Some(from), message),
                 _ => return self.counters.add(Counter::InvalidMessages, 1),
             },
             message => (from, None, message),
@@ -46,7 +47,6 @@ impl Member {
             ToPlacement::LaggingStores(stores) => {
                 return self.store_reports.record_lagging_stores(self.clock.monotonic, &stores);
             }
-            ToPlacement::Regions { id, .. } if self.batcher.has_region_reports(store, id) => return,
             ToPlacement::Regions { id, reports }
                 if reports.len() <= MAX_BATCH_LENGTH as usize
                     && reports.iter().all(is_valid_report) =>
@@ -63,7 +63,12 @@ impl Member {
             }
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        self.add_request(Requester::Store { store, id, relay }, request);
+        let requester = Requester::Store { store, id, relay };
+        if !(matches!(request, BatchRequest::Regions(_))
+            && self.batcher.has_request(requester, &request))
+        {
+            self.add_request(requester, request);
+        }
     }
 
     /// A collection point that is lost is made up for by the next one.
@@ -97,25 +102,14 @@ impl Member {
     pub(super) fn handle_request(&mut self, token: Token, request: PlacementRequest) {
         let directory = &self.state.directory;
         let result = match request {
-            PlacementRequest::GetTopology => Ok(PlacementResponse::Topology(self.get_topology())),
-            PlacementRequest::GetTopologyAbove(known) => Ok(
-                match self.state.directory.list_nodes(&self.config).any(|node| node.id > known) {
-                    true => PlacementResponse::Topology(self.get_topology()),
-                    false => PlacementResponse::Done,
-                },
-            ),
+            PlacementRequest::GetTopology
+            | PlacementRequest::GetTopologyAbove(_)
+            | PlacementRequest::GetRoutes { .. }
+            | PlacementRequest::GetRoutesOfRanges { .. }
+            | PlacementRequest::GetLastRoutes { .. } => return self.start_read(token, request),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::GetRegionSpans => {
                 directory.list_region_spans().map(PlacementResponse::RegionSpans)
-            }
-            PlacementRequest::GetRoutes { range, limit } => {
-                directory.get_routes(&range, limit).map(PlacementResponse::Regions)
-            }
-            PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
-                directory.get_routes_of_ranges(&ranges, limit).map(PlacementResponse::Regions)
-            }
-            PlacementRequest::GetLastRoutes { range, limit } => {
-                directory.get_last_routes(&range, limit).map(PlacementResponse::Regions)
             }
             PlacementRequest::GetInitialRegions { store, offset, limit } => {
                 directory.get_initial_regions(store, offset, limit).map(PlacementResponse::Regions)
@@ -158,8 +152,7 @@ impl Member {
                 return self.add_directory_request(token, Ok(request));
             }
         };
-        let reply = result.map(|response| Response::Placement(Box::new(response)));
-        self.actions.push(Action::Reply { token, reply });
+        self.send_reply(token, result);
     }
 
     fn add_directory_request(&mut self, token: Token, request: Result<DirectoryRequest, Error>) {
@@ -174,10 +167,7 @@ impl Member {
     /// Like a store's request, it joins a batch that is yet to be sent, whose message confirms the term.
     pub(super) fn relay_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {
         let requester = Requester::Member { member, id };
-        if request.can_be_relayed()
-            && self.is_leader_answering()
-            && !self.batcher.has_relayed_request(requester)
-        {
+        if self.is_leader_answering() && !self.batcher.has_request(requester, &request) {
             self.add_request(requester, request);
         }
     }

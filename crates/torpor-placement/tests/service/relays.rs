@@ -3,8 +3,8 @@
 use torpor_placement::MEMBER_IDS;
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep};
 use torpor_proto::operator::OperatorRequest;
-use torpor_proto::placement::{BatchId, FromPlacement, ToPlacement};
-use torpor_proto::{KeyRange, NodeId, Timestamp, codec};
+use torpor_proto::placement::{BatchId, FromPlacement, PlacementRequest, ToPlacement};
+use torpor_proto::{Error, KeyRange, NodeId, Timestamp, codec};
 
 use crate::balancing::start_loaded_cluster;
 use crate::cluster::Cluster;
@@ -41,4 +41,38 @@ fn relayed_request_is_answered_until_its_origin_is_declared_lost() {
     let gap = Gap { spans: vec![span], to_ts: get_timestamp(&mut mock.cluster, MEMBER_IDS[0]) };
     mock.complete_request(recover(RecoveryStep::RecordGap(gap)));
     assert!(!is_relayed_request_answered(&mut mock.cluster, 2));
+}
+
+#[test]
+fn store_that_reaches_only_a_member_cut_from_the_leader_is_not_declared_lost() {
+    let mut mock = start_loaded_cluster(2, 30);
+    let [leader, member, _] = mock.cluster.get_roles();
+    mock.cluster.cut_links.extend([(leader, member), (member, leader)]);
+    mock.get_store(ORIGIN.0).is_down = true;
+    for _ in 0..60 {
+        mock.cluster.send_store_message(ORIGIN, member, ToPlacement::Report(Default::default()));
+        mock.run_for_seconds(1);
+    }
+    let request = OperatorRequest::Recover { lost: vec![ORIGIN], step: RecoveryStep::RemoveStores };
+    let result = mock.cluster.send_request(leader, PlacementRequest::Operate(request));
+    assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
+}
+
+#[test]
+fn isolated_member_refuses_only_the_reads_that_must_be_current() {
+    let mut mock = start_loaded_cluster(2, 30);
+    let [_, member, _] = mock.cluster.get_roles();
+    mock.cluster.isolate_member(member);
+    mock.run_for_seconds(1);
+    for (request, is_answered) in [
+        (PlacementRequest::GetTopology, true),
+        (PlacementRequest::GetRoutes { range: KeyRange::default(), limit: 1 }, true),
+        (PlacementRequest::GetTopologyAbove(NodeId(0)), false),
+        (
+            PlacementRequest::GetRoutesOfRanges { ranges: vec![KeyRange::default()], limit: 1 },
+            false,
+        ),
+    ] {
+        assert_eq!(mock.cluster.send_request(member, request).is_ok(), is_answered);
+    }
 }

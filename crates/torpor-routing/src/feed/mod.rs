@@ -307,6 +307,8 @@ impl<N: Network> Feed<N> {
             Completion::Tick(time) => {
                 // No region has stalled while the stores are not polled.
                 if !self.is_polling_paused() {
+                    let cluster_ms = self.router.get_network().get_cluster_ms();
+                    self.frontier.set_clock_ts(Timestamp::from_physical_ms(cluster_ms));
                     self.frontier.handle_tick(self.get_ceiling());
                     self.order_buffer.handle_tick();
                     self.alignment.iter_mut().for_each(RegionAlignment::handle_tick);

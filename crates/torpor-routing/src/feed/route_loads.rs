@@ -27,13 +27,26 @@ pub(super) struct LoadedRoutes {
     gaps: Vec<Gap>,
 }
 
+#[derive(Clone, Copy)]
+enum RouteSource {
+    Directory,
+    /// For one range.
+    Stores,
+}
+
 async fn load_routes<N: Network>(
     router: &Router<N>,
+    source: RouteSource,
     ranges: Vec<KeyRange>,
     feed_ranges: &[KeyRange],
 ) -> Result<LoadedRoutes, Error> {
     let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
-    let mut pages = router.fetch_routes_of_ranges(ranges, MAX_REGIONS_PER_LOAD, deadline).await?;
+    let mut pages = match source {
+        RouteSource::Directory => {
+            router.fetch_routes_of_ranges(ranges, MAX_REGIONS_PER_LOAD, deadline).await?
+        }
+        RouteSource::Stores => router.fetch_routes_from_stores(&ranges[0]).await,
+    };
     pages.iter_mut().for_each(|page| router.sort_by_distance(&mut page.routes));
     // A gap is recorded before any route of its recovery exists.
     let may_follow_recovery =
@@ -47,20 +60,30 @@ async fn load_routes<N: Network>(
 
 impl<N: Network> Feed<N> {
     pub(super) fn start_route_loads(&mut self) {
-        let loads = &mut self.route_loads;
-        while !loads.is_paused && !self.is_scanning && loads.load_count < MAX_ROUTE_LOADS {
-            let ranges = self.frontier.take_route_requests(&loads.start_keys);
+        if self.is_scanning {
+            return;
+        }
+        // It does not wait for the loads from the directory, which can all be stuck.
+        if let Some(range) = self.frontier.take_overdue_range() {
+            self.start_route_load(RouteSource::Stores, vec![range]);
+        }
+        while !self.route_loads.is_paused && self.route_loads.load_count < MAX_ROUTE_LOADS {
+            let ranges = self.frontier.take_route_requests(&self.route_loads.start_keys);
             if ranges.is_empty() {
                 return;
             }
-            loads.load_count += 1;
-            loads.start_keys.extend(ranges.iter().map(|range| range.start.clone()));
-            let (router, feed_ranges) = (self.router.clone(), self.ranges.clone());
-            self.calls.push(Box::pin(async move {
-                let result = load_routes(&router, ranges.clone(), &feed_ranges).await;
-                Completion::Routes(ranges, result)
-            }));
+            self.start_route_load(RouteSource::Directory, ranges);
         }
+    }
+
+    fn start_route_load(&mut self, source: RouteSource, ranges: Vec<KeyRange>) {
+        self.route_loads.load_count += 1;
+        self.route_loads.start_keys.extend(ranges.iter().map(|range| range.start.clone()));
+        let (router, feed_ranges) = (self.router.clone(), self.ranges.clone());
+        self.calls.push(Box::pin(async move {
+            let result = load_routes(&router, source, ranges.clone(), &feed_ranges).await;
+            Completion::Routes(ranges, result)
+        }));
     }
 
     /// `routes` is empty if the load of `ranges` has failed.

@@ -11,7 +11,9 @@ use torpor_proto::request::{RegionOperation, RegionRequest, Reply, Request, Resp
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::health::{PING_DELAY, Path, SILENCE_TIMEOUT};
+use super::locate::FALLBACK_DELAY;
 use super::{Retry, Router};
+use crate::network::run_until;
 use crate::route_page::{Position, Route};
 use crate::{CallError, Network};
 
@@ -443,9 +445,15 @@ impl<N: Network> Router<N> {
     ) -> Result<T, Error> {
         self.shared.routes.write().invalidate_region(key, route.region);
         // Most stale routes are older than the directory's. After that, it can be as stale as the cache.
-        if std::mem::replace(&mut retry.has_met_stale_route, true) {
+        let now = self.get_network().now();
+        if let Some(stale_since) = retry.stale_route_time {
             self.back_off(retry).await?;
+            if now - stale_since >= FALLBACK_DELAY {
+                let search = self.replace_route_from_stores(key, route);
+                Box::pin(run_until(self.get_network(), retry.deadline, search)).await;
+            }
         }
+        retry.stale_route_time.get_or_insert(now);
         Err(Error::StaleRoute(route.region))
     }
 }

@@ -24,7 +24,7 @@ use crate::Network;
 use crate::network::expect_response;
 
 /// While nodes are unreachable, a router asks this often whether their addresses have changed.
-const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a feed asks whether nodes have joined.
 pub(crate) const DISCOVERY_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a region's report waits for a replica that is down, or for a majority.
@@ -193,9 +193,11 @@ impl<N: Network> Router<N> {
 
     /// Makes one try to reload the topology, unless another request has done so recently.
     pub(crate) async fn refresh_addresses(&self, deadline: MonotonicTime) {
+        // A stale member refuses this request. Its topology would bring old addresses back.
+        let request = PlacementRequest::GetTopologyAbove(NodeId(0));
         if self.claim_refresh(&self.shared.address_refresh_time, ADDRESS_REFRESH_INTERVAL)
             && let Some(PlacementResponse::Topology(topology)) =
-                self.try_placement(PlacementRequest::GetTopology, deadline).await
+                self.try_placement(request, deadline).await
         {
             self.merge_topology(&topology);
         }
@@ -220,33 +222,36 @@ impl<N: Network> Router<N> {
         last_time.fetch_update(Relaxed, Relaxed, claim).is_ok()
     }
 
-    /// Makes one short try, for a caller that can continue without the answer. If every known member
-    /// is suspected, a store forwards the request: the members may all have been replaced.
+    /// Makes one short try, for a caller that can continue without the answer. If the member refuses,
+    /// or every known member is suspected, a store forwards the request: the members may all have been
+    /// replaced, and the only reachable one may be cut from the others.
     pub(super) async fn try_placement(
         &self,
         request: PlacementRequest,
         deadline: MonotonicTime,
     ) -> Option<PlacementResponse> {
         let (network, nodes) = (self.get_network(), &self.shared.nodes);
-        let random = network.get_random();
-        let members = nodes.list_nodes(NodeRole::Placement, random);
+        let members = nodes.list_nodes(NodeRole::Placement, network.get_random());
         let is_healthy = |node: &NodeId| !nodes.get_health(*node).direct.is_suspected();
-        let node = (members.iter().copied().find(is_healthy))
+        let mut node = (members.iter().copied().find(is_healthy))
             .or_else(|| self.choose_proxy(*members.first()?))
             .or(members.first().copied())?;
-        let (request, send_time) = (Request::Placement(Box::new(request)), network.now());
-        let (path, health) = (Path { node, proxy: None }, nodes.get_health(node));
-        match network.call(node, request, deadline.min(send_time + SILENCE_TIMEOUT)).await {
-            Ok(Ok(Response::Placement(response))) => {
-                health.record_reply(path, send_time, network.now());
-                return Some(*response);
+        loop {
+            let (request, send_time) = (Request::Placement(request.clone().into()), network.now());
+            let (path, health) = (Path { node, proxy: None }, nodes.get_health(node));
+            match network.call(node, request, deadline.min(send_time + SILENCE_TIMEOUT)).await {
+                Ok(Ok(Response::Placement(response))) => {
+                    health.record_reply(path, send_time, network.now());
+                    return Some(*response);
+                }
+                _ if !members.contains(&node) => return None,
+                Ok(_) => node = self.choose_proxy(node)?,
+                Err(_) => {
+                    health.record_failure(path, send_time, network.now());
+                    return None;
+                }
             }
-            Err(_) if members.contains(&node) => {
-                health.record_failure(path, send_time, network.now());
-            }
-            Ok(_) | Err(_) => {}
         }
-        None
     }
 
     /// Returns whether `store` answers on the direct path. Any reply counts, so the request names a

@@ -92,7 +92,11 @@ impl<N: Network> Router<N> {
             network.sleep_until(start_time + HEDGE_INTERVAL * u32::ilog2(index + 1)).await;
             match network.call(node, Request::Placement(Box::new(request.clone())), deadline).await
             {
-                Ok(Ok(Response::Placement(response))) => Some(*response),
+                Ok(Ok(Response::Placement(response))) => {
+                    // A suspected store is no proxy, and this one may be the only reachable node.
+                    self.record_contact(node);
+                    Some(*response)
+                }
                 Ok(_) | Err(_) => None,
             }
         });

@@ -1,7 +1,9 @@
 //! Looks up routes, and loads the missing ones from the placement service.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{pending, select};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId};
 
@@ -18,6 +20,8 @@ const BULK_PAGE_LENGTH: u32 = 16 * CACHE_PAGE_LENGTH;
 const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// A shorter outage is a failover, whose requests should not wait for the placement service too.
 const MIN_ROUTE_REFRESH_OUTAGE: Duration = Duration::from_secs(2);
+/// By then a read of the directory has tried every path, and routes that may be stale are accepted.
+pub(super) const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 
 impl<N: Network> Router<N> {
     /// Caches the route of every region, so that no later request waits for one. `timeout` applies
@@ -118,9 +122,17 @@ impl<N: Network> Router<N> {
         limit: u32,
         deadline: MonotonicTime,
     ) -> Result<Vec<RoutePage>, Error> {
-        let request = PlacementRequest::GetRoutesOfRanges { ranges, limit };
-        let response =
-            self.read_placement(&request, Hedging::Enabled, &mut Retry::new(deadline)).await?;
+        let read = async |request| {
+            self.read_placement(&request, Hedging::Enabled, &mut Retry::new(deadline)).await
+        };
+        let range = ranges.first().cloned().unwrap_or_default();
+        // Only a current member answers the first request, and any member the second.
+        let current_read = pin!(read(PlacementRequest::GetRoutesOfRanges { ranges, limit }));
+        let fallback = Box::pin(async {
+            self.get_network().sleep_until(self.compute_deadline(FALLBACK_DELAY)).await;
+            read(PlacementRequest::GetRoutes { range, limit }).await
+        });
+        let response = select(current_read, fallback).await.factor_first().0?;
         let descriptors = expect_response!(response, PlacementResponse::Regions)?;
         let runs = descriptors.chunk_by(|left, right| left.range.end == right.range.start);
         let pages = runs.map(RoutePage::from_descriptors).collect::<Result<Vec<_>, _>>()?;
@@ -178,6 +190,23 @@ impl<N: Network> Router<N> {
     }
 
     async fn fill_gap(
+        &self,
+        position: Position<'_>,
+        limit: u32,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let fallback = pin!(async {
+            // Only a reverse scan asks for that position, and it needs the placement service anyway.
+            let Position::At(key) = position else { return pending().await };
+            self.get_network().sleep_until(self.compute_deadline(FALLBACK_DELAY)).await;
+            self.load_route_from_stores(key).await;
+            Ok(())
+        });
+        let load = pin!(self.load_routes_from_directory(position, limit, deadline));
+        select(load, fallback).await.factor_first().0
+    }
+
+    async fn load_routes_from_directory(
         &self,
         position: Position<'_>,
         limit: u32,

@@ -23,6 +23,7 @@ mod read;
 mod reserve;
 mod retry;
 mod scan;
+mod store_routes;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -79,6 +80,7 @@ struct Shared<N> {
     address_refresh_time: AtomicU64,
     discovery_time: AtomicU64,
     route_refresh_time: AtomicU64,
+    store_search_time: AtomicU64,
     retry_budget: RetryBudget,
 }
 
@@ -110,6 +112,7 @@ impl<N: Network> Router<N> {
             address_refresh_time: AtomicU64::new(network.now().0),
             discovery_time: AtomicU64::new(network.now().0),
             route_refresh_time: AtomicU64::new(network.now().0),
+            store_search_time: AtomicU64::new(network.now().0),
             retry_budget: RetryBudget::default(),
             network,
         };

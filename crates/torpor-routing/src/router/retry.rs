@@ -34,8 +34,8 @@ pub(crate) struct Retry {
     pub is_refusable: bool,
     /// A read at a chosen store has looked its route up a second time.
     pub is_route_reloaded: bool,
-    /// A store has answered that the route is stale.
-    pub(super) has_met_stale_route: bool,
+    /// When a store first answered that the route is stale.
+    pub(super) stale_route_time: Option<MonotonicTime>,
     /// Some node has answered, so not all of them are slow.
     pub(super) has_reply: bool,
     /// The request goes to a leader or a coordinator.
@@ -64,7 +64,7 @@ impl Retry {
             is_reservation: false,
             is_refusable: false,
             is_route_reloaded: false,
-            has_met_stale_route: false,
+            stale_route_time: None,
             has_reply: false,
             is_write: false,
             has_abandoned_try: false,

@@ -24,6 +24,7 @@ mod reconnected_feed;
 mod region_changes;
 mod resolved_timestamps;
 mod restarts;
+mod routes;
 mod slow_nodes;
 mod timestamp_service;
 mod unapplied_splits;

@@ -157,3 +157,21 @@ fn store_that_has_lost_its_timestamps_too_deposes_no_leader_without_them() {
         script.wait_until(2 * SECOND, |script| script.find_leader(REGION) == Some(healthy));
     });
 }
+
+/// After its restart, the member with the wrong clock has never heard one of the others.
+#[test]
+fn timestamps_follow_two_correct_clocks_across_a_cut_link() {
+    run_script(|script| {
+        let leader = script.get_placement_leader().unwrap();
+        let [middle, distant] = (NodeSet::MEMBERS - leader).to_vec().try_into().unwrap();
+        script.inject(Fault::StepClock { node: leader, offset_ms: -3_600_000 });
+        script.cut_links(leader, distant);
+        let crashes = [leader, middle, distant].map(|member| script.cut_power(member));
+        script.advance(2 * MAX_LAG);
+        crashes.into_iter().for_each(|crash| script.repair(crash));
+        script.advance(MAX_LAG);
+
+        assert_ne!(script.get_placement_leader(), Some(middle));
+        assert!(script.get_lag() < SECOND, "the lag is {:?}", script.get_lag());
+    });
+}

@@ -369,6 +369,10 @@ impl PlacementClient {
         self.choice.members[self.choice.current_index]
     }
 
+    pub fn list_relays(&self) -> impl Iterator<Item = NodeId> {
+        self.choice.relays.iter().copied()
+    }
+
     pub fn take_batch_id(&mut self) -> BatchId {
         self.last_batch_id.sequence += 1;
         self.last_batch_id

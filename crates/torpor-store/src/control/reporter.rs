@@ -23,12 +23,14 @@ const DESCRIPTOR_POLICY: SendPolicy = SendPolicy {
     max_batch_count: 4,
     min_retry_interval: Duration::from_millis(300),
     max_retry_interval: Duration::from_millis(300),
+    is_retry_relayed: true,
 };
 /// After a bulk load every region of every store reports its size, and a batch waits for seconds.
 const STATISTICS_POLICY: SendPolicy = SendPolicy {
     max_batch_count: 1,
     min_retry_interval: Duration::from_secs(1),
     max_retry_interval: Duration::from_secs(8),
+    is_retry_relayed: false,
 };
 
 struct SendPolicy {
@@ -36,6 +38,8 @@ struct SendPolicy {
     /// The retry interval of a batch doubles from the first of these to the second.
     min_retry_interval: Duration,
     max_retry_interval: Duration,
+    /// A retry also goes through the stores that relay requests for timestamps.
+    is_retry_relayed: bool,
 }
 
 struct Batch {
@@ -43,6 +47,7 @@ struct Batch {
     reports: Vec<RegionReport>,
     retry_at: MonotonicTime,
     retry_interval: Duration,
+    is_sent: bool,
 }
 
 #[derive(Default)]
@@ -75,12 +80,18 @@ impl ReportQueue {
             let reports = std::iter::from_fn(|| self.reports.pop_first()).take(capacity);
             let reports = reports.map(|(_, report)| report).collect();
             let (id, retry_interval) = (placement.take_batch_id(), policy.min_retry_interval);
-            self.batches.push(Batch { id, reports, retry_at: now, retry_interval });
+            self.batches.push(Batch { id, reports, retry_at: now, retry_interval, is_sent: false });
         }
         for batch in self.batches.iter_mut().filter(|batch| now >= batch.retry_at) {
             batch.retry_at = now + batch.retry_interval;
             batch.retry_interval = (2 * batch.retry_interval).min(policy.max_retry_interval);
             let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
+            if std::mem::replace(&mut batch.is_sent, true) && policy.is_retry_relayed {
+                for relay in placement.list_relays() {
+                    output.send(relay, NodeMessage::ToPlacement(message.clone()));
+                }
+            }
+            // This member serves the timestamps, and takes every other request on the same path.
             output.send(placement.get_current_member(), NodeMessage::ToPlacement(message));
         }
     }
@@ -147,7 +158,7 @@ mod tests {
     use torpor_proto::message::Lane;
     use torpor_proto::placement::RegionStatistics;
     use torpor_proto::region::RegionDescriptor;
-    use torpor_proto::{Epoch, Key, ReplicaId};
+    use torpor_proto::{Epoch, Key, NodeId, ReplicaId};
 
     use super::*;
     use crate::io::ControlAction;
@@ -165,6 +176,24 @@ mod tests {
 
     fn create_statistics(split_key: Option<Key>) -> Option<RegionStatistics> {
         Some(RegionStatistics { size_bytes: 1 << 20, write_rate: 0, split_key })
+    }
+
+    #[test]
+    fn unanswered_descriptor_report_also_goes_through_the_relays() {
+        let config = StoreConfig::create_for_test();
+        let (mut reporter, mut placement) = (Reporter::default(), PlacementClient::new(&config));
+        let (member, relay) = (placement.get_current_member(), NodeId(9));
+        placement.set_relays([relay].into());
+        reporter.add_report(create_report(1, None));
+        let mut output = Output::default();
+        for time_us in [0, 300_000] {
+            reporter.flush(MonotonicTime(time_us), &mut placement, &mut output);
+        }
+        let receivers = output.actions.iter().filter_map(|action| match action {
+            ControlAction::Send { to, .. } => Some(*to),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(receivers), [member, relay, member]);
     }
 
     #[test]

@@ -45,6 +45,8 @@ const MAX_STALL_ROUTE_CHECKS: usize = 24;
 /// The preferred replica takes over when it is at most this far behind. The stores' rounds are not
 /// aligned, so it may never be ahead.
 const MAX_TAKEOVER_LAG: Duration = Duration::from_millis(300);
+/// Replaces `MAX_PROGRESS_LAG` if all subscribed replicas are behind. It leaves time for one stall.
+const MAX_CLOCK_LAG: Duration = Duration::from_millis(1750);
 
 /// A slot has reached `slot_ts` while its span was at `resolved_ts`.
 #[derive(Clone, Copy)]
@@ -98,6 +100,16 @@ impl Frontier {
                 self.watch_span(id);
             }
         }
+    }
+
+    pub fn set_clock_ts(&mut self, clock_ts: Timestamp) {
+        self.clock_ts = clock_ts;
+    }
+
+    /// Returns the timestamp that a replica must reach for its advance to count as progress.
+    pub(super) fn get_progress_ts(&self) -> Timestamp {
+        let progress_ts = self.newest_ts.saturating_sub(MAX_PROGRESS_LAG);
+        progress_ts.max(self.clock_ts.saturating_sub(MAX_CLOCK_LAG))
     }
 
     /// Queues every slot at `store` for a new subscription, after a poll has failed.
@@ -183,8 +195,7 @@ impl Frontier {
     pub(super) fn subscribe_span(&mut self, id: SpanId) {
         self.queue_slot(id, PREFERRED_SLOT);
         let span = &self.spans[id];
-        let is_lagging = span.own_ts > self.start_ts
-            && span.own_ts < self.newest_ts.saturating_sub(MAX_PROGRESS_LAG);
+        let is_lagging = span.own_ts > self.start_ts && span.own_ts < self.get_progress_ts();
         if is_lagging || self.streams[&span.get_route().stores[PREFERRED_SLOT]].is_down {
             self.hedge_span(id);
         }

@@ -4,10 +4,10 @@ use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::feed::{FeedBatch, FeedFrame, GroupId};
 use torpor_proto::{Error, NodeId, RegionId, Timestamp};
 
+use super::Frontier;
 use super::failover::Advance;
 use super::span_set::SpanId;
 use super::state::{Group, Slot};
-use super::{Frontier, MAX_PROGRESS_LAG};
 use crate::FeedEvent;
 
 /// The frame that is being applied.
@@ -32,7 +32,7 @@ impl Frontier {
         if frame.has_more {
             stream.backlog_tick = Some(tick);
         }
-        let progress_ts = self.newest_ts.saturating_sub(MAX_PROGRESS_LAG);
+        let progress_ts = self.get_progress_ts();
         let batch_ts = if frame.has_more { Timestamp::ZERO } else { progress_ts.min(ceiling) };
         for (region, error) in frame.dropped {
             match self.find_active_slot(store, region) {

@@ -57,7 +57,13 @@ pub(super) struct Frontier {
     holders: TimestampCounts,
     /// The highest timestamp that any store has reported.
     newest_ts: Timestamp,
+    /// The cluster's time, as the consumer estimates it. It only chooses replicas.
+    clock_ts: Timestamp,
     tick: Tick,
+    /// When a route last filled a gap.
+    route_tick: Tick,
+    /// When the frontier last looked for an overdue route.
+    search_tick: Tick,
     /// When to check whether a span that follows no group has stalled.
     stall_timers: BTreeMap<Tick, Vec<SpanId>>,
     /// When to subscribe again at a slot that its store has dropped.
@@ -99,7 +105,10 @@ impl Frontier {
             streams: BTreeMap::new(),
             holders: TimestampCounts::default(),
             newest_ts,
+            clock_ts: Timestamp::ZERO,
             tick: Tick::default(),
+            route_tick: Tick::default(),
+            search_tick: Tick::default(),
             stall_timers: BTreeMap::new(),
             dropped_slots: VecDeque::new(),
             too_old_slots: FxHashMap::default(),

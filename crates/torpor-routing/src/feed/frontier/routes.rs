@@ -7,11 +7,16 @@ use torpor_proto::placement::MAX_ROUTE_RANGES;
 use torpor_proto::txn::CommittedWrite;
 use torpor_proto::{Key, KeyRange, Timestamp};
 
-use super::Frontier;
 use super::span_set::SpanId;
 use super::state::{Floor, LoadedPage, Slot, Span};
+use super::{Frontier, TICK_INTERVAL};
 use crate::ranges::{find_overlapping, subtract_range};
 use crate::route_page::{REPLICA_COUNT, RoutePage};
+
+/// The directory has 500 ms to deliver a route that the feed waits for.
+const DIRECTORY_TIMEOUT_TICKS: u32 = 20;
+/// The stores are asked at most every 250 ms.
+const SEARCH_INTERVAL_TICKS: u32 = 10;
 
 impl Frontier {
     /// Returns ascending ranges whose routes are needed, and whose starts are not in `loading`.
@@ -23,6 +28,28 @@ impl Frontier {
         let mut ranges = Vec::from_iter(ranges.take(MAX_ROUTE_RANGES));
         ranges.sort_unstable_by(|left, right| left.start.cmp(&right.start));
         ranges
+    }
+
+    /// Returns subscribed keys whose route the directory has not delivered in time.
+    pub fn take_overdue_range(&mut self) -> Option<KeyRange> {
+        if self.tick.count_since(self.search_tick) < SEARCH_INTERVAL_TICKS {
+            return None;
+        }
+        self.search_tick = self.tick;
+        let is_directory_late = self.tick.count_since(self.route_tick) >= DIRECTORY_TIMEOUT_TICKS;
+        if let Some(gap) = self.gaps.values().next().filter(|_| is_directory_late) {
+            return Some(gap.range.clone());
+        }
+        let overdue_ts = self
+            .newest_ts
+            .max(self.clock_ts)
+            .saturating_sub(DIRECTORY_TIMEOUT_TICKS * TICK_INTERVAL);
+        let &(_, id, _) = self.dropped_slots.iter().find(|&&(_, id, _)| {
+            self.spans.get(id).is_some_and(|span| span.is_route_suspected)
+                && self.get_resolved_ts(id) < overdue_ts
+        })?;
+        let range = self.spans[id].get_range();
+        self.ranges.iter().find_map(|subscribed| subscribed.intersect(&range))
     }
 
     /// Requests the routes of `range` again, after a load that left its first region out.
@@ -41,6 +68,15 @@ impl Frontier {
                 std::cmp::Ordering::Equal => outdated_spans.remove(&id),
                 std::cmp::Ordering::Greater => return false,
             };
+        }
+        // The epochs of one key's regions increase, so this finds a parent that is older than its child.
+        let is_newer = |id: &SpanId| {
+            let span = &self.spans[*id];
+            let mut routes = page.routes[page.find_overlap(&span.get_range())].iter();
+            routes.any(|route| route.epoch < span.get_route().epoch)
+        };
+        if outdated_spans.iter().any(is_newer) {
+            return false;
         }
         outdated_spans.into_iter().for_each(|id| self.replace_span_with_gaps(id));
 
@@ -95,6 +131,7 @@ impl Frontier {
         let own_ts = gaps.iter().map(|gap| gap.resolved_ts).min().expect("there is a gap");
         let id = self.spans.insert_span(Span::new(loaded.clone(), page_index, own_ts, self.tick));
         self.holders.insert(own_ts);
+        self.route_tick = self.tick;
         if gaps.iter().any(|gap| gap.resolved_ts > own_ts) {
             let range = loaded.page.get_range(page_index);
             let floors = gaps.iter().filter_map(|gap| {

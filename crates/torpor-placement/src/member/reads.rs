@@ -1,0 +1,134 @@
+//! Reads of routes and of the topology. They need no leader, but prefer a state that is current.
+//!
+//! A member whose state is not current asks a peer. If that does not help, it answers from its own
+//! state, which keeps keys readable without a majority. The exceptions are the requests whose
+//! callers have other paths, and would not try them after a prompt stale answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use torpor_proto::placement::{BatchId, PlacementRequest, PlacementResponse};
+use torpor_proto::request::Response;
+use torpor_proto::{Error, LogIndex, NodeId};
+
+use super::Member;
+use crate::clock::RunningTime;
+use crate::io::{Action, Token};
+use crate::message::Body;
+
+/// A state is current if it has all that was committed this long ago. That outlasts an election.
+const MAX_STATE_AGE: Duration = Duration::from_millis(750);
+const RELAY_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_RELAYED_READS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// The state has everything that the leader had committed at this time.
+    current_at: Option<RunningTime>,
+    /// A later value of `current_at`, and the index that must be applied for it.
+    awaited_commit: Option<(RunningTime, LogIndex)>,
+    last_sequence: u64,
+    /// In the order of their deadlines.
+    relayed: BTreeMap<BatchId, RelayedRead>,
+}
+
+struct RelayedRead {
+    token: Token,
+    request: PlacementRequest,
+    deadline: RunningTime,
+}
+
+impl Member {
+    pub(super) fn record_leader_commit(&mut self, leader: NodeId, index: LogIndex) {
+        let commit = self.links.find_echoed_time(leader).map(|time| (time, index));
+        self.reads.awaited_commit = self.reads.awaited_commit.or(commit);
+    }
+
+    pub(super) fn advance_reads(&mut self) {
+        let (now, applied_index) = (self.clock.running, self.raft.get_applied().index);
+        let commit = self.reads.awaited_commit.take_if(|(_, index)| *index <= applied_index);
+        let current_at = if self.is_leader() { Some(now) } else { commit.map(|(time, _)| time) };
+        self.reads.current_at = self.reads.current_at.max(current_at);
+        while let Some((&id, read)) = self.reads.relayed.first_key_value()
+            && now >= read.deadline
+        {
+            self.finish_relayed_read(id, None);
+        }
+    }
+
+    pub(super) fn start_read(&mut self, token: Token, request: PlacementRequest) {
+        if !self.is_state_current()
+            && self.reads.relayed.len() < MAX_RELAYED_READS
+            && let Some(peer) = self.find_peer_toward_leader()
+        {
+            self.reads.last_sequence += 1;
+            let id = BatchId {
+                incarnation: self.config.incarnation,
+                sequence: self.reads.last_sequence,
+            };
+            self.outbox.push((peer, Body::Read { id, request: request.clone() }));
+            let deadline = self.clock.running + RELAY_TIMEOUT;
+            self.reads.relayed.insert(id, RelayedRead { token, request, deadline });
+        } else {
+            self.send_reply(token, self.read_state(&request));
+        }
+    }
+
+    pub(super) fn handle_peer_read(
+        &mut self,
+        from: NodeId,
+        id: BatchId,
+        request: &PlacementRequest,
+    ) {
+        let result = self.is_state_current().then(|| self.read_state(request));
+        self.outbox.push((from, Body::ReadResult { id, result }));
+    }
+
+    pub(super) fn finish_relayed_read(
+        &mut self,
+        id: BatchId,
+        result: Option<Result<PlacementResponse, Error>>,
+    ) {
+        if let Some(read) = self.reads.relayed.remove(&id) {
+            self.send_reply(read.token, result.unwrap_or_else(|| self.read_state(&read.request)));
+        }
+    }
+
+    pub(super) fn send_reply(&mut self, token: Token, result: Result<PlacementResponse, Error>) {
+        let reply = result.map(|response| Response::Placement(Box::new(response)));
+        self.actions.push(Action::Reply { token, reply });
+    }
+
+    fn is_state_current(&self) -> bool {
+        self.reads.current_at.is_some_and(|time| self.clock.running < time + MAX_STATE_AGE)
+    }
+
+    fn read_state(&self, request: &PlacementRequest) -> Result<PlacementResponse, Error> {
+        let directory = &self.state.directory;
+        let routes = match request {
+            PlacementRequest::GetRoutesOfRanges { .. } | PlacementRequest::GetTopologyAbove(_)
+                if !self.is_state_current() =>
+            {
+                let message = format!("placement member {} reaches no leader", self.config.id);
+                return Err(Error::Unavailable(message));
+            }
+            PlacementRequest::GetTopologyAbove(known)
+                if directory.list_nodes(&self.config).all(|node| node.id <= *known) =>
+            {
+                return Ok(PlacementResponse::Done);
+            }
+            PlacementRequest::GetTopology | PlacementRequest::GetTopologyAbove(_) => {
+                return Ok(PlacementResponse::Topology(self.get_topology()));
+            }
+            PlacementRequest::GetRoutes { range, limit } => directory.get_routes(range, *limit),
+            PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
+                directory.get_routes_of_ranges(ranges, *limit)
+            }
+            PlacementRequest::GetLastRoutes { range, limit } => {
+                directory.get_last_routes(range, *limit)
+            }
+            _ => Err(Error::InvalidArgument("the request is not a read of the directory".into())),
+        };
+        routes.map(PlacementResponse::Regions)
+    }
+}
