@@ -28,7 +28,7 @@ pub(super) struct Operation {
     /// A move keeps its action through all its phases. `None` for the source of a merge.
     pub action: Option<RegionAction>,
     started_at: RunningTime,
-    /// A move whose learner has not caught up by then is canceled.
+    /// A move whose learner has not caught up by then is canceled, once its store receives no more data.
     move_deadline: RunningTime,
     resend_at: RunningTime,
     is_canceled: bool,
@@ -63,7 +63,9 @@ impl Operation {
                 || learner.is_full
                 || conditions.get_down_duration(change.to.store, context.now)
                     >= LEARNER_DOWN_TIMEOUT
-                || context.now >= self.move_deadline
+                // The next move would begin the transfer again.
+                || (context.now >= self.move_deadline
+                    && !context.liveness.is_receiving_snapshot(change.to.store))
         })
     }
 }

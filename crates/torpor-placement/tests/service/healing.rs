@@ -174,6 +174,22 @@ fn region_whose_snapshot_outlasts_the_move_timeout_is_rebuilt_by_a_later_move() 
     assert_eq!(mock.cluster.sum_counter(Counter::MovesCanceled), 2);
 }
 
+#[test]
+fn move_that_receives_data_outlasts_the_move_timeout() {
+    let mut tuning = Tuning::default();
+    tuning.scheduling.move_timeout = Duration::from_secs(2);
+    let mut mock = MockCluster::start(1, tuning, 2, 2);
+    let region = mock.find_region(b"").descriptor.clone();
+    mock.set_statistics(region.id, 300_000_000, 0, None);
+    mock.begin_request(OperatorRequest::Remove(region.voters[1].store));
+    for _ in 0..8 {
+        mock.stores.values_mut().for_each(|store| store.report.snapshot_chunk_count += 1);
+        mock.run_for_seconds(1);
+    }
+    assert_eq!(mock.cluster.sum_counter(Counter::MovesCanceled), 0);
+    assert_eq!(mock.count_replicas(region.voters[1].store.0), 0);
+}
+
 fn can_retire(mock: &mut MockCluster, node: u32) -> bool {
     let response = mock.send_operator_request(OperatorRequest::CheckRetirement(NodeId(node)));
     response.unwrap() == OperatorResponse::StopCheck(Vec::new())
