@@ -73,7 +73,8 @@ fn failed_leader_is_not_given_up_while_its_region_elects_no_successor() {
 #[test]
 fn stop_is_refused_at_once_after_a_fault_of_the_other_voters() {
     for is_pause in [false, true] {
-        run_script(|script| {
+        // With one region, the broken link makes no replica lag.
+        run_script_with_config(create_config(3, 1), |script| {
             let (leader, [first, second]) = script.get_roles();
             assert!(can_stop(script, leader));
             let fault = match is_pause {
