@@ -88,6 +88,10 @@ impl<N: Network> Router<N> {
             definition.shard_by = existing.and_then(|feed| feed.definition.shard_by);
         }
         let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
+        // The placement leader compares the start only with a bound, which is ahead of the present.
+        if let Some(start_ts) = start_ts.filter(|start_ts| *start_ts > request_ts) {
+            self.resolve_start(&FeedStart::After(start_ts), deadline).await?;
+        }
         let (definition, start_ts) = (Arc::new(definition), start_ts.unwrap_or(request_ts));
         let update = FeedUpdate::Create { request_ts, definition, start_ts, allows_existing };
         expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)

@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use torpor_proto::error::abbreviate_key;
+use torpor_proto::keys::get_successor;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key};
-use torpor_proto::txn::{Condition, Expected, Mutation, Outcome};
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
 use torpor_proto::{Error, Key, KeyRange, Timestamp, TxnId};
 
 use super::{CommitRequest, Freshness, ReadOptions, Router, Scan};
@@ -61,6 +62,12 @@ impl<N: Network> Router<N> {
 /// A key, and the commit timestamp of its newest known version.
 type Version = (Key, Timestamp);
 
+/// Consecutive keys in the snapshot at `read_ts`.
+struct Batch {
+    versions: Vec<Version>,
+    read_ts: Timestamp,
+}
+
 struct Deletion<N> {
     router: Router<N>,
     options: DeletePrefixOptions,
@@ -99,10 +106,7 @@ impl<N: Network> Deletion<N> {
 
     /// Returns the batches of the first page of `range`, and the rest of `range`. Each page is read
     /// fresh, so unchanged keys need no history, however long the call takes.
-    async fn read_page(
-        &self,
-        range: KeyRange,
-    ) -> Result<(Vec<Vec<Version>>, Option<KeyRange>), Error> {
+    async fn read_page(&self, range: KeyRange) -> Result<(Vec<Batch>, Option<KeyRange>), Error> {
         let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
         let page = self.router.scan(scan, ReadOptions::default(), self.timeout).await?;
         let (deletes, timestamps): (Vec<_>, Vec<_>) = (page.rows.into_iter())
@@ -112,18 +116,22 @@ impl<N: Network> Deletion<N> {
         let mut batches = Vec::new();
         while deletes.len() > 0 {
             let batch = self.router.take_batch(&mut deletes, self.timeout).await?;
-            batches.push(batch.iter().map(Mutation::key).cloned().zip(&mut timestamps).collect());
+            let versions = batch.iter().map(Mutation::key).cloned().zip(&mut timestamps).collect();
+            batches.push(Batch { versions, read_ts: page.read_ts });
         }
         Ok((batches, page.remaining))
     }
 
-    async fn delete_batch(self: Arc<Self>, batch: Vec<Version>) -> Result<u64, Error> {
-        let (mut old_versions, mut changed_keys) = (batch, Vec::new());
+    async fn delete_batch(self: Arc<Self>, batch: Batch) -> Result<u64, Error> {
+        let (mut old_versions, mut changed_keys) = (batch.versions, Vec::new());
+        let mut scan_ts = Some(batch.read_ts);
         // Each failure removes a key from the batch, so concurrent writers cannot starve the others.
         loop {
             let new_versions = old_versions.extract_if(.., |version| version.1 > self.start_ts);
             changed_keys.extend(new_versions.map(|(key, _)| key));
-            if old_versions.is_empty() || self.try_delete(&old_versions, None).await? {
+            if old_versions.is_empty()
+                || self.try_delete(&old_versions, scan_ts.take(), None).await?
+            {
                 break;
             }
             let reads =
@@ -157,7 +165,7 @@ impl<N: Network> Deletion<N> {
             match self.read_version(key.clone(), Freshness::Fresh).await? {
                 Some(version) if self.exists_since(&version, checked_ts).await? => {
                     checked_ts = version.1;
-                    if self.try_delete(&[version], id).await? {
+                    if self.try_delete(&[version], None, id).await? {
                         return Ok(true);
                     }
                 }
@@ -171,13 +179,27 @@ impl<N: Network> Deletion<N> {
         }
     }
 
-    async fn try_delete(&self, versions: &[Version], id: Option<TxnId>) -> Result<bool, Error> {
+    /// Deletes the keys unless one has a newer version. With `scan_ts`, at which they had none, it
+    /// tests their whole range, which saves the store a lookup for each key.
+    async fn try_delete(
+        &self,
+        versions: &[Version],
+        scan_ts: Option<Timestamp>,
+        id: Option<TxnId>,
+    ) -> Result<bool, Error> {
+        let mutations =
+            versions.iter().map(|(key, _)| Mutation::Delete { key: key.clone() }).collect();
         let origin = self.options.origin.clone();
-        let mut request = CommitRequest { origin, id, ..CommitRequest::default() };
-        for (key, commit_ts) in versions {
-            let expected = Expected::CommitTs(*commit_ts);
-            request.conditions.push(Condition { key: key.clone(), expected });
-            request.mutations.push(Mutation::Delete { key: key.clone() });
+        let mut request = CommitRequest { mutations, origin, id, ..CommitRequest::default() };
+        if let Some(read_ts) = scan_ts {
+            let end = get_successor(&versions[versions.len() - 1].0);
+            request.read_set =
+                ReadSet { read_ts, spans: vec![KeyRange::new(versions[0].0.clone(), end)] };
+        } else {
+            request.conditions.extend(versions.iter().map(|(key, commit_ts)| Condition {
+                key: key.clone(),
+                expected: Expected::CommitTs(*commit_ts),
+            }));
         }
         Ok(matches!(self.router.commit(request, self.timeout).await?, Outcome::Committed(_)))
     }
