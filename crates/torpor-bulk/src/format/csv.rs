@@ -52,8 +52,12 @@ impl Layout {
         let names = Vec::from_iter(cells.iter().map(|cell| normalize_name(cell.text)));
         let find_columns = |name: &str| {
             let name = normalize_name(name);
-            let [text, base64] = [&name, &format!("{name}_base64")]
-                .map(|expected| names.iter().position(|name| name == expected));
+            let text = names.iter().position(|other| *other == name);
+            // An ignored `Value Base64` would leave its rows with empty values.
+            let base64 = names.iter().position(|other| {
+                let suffix = other.strip_prefix(&name).unwrap_or_default();
+                suffix.chars().filter(|it| it.is_alphanumeric()).eq("base64".chars())
+            });
             text.or(base64).map(|_| Columns { text, base64 })
         };
         let key = find_columns(options.key_column.as_deref().unwrap_or("key"))?;

@@ -33,6 +33,7 @@ fn files_as_people_save_them_give_the_same_rows() {
         "sep=|\nShipments, \"January\n\nkey|value\na|1\né|x y\n",
         "key, value\na, 1\né , x y\n  \n",
         ",note,value,key,\n0,n,1,a,\n1,,x y,é,\n",
+        "Key,Value,KeyBase64,Value Base64\na,,,MQ==\n,x y,w6k=,\n",
         "key,value,key_base64,value_base64\na,,,MQ==\n,x y,w6k=,\n",
         "\u{feff}{\"key\":\"a\",\"value\":\"1\"}\r\n\r\n {\"Value\":\"x y\",\"Key\":\"\\u00e9\",\"store_id\":4}",
     ] {

@@ -116,3 +116,22 @@ fn read_rows(
     }
     Ok(summary)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whichever window an interruption follows, the key then has no value or its last one.
+    #[test]
+    fn if_absent_sends_the_last_value_of_a_repeated_key_first() {
+        let filler = "v".repeat(1 << 20);
+        let rows = (0..70).map(|index| format!("a,{index}\nb/{index},{filler}\n"));
+        let input = String::from("key,value\n") + &String::from_iter(rows);
+        let (sender, mut receiver) = mpsc::channel(8);
+        let options = ImportOptions { is_if_absent: true, ..ImportOptions::default() };
+        send_windows(input.as_bytes(), &options, &sender).unwrap().unwrap();
+        let windows = Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()));
+        assert_eq!(windows[0][0], Mutation::Put { key: "a".into(), value: "69".into() });
+        assert_eq!((windows.len(), windows.concat().len()), (3, 73));
+    }
+}
