@@ -1,5 +1,6 @@
 """Client certificates against a cluster with TLS."""
 
+import contextlib
 import shutil
 import tempfile
 import time
@@ -68,3 +69,20 @@ def test_foreign_certificate_fails_until_it_is_replaced(tls_cluster, tmp_path):
         assert not read.done()
         shutil.copytree(tls_cluster.directory / "tls/admin", tls_directory, dirs_exist_ok=True)
         assert read.result() is None
+
+
+def test_renewed_rights_apply_after_a_refusal_and_invalid_files_are_ignored(tls_cluster, tmp_path):
+    options = ["--ca", tls_cluster.directory / "tls/ca", "--role=read-write", "--prefix=a/"]
+    run_torpor("cert", "client", tmp_path / "app", *options)
+    with tls_cluster.create_client(tmp_path / "app") as client:
+        for key in (b"", (tls_cluster.directory / "tls/admin/tls.key").read_bytes()):
+            (tmp_path / "app/tls.key").write_bytes(key)
+            with pytest.raises(ValueError, match="invalid or mismatched"):
+                tls_cluster.create_client(tmp_path / "app")
+            with pytest.raises(torpor.PermissionDeniedError):
+                client.put("b/1", "")
+            client.put("a/1", "")
+        run_torpor("cert", "client", tmp_path / "app", *options, "--prefix=b/")
+        with contextlib.suppress(torpor.PermissionDeniedError):
+            client.put("b/1", "")
+        client.put("b/1", "")

@@ -17,12 +17,14 @@ from torpor._errors import (
     ConflictError,
     ContendedError,
     OutcomeUnknownError,
+    PermissionDeniedError,
     RedirectError,
     TorporError,
     TransportError,
     UnavailableError,
     convert_rpc_error,
 )
+from torpor._tls import read_tls_files
 from torpor.v1 import torpor_pb2
 from torpor.v1.torpor_pb2_grpc import TorporStub
 
@@ -106,7 +108,7 @@ class Connection:
         # Every stub sends this list. It is empty until the cluster is known, and then constant.
         self._metadata = [] if cluster_id is None else [(CLUSTER_HEADER, cluster_id)]
         self._tls_directory = tls_directory
-        self._tls_files = self._read_tls_files()
+        self._tls_files = read_tls_files(tls_directory) if tls_directory else []
         self._endpoints = [self._create_endpoint(address) for address in addresses]
         # Spreads many clients over the stores.
         self._index = random.randrange(len(addresses))
@@ -129,19 +131,19 @@ class Connection:
         return self._endpoints[self._index]
 
     def report_failure(self, endpoint: Endpoint, error: TorporError) -> None:
-        """Moves to the next endpoint, unless another thread has already left `endpoint`."""
+        """Leaves `endpoint` after a retryable `error`, unless another thread has already."""
+        if isinstance(error, PermissionDeniedError):
+            self._reload_credentials()
+        if not isinstance(error, RETRYABLE_ERRORS):
+            return
         with self._lock:
             if self._is_closed or endpoint is not self._endpoints[self._index]:
                 return
             self._index = (self._index + 1) % len(self._endpoints)
             if isinstance(error, RedirectError):
                 self._add_stores(error.store_addresses)
-            # A store closes a connection when its certificate expires, so look for a renewed one.
-            # The old channels finish their calls, and close when they are garbage-collected.
-            with contextlib.suppress(OSError):
-                if (tls_files := self._read_tls_files()) != self._tls_files:
-                    self._tls_files = tls_files
-                    self._endpoints = [self._create_endpoint(it.address) for it in self._endpoints]
+        # A store closes a connection when its certificate expires.
+        self._reload_credentials()
 
     def send_request(
         self,
@@ -160,8 +162,7 @@ class Connection:
                 return call(endpoint.stub, min(attempt_timeout, backoff.get_remaining_time()))
             except grpc.RpcError as rpc_error:
                 error = convert_rpc_error(rpc_error, endpoint.address)
-                if isinstance(error, RETRYABLE_ERRORS):
-                    self.report_failure(endpoint, error)
+                self.report_failure(endpoint, error)
             except UnavailableError as discovery_error:
                 error = discovery_error
             if errors is not None:
@@ -259,11 +260,16 @@ class Connection:
             if cluster_id is not None and not self._metadata:
                 self._metadata.append((CLUSTER_HEADER, cluster_id))
 
-    def _read_tls_files(self) -> list[bytes]:
+    def _reload_credentials(self) -> None:
+        """Keeps the current credentials while the files are invalid, as during their renewal."""
         if self._tls_directory is None:
-            return []
-        names = ("ca.crt", "tls.key", "tls.crt")
-        return [(self._tls_directory / name).read_bytes() for name in names]
+            return
+        with self._lock, contextlib.suppress(OSError, ValueError):
+            tls_files = read_tls_files(self._tls_directory, self._tls_files)
+            if tls_files != self._tls_files and not self._is_closed:
+                # The old channels finish their calls, and close when they are garbage-collected.
+                self._tls_files = tls_files
+                self._endpoints = [self._create_endpoint(it.address) for it in self._endpoints]
 
     def _add_stores(self, addresses: list[str]) -> None:
         """Moves to a new store. The members stay, and name others once all have failed."""

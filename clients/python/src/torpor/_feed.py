@@ -138,8 +138,7 @@ class Feed:
                 call.cancel()
         if self._is_closed:
             return
-        if isinstance(error, RETRYABLE_ERRORS):
-            self._connection.report_failure(endpoint, error)
+        self._connection.report_failure(endpoint, error)
         raise error
 
 
