@@ -108,3 +108,18 @@ fn holds_and_other_feeds_have_separate_limits() {
         }
     }
 }
+
+/// A new leader cannot tell the outage from a step of the clocks, so its point continues from the
+/// previous one.
+#[test]
+#[should_panic(expected = "the shard has not failed")]
+fn shard_fails_at_once_after_an_outage_beyond_its_max_hold() {
+    let mut fixture = Fixture::new();
+    fixture.state.directory.settings.history_retention = Duration::from_secs(500);
+    let max_hold = Some(Duration::from_secs(90));
+    fixture.create_feed(1000, FeedDefinition { max_hold, ..Default::default() }).unwrap();
+    fixture.state.timestamp_bound = build_ts(1123);
+    fixture.collect_history(503);
+    let shard = &fixture.state.feeds.get_feed(NAME).unwrap().shards[0];
+    assert!(shard.failed_ts.is_some(), "the shard has not failed");
+}
