@@ -30,9 +30,12 @@ CENTS_RANGE = range(-(2**63), 2**63)
 MAX_TXN_BYTES = 3 << 20
 CHANNEL_OPTIONS = [
     # A store that hangs, or has lost power, closes no connection.
-    ("grpc.keepalive_time_ms", 2000),
-    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 1500),
+    ("grpc.http2.ping_timeout_ms", 1500),
     ("grpc.http2.max_pings_without_data", 0),
+    # Despite its name, this is the timeout of connecting.
+    ("grpc.min_reconnect_backoff_ms", 2000),
 ]
 # The statuses of fenced, gap, too_old, invalid_argument and permission_denied. Others are retried.
 FINAL_STATUS_CODES = {
@@ -55,6 +58,12 @@ CREATE TABLE IF NOT EXISTS checkpoints (
     owner TEXT NOT NULL,
     checkpoint TEXT,
     PRIMARY KEY (feed, shard)
+);
+CREATE TABLE IF NOT EXISTS source (
+    id INTEGER PRIMARY KEY CHECK (id = 1),
+    feed TEXT NOT NULL,
+    shard_count INTEGER NOT NULL,
+    scan_ts INTEGER
 );
 CREATE TABLE IF NOT EXISTS processes (
     id INTEGER PRIMARY KEY AUTOINCREMENT,
@@ -141,6 +150,7 @@ class Ledger:
         # An acknowledgement lets Torpor collect history, so the commit before it must be durable.
         self._connection.execute("PRAGMA synchronous = EXTRA")
         self._connection.executescript(SCHEMA)
+        self._check_source()
         with self._connection:
             self._row["owner"] = self._connection.execute(
                 "INSERT INTO processes (feed, shard) VALUES (:feed, :shard)", self._row
@@ -161,8 +171,12 @@ class Ledger:
 
     def take_shard(self, session: int) -> None:
         """The highest session wins, as in the cluster, so two processes never fence each other."""
-        row = {**self._row, "session": session}
+        row = {**self._row, "session": session, "shard_count": self._shard_count}
         with self._connection:
+            self._connection.execute(
+                "INSERT OR IGNORE INTO source VALUES (1, :feed, :shard_count, NULL)", row
+            )
+            self._check_source()
             self._connection.execute(
                 "UPDATE processes SET session = :session WHERE id = :owner", row
             )
@@ -182,8 +196,12 @@ class Ledger:
         ).fetchall()
         return Position(*rows[0])
 
-    def commit_batch(self, start: Position, batch: Batch, checkpoint: str) -> None:
+    def commit_batch(
+        self, start: Position, batch: Batch, checkpoint: str, scan_ts: int | None = None
+    ) -> None:
         with self._connection:
+            if scan_ts is not None and start.checkpoint is None:
+                self._record_scan(scan_ts)
             self._connection.execute(
                 "UPDATE checkpoints SET checkpoint = :checkpoint "
                 "WHERE feed = :feed AND shard = :shard AND owner = :owner",
@@ -206,6 +224,30 @@ class Ledger:
             self._add_totals(start, snapshot)
             self._connection.execute(
                 "REPLACE INTO rebuilds VALUES (?, ?)", (self._row["feed"], snapshot_ts)
+            )
+
+    def _check_source(self) -> None:
+        """Another feed, or other shards, would add charges that the totals already hold."""
+        for feed, shard_count in self._connection.execute(
+            "SELECT feed, shard_count FROM source"
+        ).fetchall():
+            if (feed, shard_count) != (self._row["feed"], self._shard_count):
+                raise BillingError(
+                    f"the database holds the totals of --feed {feed} --shards {shard_count}; "
+                    "pass those, or start again with a new --feed and database"
+                )
+
+    def _record_scan(self, scan_ts: int) -> None:
+        """The shards' scans hold each charge once only if they read the same snapshot."""
+        self._connection.execute(
+            "UPDATE source SET scan_ts = ? WHERE scan_ts IS NULL "
+            "AND NOT EXISTS (SELECT 1 FROM checkpoints WHERE checkpoint IS NOT NULL)",
+            [scan_ts],
+        )
+        if self._connection.execute("SELECT scan_ts FROM source").fetchall() != [(scan_ts,)]:
+            raise BillingError(
+                "the database holds the totals of an earlier feed; start again with a new --feed "
+                "and database"
             )
 
     def _add_totals(self, start: Position, batch: Batch) -> None:
@@ -280,7 +322,7 @@ def fetch_timestamp(stub: torpor_pb2_grpc.TorporStub) -> int:
 
 def describe_lost_database(shard: FeedShard) -> str:
     return (
-        f"shard {shard.index} of feed {shard.name!r} is past its initial scan, but the database "
+        f"shard {shard.index} of feed {shard.name!r} has been acknowledged, but the database "
         "has no checkpoint; restore the database, or start again with a new --feed and database"
     )
 
@@ -311,7 +353,7 @@ def consume_feed(
     stub: torpor_pb2_grpc.TorporStub, ledger: Ledger, shard: FeedShard, options: Options
 ) -> None:
     """An error discards the events after the last checkpoint, and the next call gets them again."""
-    batch = Batch()
+    batch, next_commit_time = Batch(), 0.0
     start = ledger.read_position()
     needs_scan = start == Position(None, None)
     if not shard.request_ts:
@@ -326,10 +368,10 @@ def consume_feed(
             shard.session = response.session
             if ledger.read_position() != start:
                 raise StalePositionError
+        if needs_scan and not response.starts_with_full_scan:
+            raise BillingError(describe_lost_database(shard))
+        needs_scan = False
         for event in response.events:
-            if needs_scan and event.WhichOneof("event") in ("txn", "resolved"):
-                raise BillingError(describe_lost_database(shard))
-            needs_scan = False
             match event.WhichOneof("event"):
                 case "row":
                     batch.add_change(event.row.key, None, event.row.value)
@@ -337,15 +379,22 @@ def consume_feed(
                     batch.add_txn(event.txn)
                 case "scan_progress":
                     # An acknowledgement during the scan would release no history.
-                    ledger.commit_batch(start, batch, event.scan_progress.checkpoint)
+                    progress = event.scan_progress
+                    ledger.commit_batch(start, batch, progress.checkpoint, progress.ts)
                     batch = Batch()
                 case "resolved":
+                    commit_time = time.monotonic()
+                    if commit_time < next_commit_time and event.resolved.ts != options.until_ts:
+                        continue
                     ledger.commit_batch(start, batch, event.resolved.checkpoint)
                     batch = Batch()
                     acknowledgement = torpor_pb2.AcknowledgeFeedRequest(
                         name=shard.name, checkpoint=event.resolved.checkpoint
                     )
                     stub.AcknowledgeFeed(acknowledgement, timeout=CALL_TIMEOUT_S)
+                    # The checkpoints that have arrived meanwhile are skipped, or a slow disk or a
+                    # distant store would make the process fall ever further behind.
+                    next_commit_time = 2 * time.monotonic() - commit_time
                 case "gap":
                     gap_ts = event.gap.to_ts
                     if gap_ts not in options.accepted_gaps:

@@ -358,3 +358,69 @@ def test_start_without_a_certificate_ends(cluster, monkeypatch):
     ledger = billing.Ledger(cluster.database_path, shard)
     with pytest.raises(billing.BillingError, match="--tls-dir"):
         billing.run_consumer(cluster.endpoints, ledger, shard, billing.Options(0, [], None))
+
+
+def test_database_of_other_shards_or_of_an_earlier_feed_is_refused(cluster):
+    cluster.stub.CreateFeed(create_feed_request(), timeout=TIMEOUT_S)
+    first = cluster.start_billing(0, f"--until={billing.fetch_timestamp(cluster.stub)}")
+    assert first.wait(TIMEOUT_S) == 0, first.stderr.read()
+    drop = torpor_pb2.DropFeedRequest(
+        name="billing", request_ts=billing.fetch_timestamp(cluster.stub)
+    )
+    cluster.stub.DropFeed(drop, timeout=TIMEOUT_S)
+    for option in ("--shards=3", "--feed=other", "--feed=billing"):
+        process = cluster.start_billing(1, option)
+        assert process.wait(TIMEOUT_S) == 1
+        assert "the database holds the totals of" in process.stderr.read()
+
+
+def test_partly_acknowledged_scan_is_refused(cluster):
+    for batch_index in range(11):
+        request = torpor_pb2.CommitRequest()
+        for index in range(1000):
+            put = request.mutations.add().put
+            put.key, put.value = b"charge/acme/%d-%d" % (batch_index, index), b"1"
+        cluster.stub.Commit(request, timeout=TIMEOUT_S)
+    definition = create_feed_request()
+    definition.shard_count = 1
+    cluster.stub.CreateFeed(definition, timeout=TIMEOUT_S)
+    call = cluster.stub.Feed(torpor_pb2.FeedRequest(name="billing"), timeout=TIMEOUT_S)
+    events = (event for response in call for event in response.events)
+    progress = next(event.scan_progress for event in events if event.HasField("scan_progress"))
+    call.cancel()
+    assert not progress.complete
+    request = torpor_pb2.AcknowledgeFeedRequest(name="billing", checkpoint=progress.checkpoint)
+    cluster.stub.AcknowledgeFeed(request, timeout=TIMEOUT_S)
+    process = cluster.start_billing(0, "--shards=1", f"--until={progress.ts}")
+    assert process.wait(TIMEOUT_S) == 1
+    assert "the database has no checkpoint" in process.stderr.read()
+
+
+def test_slow_acknowledgements_skip_the_checkpoints_that_arrive_meanwhile(cluster):
+    shard = billing.FeedShard("billing", 0, 1)
+    stub = torpor_pb2_grpc.TorporStub(grpc.insecure_channel(cluster.endpoints[0]))
+    events = [{"resolved": {"ts": ts, "checkpoint": str(ts)}} for ts in range(1, 11)]
+    stub.Feed = lambda _: [
+        torpor_pb2.FeedResponse(events=events, session=1, starts_with_full_scan=True)
+    ]
+    checkpoints = []
+
+    def acknowledge_slowly(request, timeout):
+        checkpoints.append(request.checkpoint)
+        time.sleep(0.3)
+
+    stub.AcknowledgeFeed = acknowledge_slowly
+    ledger = billing.Ledger(cluster.database_path, shard)
+    billing.consume_feed(stub, ledger, shard, billing.Options(10, [], None))
+    assert len(checkpoints) < 5 and checkpoints[-1] == "10"
+
+
+def test_process_leaves_a_hung_store(cluster):
+    process = cluster.start_billing(0)
+    cluster.wait_for_acknowledgement(0, 1)
+    cluster.run_command("pause", "store-1")
+    pause_time = time.monotonic()
+    assert "trying the next store" in process.stderr.readline()
+    # Without the keepalive options, only a call's timeout or gRPC's 60 s would end the wait.
+    assert time.monotonic() - pause_time < billing.CALL_TIMEOUT_S - 1
+    cluster.run_command("resume", "store-1")
