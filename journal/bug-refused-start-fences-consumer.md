@@ -9,3 +9,6 @@
 **Fix.** The request carries the end, and the placement leader checks it before it proposes the attachment.
 
 **Test.** `refused_consumer_fences_nobody`.
+
+**Limit.** A start that times out has an unknown outcome, and may have fenced the previous consumer. Refusing an attachment
+after that consumer's later acknowledgements would also refuse every retry at another store.

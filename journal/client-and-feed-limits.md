@@ -1,9 +1,10 @@
 # Recorded limits of the clients and of named feeds
 
-**A late `--max-hold` after an outage (open).** MAXHOLD A new leader sees a step of the timestamps, and after a restart
-of every member no monotonic clock spans it. An outage and a forward step of the wall clocks then leave the same state.
-Failing a shard releases unacknowledged changes for good, whereas failing it late holds no more writes than the limit
-allows, since nothing commits without the placement service. So the step counts only once it is confirmed.
+**A late `--max-hold` after an outage (open).** With a limit of 90 s and all members down for 120 s, the shard failed 30
+s after their return. A new leader sees a step of the timestamps, and after a restart of every member no monotonic clock
+spans it. An outage and a forward step of the wall clocks then leave the same state. Failing a shard releases
+unacknowledged changes for good, whereas failing it late holds no more writes than the limit allows, since nothing
+commits without the placement service. So the step counts only once it is confirmed.
 `shard_fails_at_once_after_an_outage_beyond_its_max_hold` expects its failure.
 
 **A client without a cluster ID (no fix).** If a foreign store is the only endpoint that answers, the client sees

@@ -21,6 +21,7 @@ const TXN_TAG: u32 = 1;
 pub struct FeedEncoder<N> {
     pub router: Router<N>,
     pub session: u64,
+    pub starts_with_full_scan: bool,
 }
 
 impl<N: Network> FeedEncoder<N> {
@@ -46,7 +47,11 @@ impl<N: Network> FeedEncoder<N> {
                 self.replace_placeholders(&mut txn.changes, Timestamp(txn.commit_ts)).await?;
             }
         }
-        let response = v1::FeedResponse { events, session: self.session };
+        let response = v1::FeedResponse {
+            events,
+            session: self.session,
+            starts_with_full_scan: self.starts_with_full_scan,
+        };
         let length = response.encoded_len();
         let mut output = encode_prefix(length).to_vec();
         output.reserve_exact(length);
@@ -62,7 +67,7 @@ impl<N: Network> FeedEncoder<N> {
         let (txn_bytes, commit_ts) = (txn.encoded_len(), Timestamp(txn.commit_ts));
         let changes = std::mem::take(&mut txn.changes);
         let session =
-            v1::FeedResponse { events: Vec::new(), session: self.session }.encode_to_vec();
+            v1::FeedResponse { session: self.session, ..Default::default() }.encode_to_vec();
         let txn_header = encode_field_header(TXN_TAG, txn_bytes);
         let event_header = encode_field_header(EVENTS_TAG, txn_header.len() + txn_bytes);
         let headers = [session, event_header, txn_header].concat();

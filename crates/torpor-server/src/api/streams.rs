@@ -14,7 +14,7 @@ use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
 use torpor_api::v1;
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::{Error, KeyRange, Timestamp};
-use torpor_routing::{DeletePrefixOptions, Network};
+use torpor_routing::{DeletePrefixOptions, FeedStart, Network};
 
 use super::feed_encoding::FeedEncoder;
 use super::feed_source::FeedSource;
@@ -41,6 +41,7 @@ pub async fn serve_feed<N: Network>(
     let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
     let range_count = options.ranges.len().min(MAX_READ_KEYS);
     request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
+    let has_default_start = options.start == FeedStart::Now;
     let name = options.named.as_ref().map(|named| named.name.clone());
     match &name {
         Some(name) => caller.check_named_feed_consumer(name)?,
@@ -54,7 +55,13 @@ pub async fn serve_feed<N: Network>(
     let checkpoints = feed.get_checkpoint_table();
     let start = feed.get_checkpoint(feed.get_start_ts());
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);
-    let encoder = Arc::new(FeedEncoder { router: router.clone(), session });
+    let starts_with_full_scan = match (&recorder, start.consumer) {
+        (Some(recorder), Some(consumer)) if has_default_start => {
+            router.has_full_scan(&recorder.name, consumer, timeout).await?
+        }
+        _ => false,
+    };
+    let encoder = Arc::new(FeedEncoder { router: router.clone(), session, starts_with_full_scan });
     // A consumer needs its session even if the call fails before the first checkpoint.
     let empty_response = encoder.clone().encode_response(Vec::new()).await;
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
