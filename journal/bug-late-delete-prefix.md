@@ -24,7 +24,9 @@ failed batch and walked each changed key's history with gets at every level. Bes
 was the last of 39 to finish, because the history grew during each walk. A changed key now leaves the batch at once, and
 a feed reads a history of over 16 versions.
 
-**Cost.** DELETECOST A `DeletePrefix` call does not succeed while writers keep overwriting its keys. The command does.
+**Cost.** In three alternating runs on four shared cores, deleting 600,000 rows took 5.6 to 6.2 s instead of 4.9 to 5.3
+s. With a condition for each key it took 9.5 to 11.0 s, so the first try has one range as its read set. A `DeletePrefix`
+call does not succeed while writers keep overwriting its keys. The command does.
 
 **Test.** `delete_prefix_call_keeps_what_is_written_after_its_request_ts`,
 `suspended_prefix_delete_keeps_recreated_keys_and_deletes_overwritten_ones` and

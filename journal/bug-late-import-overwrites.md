@@ -16,7 +16,10 @@ pause, or has been deleted since.
 rows that were never written, for example in `(torpor delete --prefix p --yes; cat rows) | torpor import -`. Failing at
 them would make overlapping imports, and imports beside an application, fail without any fault.
 
-**Cost.** One timestamp and one range validation for each batch. IMPORTCOST
+**Cost.** One timestamp and one range validation for each batch. In three alternating runs on four shared cores, 600,000
+rows of 253 bytes took 4.5 to 5.1 s instead of 4.5 to 4.9 s, and over existing rows 5.2 to 6.1 s instead of 5.0 to 5.8
+s. With `--if-absent`, which now also [buffers its input](bug-if-absent-keeps-first-value.md), they took 11.4 to 12.0 s
+instead of 8.7 to 9.8 s.
 
 **Not changed.** A single `Put`, `Delete` or `Commit` that ends with `outcome_unknown` can still take effect later. That
 is the meaning of the error, and resending its identity settles it.
