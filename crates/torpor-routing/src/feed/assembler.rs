@@ -261,6 +261,7 @@ mod tests {
                     panic!("{event:?}")
                 };
                 assert_eq!(matches!(event, FeedEvent::Txn(_)), index + 1 == expected_count);
+                assert!(event.count_bytes() >= part.count_bytes());
                 joined.mutations.extend_from_slice(&part.mutations);
                 joined.old_values.extend_from_slice(&part.old_values);
             }

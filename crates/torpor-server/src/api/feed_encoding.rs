@@ -11,6 +11,7 @@ use torpor_api::v1::{self, feed_event::Event};
 use torpor_proto::{Error, Timestamp};
 use torpor_routing::{Network, Router, is_placeholder};
 
+use super::feed_source::run_unless_isolated;
 use super::streams::split_by_size;
 use crate::grpc::encode_prefix;
 
@@ -93,7 +94,8 @@ impl<N: Network> FeedEncoder<N> {
         while changes.iter().any(has_placeholder) {
             let incomplete = Vec::from_iter(changes.iter_mut().filter(|it| has_placeholder(it)));
             let keys = Vec::from_iter(incomplete.iter().map(|change| change.key.clone()));
-            let values = self.router.read_old_values(&keys, commit_ts).await?;
+            let read = self.router.read_old_values(&keys, commit_ts);
+            let values = run_unless_isolated(&self.router, read).await?;
             for (change, value) in incomplete.into_iter().zip(values) {
                 // Only a disaster recovery changes a snapshot. The resumed feed reports its gap.
                 if value.as_ref().map(Bytes::len) != change.old_value.as_ref().map(Bytes::len) {

@@ -90,22 +90,33 @@ impl<N: Network> FeedSource<N> {
         reservation
     }
 
-    async fn read_events(&mut self, mut reservation: Option<MemoryCharge>) -> EventResult {
-        let mut read = pin!(self.feed.read_events());
+    async fn read_events(&mut self, reservation: Option<MemoryCharge>) -> EventResult {
+        let mut read = pin!(run_unless_isolated(&self.router, self.feed.read_events()));
+        if let Ok(result) = timeout(STEP_TIMEOUT, &mut read).await {
+            return result;
+        }
+        drop(reservation);
+        read.await
+    }
+}
+
+/// Fails a stalled `read` if this store is cut off. Any other stall would be the same at another store.
+pub async fn run_unless_isolated<N: Network, T>(
+    router: &Router<N>,
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    let isolation = async {
         loop {
-            if let Ok(result) = timeout(STEP_TIMEOUT, &mut read).await {
-                return result;
-            }
-            drop(reservation.take());
-            tokio::select! {
-                biased;
-                result = &mut read => return result,
-                // Any other stall would be the same at another store.
-                is_isolated = self.router.is_isolated() => if is_isolated {
-                    return Err(Error::Unavailable(ISOLATION_MESSAGE.into()));
-                },
+            tokio::time::sleep(STEP_TIMEOUT).await;
+            if Box::pin(router.is_isolated()).await {
+                return Err(Error::Unavailable(ISOLATION_MESSAGE.into()));
             }
         }
+    };
+    tokio::select! {
+        biased;
+        result = read => result,
+        result = isolation => result,
     }
 }
 

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures::{TryStreamExt, stream};
 use h2::RecvStream;
-use prost::encoding::{DecodeContext, decode_key, skip_field};
+use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
+use prost::{DecodeError, Message};
 use tokio::time::Instant;
 use tonic::Status;
 use torpor_api::error::to_status;
@@ -67,8 +68,32 @@ async fn receive_message(
     let message = Bytes::from(message);
     let Some(charge) = charge else { return Ok(Some(message)) };
     // No operation of a malformed or oversized message may run.
-    decode_request::<v1::BatchRequest>(message.clone())?;
+    decode_request::<DiscardedBatch>(message.clone())?;
     Ok(Some(attach_charge(message, charge)))
+}
+
+/// Decodes as a `BatchRequest`, but holds one operation at a time.
+#[derive(Default)]
+struct DiscardedBatch;
+
+impl Message for DiscardedBatch {
+    fn merge_field(
+        &mut self,
+        tag: u32,
+        kind: WireType,
+        input: &mut impl Buf,
+        context: DecodeContext,
+    ) -> Result<(), DecodeError> {
+        v1::BatchRequest::default().merge_field(tag, kind, input, context)
+    }
+
+    fn encode_raw(&self, _: &mut impl BufMut) {}
+
+    fn encoded_len(&self) -> usize {
+        0
+    }
+
+    fn clear(&mut self) {}
 }
 
 /// Gives up if the waiting streams have filled the connection's window while none of its operations
@@ -104,8 +129,6 @@ fn divide_message(mut message: Bytes) -> impl Iterator<Item = Bytes> {
 
 #[cfg(test)]
 mod tests {
-    use prost::Message;
-
     use super::*;
 
     #[test]

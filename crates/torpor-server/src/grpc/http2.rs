@@ -143,8 +143,13 @@ async fn wait_for_stall(client: &ClientConnection) {
         &client.batch_memory,
         &client.batch_input_memory,
     ];
-    while !accounts.iter().any(|account| account.poll_stall()) {
-        tokio::time::sleep(STALL_TIMEOUT).await;
+    let mut stall_counts = accounts.map(|_| 0);
+    // Three intervals, so that ending the stalled calls comes first.
+    while !stall_counts.contains(&3) {
+        tokio::time::sleep(STALL_TIMEOUT / 2).await;
+        for (count, account) in stall_counts.iter_mut().zip(accounts) {
+            *count = if account.poll_stall() { *count + 1 } else { 0 };
+        }
     }
     tracing::warn!(
         "closing a gRPC connection that has read no response for {STALL_TIMEOUT:?}, because other \
