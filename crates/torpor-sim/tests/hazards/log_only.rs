@@ -98,10 +98,10 @@ fn feed_stays_fresh_if_only_a_log_only_replica_reaches_the_consumer() {
     });
 }
 
-/// Runs `steps` when the first follower begins a pull of about 46 s, in chunks of 300 bytes.
+/// Runs `steps` when the first follower begins a pull of about 46 s, in chunks that grow to 304 bytes.
 fn run_script_with_slow_pull(steps: impl Fn(&mut Script)) {
     let mut config = create_config(3, 1);
-    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
+    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (19, 15 * MILLISECOND);
     let value: &str = "v".repeat(300).leak();
     run_script_with_config(config, |script| {
         let follower = script.followers[0];
