@@ -156,6 +156,8 @@ pub struct SnapshotPull {
     pub since: Timestamp,
     pub until: Timestamp,
     pub cursor: Bytes,
+    /// The chunk may have this many times the usual size, within the sender's limit.
+    pub size_factor: u8,
     /// The follower's. The sender raises its own to it.
     pub collection_point: CollectionPoint,
 }

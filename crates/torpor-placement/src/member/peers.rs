@@ -113,6 +113,14 @@ impl Member {
             RaftBody::Append { .. } => _ = self.accept_leader(from, message.term),
             RaftBody::TimeoutNow if self.hand_over_at.is_some() => return,
             RaftBody::PreVoteRequest { last } => {
+                // Two pre-candidates that grant each other would split the vote, so only one does.
+                let has_precedence = self.raft.is_pre_candidate()
+                    && self.config.id < from
+                    && (last, message.term.0)
+                        == (self.raft.get_last_position(), self.get_term().0 + 1);
+                if has_precedence {
+                    return;
+                }
                 if self.is_leader() || self.election.has_live_leader(now) {
                     return;
                 }

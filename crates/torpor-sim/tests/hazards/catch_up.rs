@@ -129,3 +129,27 @@ fn pull_of_one_voter_keeps_no_leader_that_cannot_commit_with_the_other() {
         script.wait_for_count("stalled_leaders", FAILOVER_TIMEOUT);
     });
 }
+
+/// A pull has one chunk in flight, and waits for a sync before each request. Its chunks must grow.
+fn run_slow_pull(missed_write_count: usize) {
+    let mut config = create_config(3, 1);
+    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
+    run_script_with_config(config, |script| {
+        script.cut_links(script.followers[0], script.get_stores());
+        let value: &str = "v".repeat(300).leak();
+        for _ in 0..missed_write_count {
+            script.put(&get_key(REGION, 1), value).unwrap();
+        }
+        script.advance(MAX_LAG);
+    });
+}
+
+#[test]
+fn replica_that_pulls_400_writes_in_chunks_of_300_bytes_passes_the_recovery_check() {
+    run_slow_pull(400);
+}
+
+#[test]
+fn replica_that_pulls_1600_writes_in_chunks_of_300_bytes_passes_the_recovery_check() {
+    run_slow_pull(1600);
+}

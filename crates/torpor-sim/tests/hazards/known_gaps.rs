@@ -1,36 +1,12 @@
 //! Scripts that the product does not pass yet. Each test expects its failure, and so fails once the gap
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
-use torpor_sim::{filters, get_key};
+use torpor_proto::RegionId;
+use torpor_sim::{Fault, filters, get_key};
 
+use crate::distant_zones::measure_zone_loss_lag;
 use crate::fixture::*;
 use crate::log_only::start_endless_pull;
-
-/// A pull has one chunk in flight, and waits for a sync before each request.
-fn run_slow_pull(missed_write_count: usize) {
-    let mut config = create_config(3, 1);
-    (config.store_tuning.snapshot_chunk_bytes, config.latencies.disk) = (300, 15 * MILLISECOND);
-    run_script_with_config(config, |script| {
-        script.cut_links(script.followers[0], script.get_stores());
-        let value: &str = "v".repeat(300).leak();
-        for _ in 0..missed_write_count {
-            script.put(&get_key(REGION, 1), value).unwrap();
-        }
-        script.advance(MAX_LAG);
-    });
-}
-
-#[test]
-#[should_panic(expected = "recovery at")]
-fn replica_that_pulls_400_writes_in_chunks_of_300_bytes_passes_the_recovery_check() {
-    run_slow_pull(400);
-}
-
-#[test]
-#[should_panic(expected = "recovery at")]
-fn replica_that_pulls_1600_writes_in_chunks_of_300_bytes_passes_the_recovery_check() {
-    run_slow_pull(1600);
-}
 
 /// The failed leader may have committed the split, so its successor cannot withdraw it.
 #[test]
@@ -44,5 +20,44 @@ fn feed_stays_fresh_if_only_a_log_only_replica_can_commit_an_inherited_split() {
         script.advance(20 * MILLISECOND);
         script.cut_power(leader);
         assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+    });
+}
+
+/// The placement election takes 1.2 s, and each lock then needs a decision and a commit.
+#[test]
+#[should_panic(expected = "the feed has stalled")]
+fn feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions() {
+    let start_load = |script: &mut Script| {
+        for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
+            script.start_loop(client, async move |session, iteration| {
+                let get_region = |offset| RegionId(1 + ((index + iteration + offset) % 6) as u64);
+                let keys = [0, 1 + iteration % 5].map(|offset| get_key(get_region(offset), index));
+                session.commit(create_draft(&keys, iteration.to_string())).await.is_ok()
+            });
+        }
+    };
+    for seed in 0..100 {
+        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
+    }
+}
+
+/// A store judges its disk by the syncs of its regions, and an idle store has none.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn leadership_is_not_handed_to_an_idle_store_whose_disk_hangs() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let preferred = script.leader;
+        let crash = script.cut_power(preferred);
+        script.advance(2 * MAX_LAG);
+        script.repair(crash);
+        script.advance(4500 * MILLISECOND);
+        // The pause restarts the probation, after the store has caught up.
+        let pause = script.inject(Fault::PauseProcess(preferred));
+        script.advance(SECOND);
+        script.repair(pause);
+        script.advance(2 * SECOND);
+        script.inject(Fault::HangDisk(preferred));
+        script.advance(2 * MAX_LAG);
     });
 }

@@ -5,6 +5,7 @@ mod catch_up;
 mod commit_outcomes;
 mod counterexamples;
 mod disasters;
+mod distant_zones;
 mod failover;
 mod feed;
 mod fixture;

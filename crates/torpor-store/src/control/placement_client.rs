@@ -111,7 +111,10 @@ impl MemberChoice {
         batch.retry_at = now + MEMBER_TIMEOUT;
         let is_timestamp_batch = matches!(batch.message, ToPlacement::Timestamps { .. });
         let (counter, probe_index) = if is_timestamp_batch {
-            self.current_index = batch.member_index;
+            // A long round trip outlasts a few tries, and must not send the decisions to a failed member.
+            if batch.try_count > self.members.len() {
+                self.current_index = batch.member_index;
+            }
             (Counter::TimestampRequests, self.start_probe(now, batch.id))
         } else {
             (Counter::DecisionRequests, None)
@@ -400,5 +403,25 @@ fn answer_decisions(
         if !answers.is_empty() {
             output.send_to_worker(worker_index, WorkerEvent::Decisions(answers));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_timestamps_change_the_current_member_only_after_a_whole_cycle() {
+        let placement_members = [1, 2, 3].map(NodeId).to_vec();
+        let mut client = PlacementClient::new(&StoreConfig {
+            placement_members,
+            ..StoreConfig::create_for_test()
+        });
+        client.request_timestamp(TimestampWaiter::Round);
+        let members = [0, 1, 2, 3, 4].map(|retry_count| {
+            client.flush(MonotonicTime(0) + retry_count * MEMBER_TIMEOUT, &mut Output::default());
+            client.get_current_member().0
+        });
+        assert_eq!(members, [1, 1, 1, 1, 2]);
     }
 }

@@ -7,7 +7,7 @@ use torpor_proto::message::{QueryId, RegionBody, RegionMessage, SnapshotPull};
 use torpor_proto::region::Peer;
 use torpor_proto::{NodeId, RegionId, ReplicaId, Timestamp};
 
-use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES};
+use super::{FIRST_CHUNK_DIVISOR, MAX_LEARNER_CHUNK_BYTES, MAX_VOTER_CHUNK_BYTES};
 use crate::Counter;
 use crate::engine::Engine;
 use crate::replica::Replica;
@@ -60,12 +60,15 @@ impl Exports {
         {
             return output.send(to.store, source.address_message(to, build_refusal(&pull)));
         }
-        let mut byte_limit = env.config.tuning.snapshot_chunk_bytes;
-        if !descriptor.has_voter(to.replica) {
-            byte_limit = byte_limit.min(MAX_LEARNER_CHUNK_BYTES);
+        let chunk_bytes = env.config.tuning.snapshot_chunk_bytes;
+        let requested_bytes = chunk_bytes * usize::from(pull.size_factor.max(1));
+        let byte_limit = if !descriptor.has_voter(to.replica) {
+            requested_bytes.min(MAX_LEARNER_CHUNK_BYTES)
         } else if pull.cursor.is_empty() {
-            byte_limit = byte_limit.div_ceil(FIRST_CHUNK_DIVISOR);
-        }
+            chunk_bytes.div_ceil(FIRST_CHUNK_DIVISOR)
+        } else {
+            requested_bytes.min(MAX_VOTER_CHUNK_BYTES)
+        };
         let (region, guard) = (descriptor.id, Arc::new(()));
         self.0.insert((to.store, pull.id), Arc::downgrade(&guard));
         let export = Export { region, from: source.id, to, pull, byte_limit, _guard: guard };

@@ -10,6 +10,7 @@
 //! In [`acceptance`], [`creation`] and [`install`], the worker connects them to its replicas.
 
 mod acceptance;
+mod chunk_size;
 mod creation;
 mod export;
 mod import;
@@ -34,3 +35,5 @@ pub(crate) use self::rate_limit::RateLimit;
 const FIRST_CHUNK_DIVISOR: usize = 16;
 /// No commit waits for a learner, so its chunks are small enough not to delay other messages and syncs.
 const MAX_LEARNER_CHUNK_BYTES: usize = 256 << 10;
+/// Bounds a voter's chunk after its size has grown.
+const MAX_VOTER_CHUNK_BYTES: usize = 4 << 20;

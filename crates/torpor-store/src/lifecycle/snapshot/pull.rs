@@ -4,6 +4,7 @@ use bytes::Bytes;
 use torpor_proto::message::QueryId;
 use torpor_proto::{MonotonicTime, Timestamp};
 
+use super::chunk_size::ChunkSize;
 use super::import::ImportPermit;
 use super::{FIRST_CHUNK_DIVISOR, Offer};
 use crate::worker::Environment;
@@ -29,6 +30,8 @@ pub(super) struct Pull {
     /// Rises with each change of the source, so that two slow ones cannot replace each other for ever.
     pub timeout_doublings: u32,
     pub first_request_at: Option<MonotonicTime>,
+    pub last_request_at: MonotonicTime,
+    pub chunk_size: ChunkSize,
 }
 
 pub(super) struct ChunkRequest {
@@ -48,6 +51,8 @@ impl Pull {
             started_at,
             source_heard_at: started_at,
             first_request_at: None,
+            last_request_at: started_at,
+            chunk_size: ChunkSize::default(),
             request: None,
             import: None,
             permit: ImportPermit::default(),

@@ -125,10 +125,14 @@ impl Pulls {
 
     /// A request waits for the log, so a slow disk slows the transfer instead of filling memory.
     pub fn request_chunks(&mut self, env: &Environment, output: &mut Output) {
+        // The pulls divide the window, so that larger chunks take no more memory than many pulls do.
+        let max_factor = (MAX_CHUNKS_IN_FLIGHT / self.pulls.len().max(1)).max(1) as u8;
         while let Some(pull) = self.take_next_pull(env) {
             let (id, offer) = (output.take_query_id(), &pull.offer);
             let probe_at = env.now + env.get_rounds(CHUNK_TIMEOUT_ROUNDS);
             pull.first_request_at.get_or_insert(env.now);
+            pull.last_request_at = env.now;
+            pull.chunk_size.factor = pull.chunk_size.factor.min(max_factor);
             pull.request = Some(ChunkRequest { id, sent_at: env.now, probe_at, is_counted: true });
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
                 id,
@@ -138,6 +142,7 @@ impl Pulls {
                 since: pull.since.map_or(Timestamp::ZERO, |since| since.max(Timestamp(1))),
                 until: offer.state.summary.newest_commit_ts,
                 cursor: pull.cursor.clone(),
+                size_factor: pull.chunk_size.factor,
                 collection_point: env.engine.get_collection_point(),
             }));
             output.send_after_sync(offer.source.store, offer.address_reply(body));
@@ -174,6 +179,7 @@ impl Pulls {
             output.log.encoded_items.extend(log_items);
             let Some(cursor) = next_cursor else { return self.pulls.remove(&region) };
             pull.cursor = cursor;
+            pull.chunk_size.record_chunk(env.now - pull.last_request_at);
         }
         self.get_queue(region).push_front(region);
         None

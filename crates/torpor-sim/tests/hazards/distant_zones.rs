@@ -1,0 +1,54 @@
+//! The loss of a zone, with round trips between zones near their limit of 200 ms.
+
+use std::time::Duration;
+
+use torpor_proto::NodeId;
+use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters};
+
+use crate::fixture::*;
+
+fn get_zone(peer: NodeId) -> NodeSet {
+    NodeSet::ALL.iter().filter(|node| is_same_zone(*node, peer)).collect()
+}
+
+/// Pauses the placement leader's zone under the load that `start_load` starts.
+pub fn measure_zone_loss_lag(
+    seed: u64,
+    round_trip: Duration,
+    start_load: impl Fn(&mut Script),
+) -> Duration {
+    let script = &mut Script::new(ClusterConfig { seed, ..create_config(3, 6) });
+    for zone in script.get_stores().iter().map(get_zone) {
+        script.inject(Fault::DelayLinks(Links::one_way(zone, NodeSet::ALL - zone), round_trip / 2));
+    }
+    start_load(script);
+    script.advance(13 * SECOND + seed as u32 % 16 * 130 * MILLISECOND);
+    let zone = get_zone(script.get_placement_leader().unwrap());
+    for node in (zone & (script.get_stores() | script.get_members())).iter() {
+        script.inject(Fault::PauseProcess(node));
+    }
+    script.measure_max_lag(2 * MAX_LAG)
+}
+
+/// Between distant zones, a pre-vote takes longer than the difference between the members' timeouts.
+#[test]
+fn crossing_pre_votes_of_members_split_no_vote() {
+    run_script(|script| {
+        let leader = script.get_placement_leader().unwrap();
+        let followers = script.get_members() - leader;
+        let pre_votes = script.hold_messages(followers, followers, filters::MEMBER_MESSAGES);
+        script.inject(Fault::Crash { node: leader, is_power_loss: true });
+        script.advance(410 * MILLISECOND);
+
+        script.repair(pre_votes);
+        script.wait_until(40 * MILLISECOND, |script| script.get_placement_leader().is_some());
+    });
+}
+
+#[test]
+fn idle_regions_stay_fresh_if_a_distant_zone_fails() {
+    for seed in 0..16 {
+        let lag = measure_zone_loss_lag(seed, 190 * MILLISECOND, |_| {});
+        assert!(lag < MAX_LAG, "the lag is {lag:?} with seed {seed}");
+    }
+}
