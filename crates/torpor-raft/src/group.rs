@@ -437,15 +437,26 @@ impl RaftGroup {
         entries.iter().flatten().map(from_library_entry).collect()
     }
 
-    /// Appends another follower's `entries`, if the log ends at `previous`. That overwrites nothing,
-    /// acknowledges nothing, and leaves a prefix of some leader's log.
+    /// Appends another follower's `entries`, if the log holds `previous`. That acknowledges nothing, and
+    /// leaves a prefix of some leader's log.
+    ///
+    /// It overwrites entries only if this replica has seen no later term than that of the last new one.
+    /// That equals a delayed append from the leader of that term.
     pub fn extend_log(&mut self, previous: LogPosition, entries: Vec<Entry>) {
-        let Some(last) = entries.last() else { return };
-        self.observe_term(last.term);
-        if !self.is_leader() && !self.is_candidate() && self.get_last_position() == previous {
-            let indexed_entries = (previous.index.0 + 1..).zip(entries);
-            let entries = indexed_entries.map(|(index, entry)| to_library_entry(index, entry));
-            self.raft.raft_log.append(&Vec::from_iter(entries));
+        let Some(term) = entries.last().map(|last| last.term) else { return };
+        self.observe_term(term);
+        let may_append = self.get_last_position() == previous || self.get_term() == term;
+        if !self.is_leader() && !self.is_candidate() && may_append {
+            let (commit, indexed_entries) =
+                (self.get_commit(), (previous.index.0 + 1..).zip(entries));
+            let mut entries = Vec::from_iter(
+                indexed_entries.map(|(index, entry)| to_library_entry(index, entry)),
+            );
+            // The committed entries may have been discarded here, so the last of them is matched instead.
+            let committed = entries.extract_if(.., |entry| entry.index <= commit.index.0).last();
+            let (index, term) =
+                committed.map_or((previous.index.0, previous.term.0), |it| (it.index, it.term));
+            self.raft.raft_log.maybe_append(index, term, 0, &entries);
         }
     }
 

@@ -42,6 +42,11 @@ impl Liveness {
         self.find_answering(store).is_some()
     }
 
+    /// Returns `false` for a store that is not a neighbor.
+    pub fn is_silent(&self, store: NodeId) -> bool {
+        self.neighbors.get(&store).is_some_and(Option::is_none)
+    }
+
     /// Returns whether appends to `store` can be expected to be acknowledged.
     pub fn can_replicate_to(&self, store: NodeId) -> bool {
         self.status.find_link(store).is_some()

@@ -1,5 +1,6 @@
 //! Elections and replication over links that reset, delay or hold some of their messages.
 
+use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionAction;
 use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
 
@@ -399,5 +400,52 @@ fn store_whose_links_are_slow_only_while_it_leads_gets_its_leadership_ever_more_
         script.advance(min_absence_secs * SECOND);
         assert_ne!(script.find_leader(REGION), Some(leader), "after {min_absence_secs} s");
         script.wait_until(SECOND, |script| script.find_leader(REGION) == Some(leader));
+    }
+}
+
+#[test]
+fn delayed_vote_request_of_a_handover_gets_no_answer() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let preferred = script.leader;
+        let crash = script.cut_power(preferred);
+        script.advance(MAX_LAG);
+        script.repair(crash);
+        let (sent, request) = script.capture_message(filters::VOTE_REQUESTS, 10 * SECOND).unwrap();
+        script.advance(2 * MAX_LAG);
+
+        let start_time = script.get_time();
+        script.deliver_message(sent.from, sent.to, request);
+        script.advance(SECOND);
+        assert_eq!(script.count_raft_messages(REGION, start_time), 0);
+    });
+}
+
+#[test]
+fn isolated_store_does_not_answer_the_delayed_pre_votes_of_an_outdated_candidate() {
+    for is_awake in [false, true] {
+        run_script_with_config(create_config(3, 1), |script| {
+            let (leader, followers) = script.get_roles();
+            if is_awake {
+                script.put_value("awake");
+            }
+            let descriptor = script.get_descriptor(REGION);
+            let crash = script.cut_power(leader);
+            let (sent, mut request) =
+                script.capture_message(filters::CAMPAIGN_STARTS, MAX_LAG).unwrap();
+            let voter = (NodeSet::from(followers) - sent.from).to_vec()[0];
+            if let NodeMessage::Region(message) = &mut request {
+                message.to = descriptor.find_peer(voter).unwrap().replica;
+            }
+            script.put_value("new");
+            script.repair(crash);
+            script.advance(10 * SECOND);
+            script.cut_links(voter, script.get_stores());
+            script.advance(MAX_LAG);
+
+            let start_time = script.get_time();
+            script.deliver_message(sent.from, voter, request);
+            script.advance(SECOND);
+            assert_eq!(script.count_raft_messages(REGION, start_time), 0);
+        });
     }
 }

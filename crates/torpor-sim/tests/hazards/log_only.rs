@@ -609,3 +609,45 @@ fn feed_stays_fresh_if_only_a_log_only_replica_reaches_the_timestamp_service() {
         script.put(&get_key(REGION, 1), "relayed").unwrap();
     });
 }
+
+#[test]
+fn former_leader_replaces_its_uncommitted_entry_with_those_of_the_log_only_replica() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (former_leader, [_, successor]) = script.get_roles();
+        start_endless_pull(script);
+        let cut = script.cut_links(former_leader, script.get_stores());
+        script.start_put("uncommitted");
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), successor);
+        script.put(&get_key(REGION, 1), "logged").unwrap();
+        script.cut_power(successor);
+        script.repair(cut);
+
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+        assert_eq!(script.get(&get_key(REGION, 1), former_leader).unwrap().unwrap(), "logged");
+    });
+}
+
+/// The follower has applied the start of a merge that was rolled back, and is offered the next one.
+#[test]
+fn replica_with_an_earlier_merge_becomes_log_only() {
+    let mut config = ClusterConfig::default();
+    config.store_tuning.max_log_tail_bytes = 1;
+    run_script_with_config(config, |script| {
+        let (_, follower) = script.get_next_region_roles();
+        let leader = script.leader;
+        script.hold_messages(follower, NodeSet::ALL, filters::MERGE_REPORTS);
+        script.hold_messages(NodeSet::ALL, follower, filters::SNAPSHOT_CHUNKS);
+        script.start_merge();
+        while script.expect_message(filters::MERGE_REPORTS).from != follower {}
+        script.hold_messages(leader, follower, MESSAGES_OF_REGION);
+        script.wait_for_count("merge_rollbacks", SECOND);
+        script.put_value("missed");
+        script.advance(SECOND);
+        script.start_merge();
+        script.advance(300 * MILLISECOND);
+        script.cut_power(leader);
+
+        assert!(script.measure_max_lag(2 * MAX_LAG) < MAX_LAG, "the feed has stalled");
+        assert_eq!(script.get_count("merge_rollbacks"), 2);
+    });
+}

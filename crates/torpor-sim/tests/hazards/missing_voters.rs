@@ -1,11 +1,13 @@
 //! Regions whose only connected majority includes a voter that has no replica.
 
-use torpor_proto::NodeId;
-use torpor_proto::region::RegionAction;
-use torpor_sim::{NodeSet, filters, get_key};
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
+use torpor_proto::raft::RaftBody;
+use torpor_proto::region::{MovePhase, RegionAction};
+use torpor_proto::{LogIndex, NodeId};
+use torpor_sim::{Fault, NodeSet, filters, get_key};
 
 use crate::fixture::*;
-use crate::region_changes::CHILD;
+use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 
 /// Cuts the two voters that have applied the split apart, and restarts the leader. Only `missing`
 /// could then tell that `CHILD` has no leader, and it has no replica of `CHILD`.
@@ -179,5 +181,102 @@ fn region_advances_if_its_only_voter_with_timestamps_has_missed_a_move() {
         script.wait_for_move(REGION, other);
         script.repair(cut);
         assert_eq!(script.find_leader(REGION), Some(leader));
+    });
+}
+
+/// The parent's replica holds the leader's claim, and waits in vain for the split.
+#[test]
+fn parent_whose_leader_has_stalled_vacates_the_range_of_a_child_that_needs_the_voter() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, followers) = script.get_roles();
+        script.split_without(followers[0]);
+        script.hold_messages(leader, followers, filters::REGION_MESSAGES);
+        script.advance(SECOND);
+        script.start_commit(&[get_key(REGION, SPLIT_KEY_INDEX)], "new");
+
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < MAX_LAG, "the lag is {lag:?}");
+    });
+}
+
+/// The fitter voter has a slow disk, and its refusal would wait for a sync.
+#[test]
+fn listed_candidate_waits_one_turn_after_the_refusal_of_a_missing_voter() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [missing, other]) = script.get_roles();
+        script.split_without(missing);
+        script.hold_messages(other, NodeSet::ALL, filters::REGION_MESSAGES);
+        script.restart_node(leader);
+        while script.expect_message(filters::CAMPAIGN_STARTS).from != leader {}
+
+        script.wait_until(SECOND / 2, |script| !script.get_status(CHILD, leader).is_hibernated);
+    });
+}
+
+#[test]
+fn leader_that_was_removed_during_a_pause_steps_down_without_the_directory() {
+    run_script_with_config(create_config(6, 12), |script| {
+        let leader = script.leader;
+        let cut = script.cut_links(leader, NodeSet::ALL);
+        let pause = script.inject(Fault::PauseProcess(leader));
+        script.advance(MAX_LAG);
+        let to = script.start_move(REGION, leader);
+        script.wait_for_move(REGION, to);
+        script.advance(MAX_LAG);
+        script.hold_messages(leader, NodeSet::ALL, filters::REGION_REPORTS);
+        script.repair(cut);
+        script.repair(pause);
+
+        script.wait_until(SECOND, |it| it.get_status(REGION, leader).leader != Some(leader));
+    });
+}
+
+#[test]
+fn voter_that_is_cut_from_its_leader_with_the_exit_in_its_log_becomes_silent() {
+    run_script_with_config(create_config(6, 12), |script| {
+        let (leader, [cut_voter, replaced]) = script.get_roles();
+        let destination = script.start_move(REGION, replaced);
+        let is_joint = |script: &Script| script.get_move_phase(cut_voter) == Some(MovePhase::Joint);
+        script.wait_until(MAX_LAG, is_joint);
+        let exit_index = LogIndex(script.get_status(REGION, cut_voter).applied_index.0 + 2);
+        loop {
+            let (sent, message) =
+                script.capture_message(filters::APPEND_ACCEPTANCES, SECOND).unwrap();
+            if let NodeMessage::Region(RegionMessage { body: RegionBody::Raft(message), .. }) =
+                message
+                && (sent.from, message.body)
+                    == (cut_voter, RaftBody::AppendAccepted { index: exit_index })
+            {
+                break;
+            }
+        }
+        script.cut_links(leader, cut_voter);
+        script.break_connections(leader, cut_voter);
+        script.wait_for_move(REGION, destination);
+        script.advance(2 * MAX_LAG);
+
+        let start_time = script.get_time();
+        script.advance(MAX_LAG);
+        assert!(is_joint(script));
+        assert_eq!(script.count_raft_messages(REGION, start_time), 0);
+    });
+}
+
+#[test]
+fn parent_that_missed_the_rollback_of_a_merge_vacates_the_range_of_a_child() {
+    run_script(|script| {
+        let (leader, (other, missing)) = (script.leader, script.get_next_region_roles());
+        script.hold_messages(missing, leader, filters::MERGE_REPORTS);
+        script.start_merge();
+        while script.expect_message(filters::MERGE_REPORTS).from != missing {}
+        script.cut_links(leader, missing);
+        script.wait_for_count("merge_rollbacks", MAX_LAG);
+        script.advance(SECOND);
+        script.start_split();
+        script.advance(SECOND);
+        script.send_action(CHILD, RegionAction::PreferLeader(other));
+        script.wait_until(3 * MAX_LAG, |script| script.find_leader(CHILD) == Some(other));
+
+        script.wait_until(MAX_LAG, |script| script.inspect_replica(CHILD, missing).is_some());
     });
 }

@@ -91,7 +91,7 @@ impl Replica {
     }
 
     /// A turn includes a pre-vote and a vote with the nearest voter.
-    fn get_turn_duration(&self, context: &Context) -> Duration {
+    pub(super) fn get_turn_duration(&self, context: &Context) -> Duration {
         let voters = self.state.descriptor.voters.iter();
         let neighbors = voters.filter_map(|voter| context.env.liveness.find_answering(voter.store));
         let round_count = neighbors.map(|neighbor| neighbor.round_trip_rounds).min().unwrap_or(0);
@@ -163,14 +163,17 @@ impl Replica {
     /// Ends the campaign once no reachable voter could grant it. This replica has missed a move, and cannot
     /// see the leader. If that one fails, a current voter campaigns. The directory knows whether it was removed.
     pub(crate) fn handle_outdated_candidacy(&mut self, from: Peer, context: &mut Context) {
+        // A candidate that holds the exit does not ask the outgoing voter.
+        let exit = self.find_joint_exit();
+        let descriptor = exit.as_ref().unwrap_or(&self.state.descriptor);
         let Activity::Awake(awake) = &mut self.activity else { return };
         if !awake.group.is_pre_candidate() {
             return;
         }
         awake.objecting_voters.push(from);
-        let mut others = self.state.descriptor.list_peers().filter(|it| {
-            self.state.descriptor.can_lead(it.replica) && !awake.objecting_voters.contains(it)
-        });
+        let mut others = descriptor
+            .list_peers()
+            .filter(|it| descriptor.can_lead(it.replica) && !awake.objecting_voters.contains(it));
         if !others.any(|peer| context.env.liveness.can_replicate_to(peer.store)) {
             context.elections.timers.cancel(self.get_region_id());
             context.doubts.expedite(context.env.now);
@@ -230,12 +233,14 @@ impl Replica {
             is_outdated && self.state.descriptor.find_store(candidate.replica).is_none();
         // The vote itself needs a sync, so a stalled store's pre-vote would only start a hopeless term.
         let can_vote = context.env.liveness.status.health.can_follow();
+        // A silent store's request can be from a campaign that has long ended. A live one retries.
+        if is_outdated && context.env.liveness.is_silent(candidate.store) {
+            context.output.counters.increment(Counter::PreVotesIgnored);
+            return false;
+        }
         if is_removed || !can_vote || self.has_trusted_leader(last, context) {
             context.output.counters.increment(Counter::PreVotesIgnored);
-            // A silent store's request can be from a campaign that has long ended. A live one retries.
-            let is_silent =
-                matches!(context.env.liveness.neighbors.get(&candidate.store), Some(None));
-            if is_outdated && can_vote && !is_silent {
+            if is_outdated && can_vote {
                 self.send_message(candidate, RegionBody::CandidateOutdated, &mut context.output);
             }
             return false;

@@ -87,6 +87,12 @@ impl Worker {
                 let replica = worker.replicas.get_mut(&item.region).filter(|replica| {
                     replica.id == item.to && replica.state.descriptor.voters.contains(&from)
                 });
+                if replica
+                    .as_ref()
+                    .is_some_and(|it| it.is_item_obsolete(store, list.step, item, context))
+                {
+                    return;
+                }
                 let answer =
                     replica.and_then(|it| it.handle_election_item(from, list.step, item, context));
                 if let Some(step) = answer.or(is_vote_request.then_some(ElectionStep::RefuseVote)) {
@@ -191,6 +197,25 @@ impl Replica {
         );
     }
 
+    /// Returns whether `item` was delayed beyond the end of its election. Only a pre-vote can also come
+    /// from a live store that has missed the later term.
+    fn is_item_obsolete(
+        &self,
+        from: NodeId,
+        step: ElectionStep,
+        item: ElectionItem,
+        context: &Context,
+    ) -> bool {
+        let applied = self.get_applied();
+        match step {
+            ElectionStep::RequestPreVote => {
+                item.last.index < applied.index && context.env.liveness.is_silent(from)
+            }
+            ElectionStep::RequestVote { .. } => item.term <= applied.term,
+            _ => false,
+        }
+    }
+
     /// Returns the step of the answer, if there is one. `from` is another voter.
     fn handle_election_item(
         &mut self,
@@ -252,6 +277,15 @@ impl Replica {
                         || self.choose_voter(context) == Some(from.store)) =>
             {
                 context.elections.timers.require_campaign(self.get_region_id(), context.env.now);
+            }
+            // The fitter voter has one turn to grant the pre-vote. Its refusal would wait for its disk.
+            ElectionStep::RefuseVote
+                if is_campaigning
+                    && phase == Some(ListPhase::Idle)
+                    && !context.elections.timers.has_large_backlog() =>
+            {
+                let deadline = context.env.now + self.get_turn_duration(context);
+                context.elections.timers.require_campaign(item.region, deadline);
             }
             ElectionStep::GrantVote if phase == Some(ListPhase::Candidate) => {
                 self.enter_list_phase(ListPhase::Elected, self.get_hard_state(), context);

@@ -91,13 +91,18 @@ impl Replica {
             }
             return;
         };
-        // The leader repeats its claim until this replica has applied the leader's addition.
-        if self.state.descriptor.find_peer(from).is_none() {
-            return;
-        }
         let held = self.get_claim();
         let newest_term = self.get_newest_term();
-        if claim.term < newest_term {
+        let is_superseded = claim.term < newest_term;
+        // A leader that has been removed learns of its successor only from a rejection. One that a
+        // recovery has replaced must not learn the new term.
+        let is_removed = is_superseded
+            && claim.epoch.count_recoveries() == self.state.descriptor.epoch.count_recoveries();
+        // A new leader repeats its claim until this replica has applied the leader's addition.
+        if self.state.descriptor.find_peer(from).is_none() && !is_removed {
+            return;
+        }
+        if is_superseded {
             context.output.counters.increment(Counter::ClaimRejections);
             let verdict = Verdict { region, term: newest_term, accepted_at: None };
             return context.sessions.send_verdict(from, verdict);

@@ -94,9 +94,13 @@ impl Replica {
                 }
             }
             // This replica would refuse a shorter log, and cannot lead instead.
-            &mut RaftBody::PreVoteRequest { last: previous } => {
+            &mut RaftBody::PreVoteRequest { last } if !awake.group.is_log_up_to_date(last) => {
+                // A former leader's log can end in entries that a later term has replaced.
+                let previous =
+                    if awake.group.has_entry(last) { last } else { awake.group.get_applied() };
                 let entries = awake.group.list_entries_after(previous);
-                if !entries.is_empty() && self.is_in_doubt(context) {
+                if previous.index <= last.index && !entries.is_empty() && self.is_in_doubt(context)
+                {
                     self.send_message(
                         from,
                         RegionBody::LogSuffix { previous, entries },

@@ -1,7 +1,9 @@
 //! Frees a range for a snapshot that waits for it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use torpor_proto::check::Probation;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId};
 
@@ -66,8 +68,11 @@ impl Worker {
             return;
         }
         self.context.abandon_silent_pulls(Duration::ZERO);
+        let mut candidates = None;
         for (region, epoch, range) in &request.urgent_regions {
-            for holder in self.list_outdated_holders(*region, *epoch, range) {
+            let candidates =
+                candidates.get_or_insert_with(|| self.list_regions_without_working_leader());
+            for holder in self.list_outdated_holders(candidates, *region, *epoch, range) {
                 let replica = self.replicas.get_mut(&holder).expect("the holder was just listed");
                 if replica.find_unapplied_change().is_some() {
                     replica.commit_confirmed_splits(
@@ -86,8 +91,31 @@ impl Worker {
         self.context.doubts.expedite(self.context.env.now);
     }
 
-    /// Lists the replicas that still hold a part of `range`, and have no leader to tell them of the
-    /// split that took it away.
+    /// Lists the replicas in doubt, and those that wait for the entries of a leader whose store has stalled.
+    fn list_regions_without_working_leader(&self) -> BTreeSet<RegionId> {
+        let Context { doubts, sessions, env, .. } = &self.context;
+        let find_replica = |region| self.replicas.get(&region);
+        let in_doubt = doubts
+            .list_regions_from(RegionId::default())
+            .filter_map(find_replica)
+            .filter(|it| it.is_in_doubt(&self.context));
+        let stalled_stores = env
+            .liveness
+            .neighbors
+            .keys()
+            .filter(|it| env.liveness.find_probation(**it) == Some(Probation::AfterStall));
+        let waiting = stalled_stores.flat_map(|&store| {
+            sessions.list_shared_regions(store).into_iter().filter_map(find_replica).filter(
+                move |replica| {
+                    let claim = replica.get_claim().filter(|claim| claim.store == store);
+                    claim.and_then(|it| it.get_commit_index()) > Some(replica.get_applied().index)
+                },
+            )
+        });
+        in_doubt.chain(waiting).map(|replica| replica.get_region_id()).collect()
+    }
+
+    /// Lists the `candidates` that still hold a part of `range`, and have missed the split that took it away.
     ///
     /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
     /// its log lacks that entry, the two other voters committed it, and both have everything before
@@ -96,6 +124,7 @@ impl Worker {
     /// reaches no other replica of its region: if those are lost, it is the last copy of its other keys.
     fn list_outdated_holders(
         &self,
+        candidates: &BTreeSet<RegionId>,
         region: RegionId,
         epoch: Epoch,
         range: &KeyRange,
@@ -108,11 +137,11 @@ impl Worker {
                     && others.any(|peer| self.context.env.liveness.is_answering(peer.store))
                     && descriptor.epoch < epoch
                     && descriptor.range.intersect(range).is_some()
-                    && replica.state.merge.is_none()
-                    && replica.is_in_doubt(&self.context)
+                    // A merge's target changes its epoch only after the decision. A source may never.
+                    && !replica.state.is_frozen()
                     && !replica.may_catch_up(&self.context)
             })
         };
-        self.context.doubts.list_regions_from(RegionId::default()).filter(is_outdated).collect()
+        candidates.iter().copied().filter(is_outdated).collect()
     }
 }

@@ -129,7 +129,7 @@ impl Worker {
         };
         if !offer.should_precede_data()
             // It may have reported its data for that merge.
-            || (replica.state.merge.is_some() && offer.state.merge.is_some() && !replica.is_log_only())
+            || (offer.has_merge_of(replica) && !replica.is_log_only())
             || offer.leader_term < Some(replica.get_term())
             || offer.applied.index <= replica.get_applied().index
             || replica.wake(context).group.has_entry(offer.applied)
@@ -169,12 +169,7 @@ impl Worker {
             return self.context.abandon_pull(region);
         }
         // It may have reported the source as frozen, and must then keep that data for the merge.
-        let is_undecided = offer.state.is_frozen()
-            || offer.state.get_covered_range() != offer.state.descriptor.range;
-        if replica.state.merge.is_some()
-            && is_undecided
-            && offer.state.descriptor.epoch == replica.state.descriptor.epoch
-        {
+        if offer.has_merge_of(replica) {
             return self.context.abandon_pull(region);
         }
         let last = replica.wake(&mut self.context).group.get_last_position();

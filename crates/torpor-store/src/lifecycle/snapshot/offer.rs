@@ -1,6 +1,6 @@
 //! The first message of a snapshot: a region's state at one applied position, without its data.
 
-use torpor_proto::check::Health;
+use torpor_proto::check::{Health, Probation};
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::LogPosition;
 use torpor_proto::region::Peer;
@@ -10,7 +10,7 @@ use torpor_raft::HardState;
 use super::rate_limit::Urgency;
 use crate::leader_check::SessionViews;
 use crate::liveness::Liveness;
-use crate::region::{Lock, RegionRecord, RegionState, Tombstone};
+use crate::region::{Lock, MergeState, RegionRecord, RegionState, Tombstone};
 use crate::replica::Replica;
 use crate::worker::Environment;
 
@@ -94,6 +94,16 @@ impl Offer {
         replica.state.descriptor.range.contains_range(self.get_range())
     }
 
+    /// Returns whether both states are within the same undecided merge, which the source's epoch identifies.
+    pub(super) fn has_merge_of(&self, replica: &Replica) -> bool {
+        let find_source = |state: &RegionState| match state.merge.as_deref()? {
+            MergeState::Prepared(source) => Some((source.id, source.epoch)),
+            MergeState::Frozen { .. } => Some((state.descriptor.id, state.descriptor.epoch)),
+            MergeState::RolledBack(_) => None,
+        };
+        find_source(&self.state).is_some_and(|source| find_source(&replica.state) == Some(source))
+    }
+
     pub fn address_reply(&self, body: RegionBody) -> RegionMessage {
         let (from, to) = (self.recipient, self.source.replica);
         RegionMessage { region: self.get_region_id(), from, to, body }
@@ -119,8 +129,11 @@ impl Offer {
     pub(super) fn is_needed_for_majority(&self, liveness: &Liveness) -> bool {
         let descriptor = &self.state.descriptor;
         let mut other_voters = descriptor.voters.iter().filter(|it| it.replica != self.recipient);
+        // The checks do not show the fault of a store that has stalled.
+        let has_stalled =
+            |store| self.is_urgent && liveness.find_probation(store) == Some(Probation::AfterStall);
         descriptor.has_voter(self.recipient)
-            && (other_voters.any(|voter| liveness.is_suspected(voter.store))
+            && (other_voters.any(|voter| liveness.is_suspected(voter.store) || has_stalled(voter.store))
                 || liveness.is_local_voter_needed(descriptor)
                 // A recovery can leave one replica, which cannot lead without a second.
                 || (self.leader_term.is_none() && descriptor.epoch.may_follow_recovery()))
