@@ -8,7 +8,7 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use torpor_api::v1::{self, torpor_client::TorporClient};
 use torpor_bulk::{ImportOptions, Progress, RestoreOptions, import_rows, restore_backup};
-use torpor_client::{CommitRequest, Key, Mutation};
+use torpor_client::{CommitRequest, CreateFeedOptions, Key, Mutation};
 
 use crate::bulk_support::{
     Rows, advance_until, assert_rows, format_csv, generate_rows, load_rows, send_signal,
@@ -169,4 +169,17 @@ async fn refused_consumer_fences_nobody() {
     let output = cluster.run(&format!("feed --name billing --until {past_ts}")).await;
     output.assert_error(&["before its start"]);
     cluster.run_json(&format!("feed ack billing {}", line["checkpoint"].as_str().unwrap())).await;
+}
+
+#[tokio::test]
+async fn feed_is_not_created_slightly_in_the_future() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let start_ts = client.get_timestamp().await.unwrap().saturating_add(Duration::from_millis(50));
+    let options = CreateFeedOptions { start_ts: Some(start_ts), ..Default::default() };
+    match client.create_feed("future", options).await {
+        // On a slow machine, the start has passed by now.
+        Ok(_) => assert!(client.get_timestamp().await.unwrap() > start_ts),
+        Err(error) => assert!(error.to_string().contains("in the future"), "{error}"),
+    }
 }
