@@ -27,3 +27,8 @@ passed the leader's check against its bound, is now refused as for a plain feed.
 **Holds below `admin` (the manual was inconsistent).** One page promised a hold to every backup and export, and another
 only to `admin`. The product follows the second, since a hold can fill every disk. Without one, the command fails with
 `too_old` and gives no wrong result. Both pages now say so.
+
+**An abandoned named feed fills the disks (no broken promise).** A feed promises to keep every unacknowledged change, and an
+abandoned one looks like a long outage of its consumer. A default limit would lose billing data, whereas a full disk refuses
+writes and names the feed. Other keys' deletion markers stay because validation and snapshots rely on one point below which
+deletions may be gone. Both are documented.
