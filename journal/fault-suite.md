@@ -150,3 +150,10 @@ The surviving change showed that the deletion removed every imported row of the 
 
 One run with the default seed on an 8-core virtual machine: all eleven scenarios passed. The worst resolved lag was
 1,467 ms, with a zone cut off, and 1,267 ms with a leader cut from its peers.
+
+## Disasters during region changes
+
+`disasters` also loses two stores during merges and splits, loses the target of moves, kills and repeats each recovery of regions, and
+restores every store twice. Ten of eleven seeds passed. In seed 10, on busy cores, a new store found its port in use. By reading, the
+scenario sent SIGKILL before `kill_node`, which cannot find a dying process and so did not wait for it. It now sends SIGSTOP first,
+and seeds 10 and 12 to 14 passed.

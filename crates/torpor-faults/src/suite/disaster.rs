@@ -234,12 +234,15 @@ impl DisasterRun {
     }
 
     /// Kills all of these nodes at once, and deletes the data of the `lost` ones.
+    ///
+    /// SIGSTOP is the simultaneous step. After SIGKILL a process loses its arguments before it releases
+    /// its ports, so `kill_node` would not find it, and would not wait for its exit.
     async fn lose_nodes(&self, lost: &[Node], killed: &[Node]) -> Result<()> {
         for node in lost.iter().chain(killed) {
             ensure!(self.cluster.is_node_running(&node.name)?, "{} has exited", node.name);
         }
         killed.iter().chain(lost).try_for_each(|node| {
-            send_signal(self.cluster.get_node(&node.name)?.pid, Signal::KILL)
+            send_signal(self.cluster.get_node(&node.name)?.pid, Signal::STOP)
         })?;
         for node in lost.iter().chain(killed) {
             self.cluster.kill_node(&node.name).await?;
