@@ -10,3 +10,7 @@ replicated: a leader refuses timestamps from before its term, and only a caller 
 
 A deadline alone fails, because the first command ends long before it. One order for all subjects would let a running drain refuse every slower command.
 The cost is one round trip per command. Tests: `late_request_undoes_no_later_one_even_if_that_changed_nothing` and `request_expires_at_its_deadline_and_at_a_failover`.
+
+The same mistake lay one hop further. A partition could hold the scheduler's command for an abandoned merge or transfer. A later `split` of that boundary
+changed no epoch and succeeded, and the command then ran. Commands now expire after 1 s, an operation outlives its commands, and a new leader
+confirms no region's state for 2 s. Test: `delayed_command_of_an_abandoned_merge_removes_no_confirmed_boundary`.

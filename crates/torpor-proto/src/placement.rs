@@ -115,8 +115,9 @@ pub enum FromPlacement {
         id: BatchId,
         is_removed: Vec<bool>,
     },
-    /// Sent to every voter's store, since the service does not know which leads.
-    Commands(Vec<RegionCommand>),
+    /// Sent to every voter's store, since the service does not know which leads. A store that has a
+    /// later timestamp ignores them, since an operator may have asked for the opposite by then.
+    Commands(Vec<RegionCommand>, Timestamp),
     /// Replicated before it is sent. It should move no more often than every few seconds.
     CollectionPoint(CollectionPoint),
     /// Follows a collection point that a named feed holds back.

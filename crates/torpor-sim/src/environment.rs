@@ -146,7 +146,7 @@ impl Environment {
     }
 
     pub fn observe_arrival(&self, packet: &Packet) {
-        if let Some(NodeMessage::FromPlacement(FromPlacement::Commands(commands))) =
+        if let Some(NodeMessage::FromPlacement(FromPlacement::Commands(commands, _))) =
             packet.get_message()
         {
             for region in commands.iter().flat_map(list_commanded_regions) {
@@ -256,7 +256,7 @@ fn find_topic(message: &NodeMessage) -> Topic {
         NodeMessage::Reply { reply, .. } if !matches!(**reply, Ok(Response::Feed(_))) => {
             Topic::Regions(Vec::new())
         }
-        NodeMessage::FromPlacement(FromPlacement::Commands(commands)) => {
+        NodeMessage::FromPlacement(FromPlacement::Commands(commands, _)) => {
             Topic::Regions(commands.iter().flat_map(list_commanded_regions).collect())
         }
         NodeMessage::ToPlacement(ToPlacement::Regions { reports, .. }) => {

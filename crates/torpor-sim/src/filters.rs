@@ -80,7 +80,7 @@ define_filter!(
 );
 
 define_filter!(TIMESTAMP_REPLIES, NodeMessage::FromPlacement(FromPlacement::Timestamps { .. }));
-define_filter!(COMMANDS, NodeMessage::FromPlacement(FromPlacement::Commands(_)));
+define_filter!(COMMANDS, NodeMessage::FromPlacement(FromPlacement::Commands(..)));
 define_filter!(REGION_REPORTS, NodeMessage::ToPlacement(ToPlacement::Regions { .. }));
 define_filter!(DECISION_REPLIES, NodeMessage::FromPlacement(FromPlacement::Decisions { .. }));
 define_filter!(

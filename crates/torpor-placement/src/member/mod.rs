@@ -30,7 +30,7 @@ use crate::links::Links;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, Outbox};
 use crate::recovery::RecoveredState;
-use crate::scheduler::Context;
+use crate::scheduler::{COMMAND_LIFETIME, Context};
 use crate::state::State;
 use crate::status::{Liveness, StoreReports};
 
@@ -202,6 +202,12 @@ impl Member {
         self.leadership.is_some()
     }
 
+    /// Returns whether this member has not yet applied the end of its predecessor's replacement.
+    pub fn is_joining(&self) -> bool {
+        let (id, membership) = (self.config.id, self.state.directory.membership);
+        !membership.has_member(id) || membership.replacement.is_some_and(|change| change.to == id)
+    }
+
     /// Returns whether another member has replaced this one. Its process should then exit.
     pub fn is_removed(&self) -> bool {
         self.is_removal_reported || self.state.directory.is_member_removed(self.config.id)
@@ -265,8 +271,10 @@ impl Member {
             counters: &mut self.counters,
         };
         leadership.run_directory(raft, &mut context);
+        let deadline_ts = leadership.get_current_ts().saturating_add(COMMAND_LIFETIME);
         for (to, commands) in leadership.scheduler.take_commands() {
-            let message = NodeMessage::FromPlacement(FromPlacement::Commands(commands));
+            let message =
+                NodeMessage::FromPlacement(FromPlacement::Commands(commands, deadline_ts));
             self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
         }
         for to in leadership.scheduler.take_audit_requests(now) {

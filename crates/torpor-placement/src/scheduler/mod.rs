@@ -63,6 +63,8 @@ const CONTINUATION_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// With this many size updates in a `RETRY_INTERVAL`, the stores' byte totals are out of date.
 const MIN_SIZE_BURST_LENGTH: usize = 1000;
+/// A store ignores a command that the network has delayed for longer.
+pub(crate) const COMMAND_LIFETIME: Duration = Duration::from_secs(1);
 const REGION_ID_BLOCK: u64 = 1024;
 
 /// What the scheduler reads during one flush.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use torpor_proto::region::{MovePhase, RegionAction, RegionCommand};
 use torpor_proto::{NodeId, RegionId};
 
-use super::Context;
 use super::conditions::StoreConditions;
+use super::{COMMAND_LIFETIME, Context};
 use crate::clock::RunningTime;
 use crate::counters::Counter;
 use crate::directory::Region;
@@ -15,6 +15,9 @@ use crate::directory::Region;
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// An operation that has not changed its region's epoch after this long is dropped.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this long no store runs a command any more. One whose timestamps are a second old does not lead.
+pub(super) const COMMAND_EXPIRY_DELAY: Duration =
+    COMMAND_LIFETIME.saturating_add(Duration::from_secs(1));
 /// A move is canceled when this leader has found its learner down for this long.
 const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -265,6 +268,12 @@ impl Operations {
     fn send_command(&mut self, id: RegionId, context: &Context) {
         let operation = self.operations.get_mut(&id).expect("the region has an operation");
         operation.resend_at = context.now + RESEND_INTERVAL;
+        // An operation outlives its commands, so a region without one keeps its state.
+        if operation.region.record.replica_move.is_none()
+            && context.now + COMMAND_EXPIRY_DELAY > operation.started_at + START_TIMEOUT
+        {
+            return;
+        }
         let Some(command) = operation.get_command() else { return };
         for store in operation.region.record.get_stores() {
             if context.liveness.is_up(store) {

@@ -75,6 +75,8 @@ impl Scheduler {
         context: &Context,
     ) -> Result<Step, Error> {
         let id = region.record.id;
+        let step_count =
+            step_count.max(self.request_order.may_have_earlier_commands(context).into());
         let blocker = match self.operations.find_operation(id).and_then(|it| it.action.as_ref()) {
             _ if step_count == 0 => None,
             Some(RegionAction::Move { to, .. }) => describe_stalled_moves(&[*to].into(), context),

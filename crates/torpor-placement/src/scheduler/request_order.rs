@@ -10,6 +10,7 @@ use torpor_proto::operator::{OperatorRequest, RequestTime, Setting};
 use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp};
 
 use super::Context;
+use super::operations::COMMAND_EXPIRY_DELAY;
 
 const MAX_SUBJECTS: usize = 4096;
 
@@ -43,6 +44,11 @@ impl RequestOrder {
     /// Only the first call counts. No earlier term has issued a timestamp above `last_issued_ts`.
     pub fn start_term(&mut self, last_issued_ts: Timestamp) {
         self.floor_ts.get_or_insert(last_issued_ts);
+    }
+
+    /// Returns whether a store could still run a command of an earlier term.
+    pub fn may_have_earlier_commands(&self, context: &Context) -> bool {
+        self.floor_ts.is_none_or(|it| context.current_ts < it.saturating_add(COMMAND_EXPIRY_DELAY))
     }
 
     pub fn is_expired(&self, time: RequestTime, context: &Context) -> bool {

@@ -302,7 +302,7 @@ impl MockCluster {
     fn handle_message(&mut self, to: NodeId, message: FromPlacement) {
         let store = self.stores.get_mut(&to).unwrap();
         match message {
-            FromPlacement::Commands(commands) => {
+            FromPlacement::Commands(commands, _) => {
                 commands.into_iter().for_each(|it| self.handle_command(to, it))
             }
             FromPlacement::AuditRequest => self.send_audit(to),

@@ -6,7 +6,7 @@ use torpor_proto::operator::{OperatorRequest, OperatorResponse};
 use torpor_proto::placement::{
     FromPlacement, NodeInfo, NodeRole, PlacementRequest, PlacementResponse,
 };
-use torpor_proto::{Error, NodeId};
+use torpor_proto::{Error, NodeId, Timestamp};
 
 use super::bootstrap::create_addresses;
 use super::{Cluster, Pending};
@@ -68,7 +68,8 @@ impl Cluster {
     /// Sends `command` to one store, as if from the placement service. The child of a split needs an
     /// ID that the service never assigns.
     pub fn send_command(&mut self, store: NodeId, command: RegionCommand) {
-        let message = NodeMessage::FromPlacement(FromPlacement::Commands(vec![command]));
+        let message =
+            NodeMessage::FromPlacement(FromPlacement::Commands(vec![command], Timestamp::MAX));
         self.environment.observe_message(NodeId(1), store, &message);
         self.deliver_message(NodeId(1), store, message);
     }

@@ -167,3 +167,18 @@ fn merge_completes_with_long_round_trips_and_under_cross_region_transactions() {
         });
     }
 }
+
+#[test]
+fn delayed_command_of_an_abandoned_merge_removes_no_confirmed_boundary() {
+    run_script(|script| {
+        let boundary = get_key(NEXT_REGION, 0);
+        let hold = script.hold_all_messages(filters::COMMANDS);
+        script.start_operation(OperatorRequest::Merge(boundary.clone()), SECOND);
+        script.advance(2 * SECOND);
+        assert!(is_change_complete(script, ClusterChange::Split(boundary)));
+
+        script.repair(hold);
+        script.advance(2 * SECOND);
+        assert_eq!(script.get_count("merges"), 0);
+    });
+}

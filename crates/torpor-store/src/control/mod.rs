@@ -362,7 +362,8 @@ impl Control {
             FromPlacement::Regions { id, is_removed } => {
                 self.reporter.handle_answer(id, is_removed, &self.config, &mut self.output);
             }
-            FromPlacement::Commands(commands) => {
+            FromPlacement::Commands(_, deadline_ts) if self.placement.newest_ts > deadline_ts => {}
+            FromPlacement::Commands(commands, _) => {
                 for command in commands {
                     let worker_index = self.config.get_worker_index(command.region);
                     self.output
