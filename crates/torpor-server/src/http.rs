@@ -55,6 +55,10 @@ async fn get_readiness(State(process): State<Arc<Process>>) -> (StatusCode, Stri
         Ok(_) if process.is_stopping.load(Ordering::Relaxed) => {
             (StatusCode::SERVICE_UNAVAILABLE, "the node is stopping\n".into())
         }
+        Ok(core) if core.is_joining() => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the member has not replaced its predecessor yet\n".into(),
+        ),
         Ok(_) => (StatusCode::OK, "ready\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }

@@ -63,6 +63,11 @@ pub trait Core: Send + Sync {
     /// Hands over leadership. The future ends within a few seconds, also if that is impossible.
     fn prepare_stop(&self, mode: StopMode) -> BoxFuture<'_, ()>;
 
+    /// Returns whether this is a new member whose predecessor may still be needed.
+    fn is_joining(&self) -> bool {
+        false
+    }
+
     fn collect_samples(&self) -> Vec<Sample>;
 
     fn collect_gauges(&self) -> Vec<Gauge>;

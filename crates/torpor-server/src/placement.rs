@@ -37,6 +37,7 @@ use crate::transport::FrameHandler;
 const HAND_OVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Every store reports to every member once a second.
 const STORE_SILENCE_INTERVAL: Duration = Duration::from_secs(2);
+const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_GREETED_STORES: usize = 8;
 
 /// Serves until a signal or a fatal error ends the process. Returns only if it cannot start.
@@ -48,8 +49,14 @@ pub fn run_placement(options: &NodeOptions, split_bytes: u64) -> Result<Infallib
         "--replaces needs --endpoints: the --listen addresses of placement members or stores"
     );
     let start = async |process: &Arc<Process>, peer_listener| {
+        let is_new = process.get_identity().membership.is_none();
         let node = start_node(process, peer_listener, endpoints, options.replaces).await?;
-        start_member(process, node, split_bytes)
+        start_member(process, node, split_bytes, is_new)?;
+        // gRPC health succeeds once this returns.
+        while process.get_core().is_ok_and(|core| core.is_joining()) {
+            tokio::time::sleep(JOIN_POLL_INTERVAL).await;
+        }
+        Ok(())
     };
     // A member's work is reading and writing the sockets of a third of all stores.
     let count = options.get_thread_count();
@@ -128,7 +135,12 @@ fn check_addresses(process: &Process, recorded: &NodeInfo) -> Result<()> {
     Ok(())
 }
 
-fn start_member(process: &Arc<Process>, confirmed: ConfirmedNode, split_bytes: u64) -> Result<()> {
+fn start_member(
+    process: &Arc<Process>,
+    confirmed: ConfirmedNode,
+    split_bytes: u64,
+    is_new: bool,
+) -> Result<()> {
     let ConfirmedNode { node, founders, recovery } = confirmed;
     let config = MemberConfig {
         cluster: node.membership.cluster,
@@ -152,7 +164,8 @@ fn start_member(process: &Arc<Process>, confirmed: ConfirmedNode, split_bytes: u
         outbox: node.create_outbox(),
         has_heard_store: false,
     };
-    let driver = MemberDriver { node: node.clone(), state: Mutex::new(state), timer: Timer::new() };
+    let driver =
+        MemberDriver { node: node.clone(), state: Mutex::new(state), timer: Timer::new(), is_new };
     let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
     process.peer_runtime.spawn(driver.clone().greet_silent_stores());
@@ -185,6 +198,8 @@ struct MemberDriver {
     node: Arc<Node>,
     state: Mutex<MemberState>,
     timer: Timer,
+    /// This process has joined. A restarted member cannot tell without a leader whether it is a voter.
+    is_new: bool,
 }
 
 /// The monotonic time, and the Unix time in milliseconds.
@@ -315,6 +330,10 @@ impl Core for MemberDriver {
                 state.member.handle_input(now, unix_ms, Input::LogSynced { sequence });
             });
         }
+    }
+
+    fn is_joining(&self) -> bool {
+        self.is_new && self.state.lock().member.is_joining()
     }
 
     fn handle_refused_connection(&self, peer: NodeId) {

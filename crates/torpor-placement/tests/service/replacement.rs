@@ -63,8 +63,10 @@ fn blank_member_replaces_a_lost_one_and_counts_only_once_it_is_a_voter() {
     for member in [leader, successor] {
         assert!(cluster.call(member, |token| Input::GetTimestamp { token }).is_err());
     }
+    assert!(cluster.get_node(successor).member.as_ref().unwrap().is_joining());
     cluster.cut_links.clear();
     cluster.run_for_ms(3000);
+    assert!(!cluster.get_node(successor).member.as_ref().unwrap().is_joining());
     let mut expected = vec![leader, survivor, successor];
     expected.sort();
     assert_eq!(list_members(&mut cluster, successor), expected);
