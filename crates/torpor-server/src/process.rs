@@ -181,11 +181,7 @@ impl Process {
             node: OnceLock::new(),
         });
         process.health.set_service_status("", ServingStatus::NotServing).await;
-        let limits = grpc::SharedLimits::new(
-            options.get_client_bytes(),
-            &process.client_runtime,
-            feed_runtime,
-        );
+        let limits = grpc::SharedLimits::new(options, &process.client_runtime, feed_runtime);
         let client_listener = TcpListener::from_std(listeners.client)?;
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
         spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));

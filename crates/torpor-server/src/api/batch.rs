@@ -4,13 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
-use tonic::{Status, Streaming};
+use tonic::Status;
 use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
@@ -20,7 +21,7 @@ use torpor_routing::Network;
 
 use super::operations::{DecodedSize, Operations};
 use super::streams::{spawn_stream, split_by_size};
-use crate::grpc::{ClientConnection, MEMORY_POLL_INTERVAL};
+use crate::grpc::{ClientConnection, MEMORY_POLL_INTERVAL, encode_message};
 
 const MAX_CONCURRENT_OPERATIONS: usize = 512;
 const OPERATIONS_PER_TURN: usize = 128;
@@ -105,8 +106,8 @@ async fn run_operation<N: Network>(
 
 pub fn serve_batches<N: Network>(
     operations: Operations<N>,
-    requests: Streaming<v1::BatchRequest>,
-) -> BoxStream<'static, Result<v1::BatchResponse, Status>> {
+    requests: BoxStream<'static, Result<v1::BatchRequest, Status>>,
+) -> BoxStream<'static, Result<Bytes, Status>> {
     let admission = Admission {
         client: operations.client.clone(),
         permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS).into(),
@@ -146,7 +147,7 @@ pub fn serve_batches<N: Network>(
             let mut admissions = admissions.into_iter();
             let responses = split_by_size(results).map(move |results| {
                 admissions.by_ref().take(results.len()).for_each(drop);
-                Ok(v1::BatchResponse { results })
+                Ok(encode_message(&v1::BatchResponse { results }))
             });
             stream::iter(responses.chain(status.map(Err)))
         })

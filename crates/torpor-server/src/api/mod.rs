@@ -26,7 +26,7 @@ use torpor_routing::{Network, Router};
 use self::operations::{DecodedSize, Operations};
 use self::request_clock::RequestClock;
 use crate::access::Caller;
-use crate::grpc::{ClientConnection, ResponseAccount};
+use crate::grpc::{ClientConnection, EncodedMessages, ResponseAccount, StreamExtension};
 
 /// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -154,21 +154,30 @@ impl<N: Network> Torpor for PublicService<N> {
         build_response(operations.commit(request).await)
     }
 
-    type BatchStream = BoxStream<'static, Result<v1::BatchResponse, Status>>;
+    /// The messages of both directions are in a [`StreamExtension`].
+    type BatchStream = stream::Empty<Result<v1::BatchResponse, Status>>;
 
     async fn batch(
         &self,
-        request: Request<Streaming<v1::BatchRequest>>,
+        mut request: Request<Streaming<v1::BatchRequest>>,
     ) -> GrpcResult<Self::BatchStream> {
-        let (operations, requests) = self.begin_call(request);
+        let requests = request
+            .extensions_mut()
+            .remove()
+            .map(StreamExtension::into_stream)
+            .expect("the server adds it to every Batch call");
+        let (operations, _) = self.begin_call(request);
         let operations = Operations { timeout: DEFAULT_TIMEOUT, ..operations };
         let account = ResponseAccount(operations.client.batch_memory.clone());
-        let mut response = Response::new(batch::serve_batches(operations, requests));
+        let mut response = Response::new(stream::empty());
+        response
+            .extensions_mut()
+            .insert(EncodedMessages::new(batch::serve_batches(operations, requests)));
         response.extensions_mut().insert(account);
         Ok(response)
     }
 
-    /// The messages are in an extension of the response, because the codec encodes only whole ones.
+    /// The messages are in a [`StreamExtension`].
     type FeedStream = stream::Empty<Result<v1::FeedResponse, Status>>;
 
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {

@@ -75,7 +75,7 @@ pub async fn serve_feed<N: Network>(
         })
         .try_flatten();
     let mut extensions = Extensions::new();
-    extensions.insert(EncodedMessages::new(first_chunks.chain(later_chunks).boxed()));
+    extensions.insert(EncodedMessages::new(first_chunks.chain(later_chunks).map_err(to_status)));
     extensions.insert(ResponseAccount(memory));
     Ok(extensions)
 }

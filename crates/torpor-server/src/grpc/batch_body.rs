@@ -1,12 +1,11 @@
 //! Receives the messages of a `Batch` stream, each once its connection has memory for it.
 //!
 //! A decoded operation takes twenty times its encoded size or more. So a large message stays encoded,
-//! and the codec gets it as a sequence of small ones, at the pace at which operations start.
+//! and is decoded as a sequence of small ones, at the pace at which operations start.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use bytes::{Buf, BufMut, Bytes};
 use futures::{TryStreamExt, stream};
 use h2::RecvStream;
@@ -20,23 +19,26 @@ use torpor_api::v1;
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
 
-use super::bodies::{PREFIX_BYTES, attach_charge, encode_prefix, parse_prefix};
+use super::bodies::{PREFIX_BYTES, attach_charge, parse_prefix};
 use super::stream_buffer::StreamBuffer;
-use super::{ClientConnection, MEMORY_POLL_INTERVAL};
+use super::{ClientConnection, MEMORY_POLL_INTERVAL, StreamExtension};
 
-/// A message for the codec ends with the operation that takes it to this size.
+/// A small message ends with the operation that takes it to this size.
 const SMALL_MESSAGE_BYTES: usize = 512;
 const EXHAUSTED_WINDOW_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub fn open_batch_body(stream: RecvStream, client: Arc<ClientConnection>) -> Body {
+pub fn open_batch_body(
+    stream: RecvStream,
+    client: Arc<ClientConnection>,
+) -> StreamExtension<v1::BatchRequest> {
     let state = (StreamBuffer::new(stream, client.clone()), client);
     let messages = stream::try_unfold(state, async |(mut buffer, client)| {
         let message = receive_message(&mut buffer, &client).await?;
         Ok::<_, Status>(message.map(|message| (message, (buffer, client))))
     });
-    let chunks =
-        messages.map_ok(|message| stream::iter(divide_message(message).map(Ok::<_, Status>)));
-    Body::from_stream(chunks.try_flatten())
+    let requests =
+        messages.map_ok(|message| stream::iter(divide_message(message).map(decode_request)));
+    StreamExtension::new(requests.try_flatten())
 }
 
 async fn receive_message(
@@ -111,7 +113,7 @@ async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> Result<Memo
     Ok(client.batch_input_memory.create_charge(bytes))
 }
 
-/// Yields messages, with their prefixes, whose concatenated fields are those of `message`. It must be
+/// Yields messages whose concatenated fields are those of `message`. It must be
 /// well-formed unless it is small.
 fn divide_message(mut message: Bytes) -> impl Iterator<Item = Bytes> {
     let take_fields = move || {
@@ -122,9 +124,10 @@ fn divide_message(mut message: Bytes) -> impl Iterator<Item = Bytes> {
                 .expect("the message has been decoded");
         }
         let length = message.len() - rest.len();
-        (length > 0).then(|| [Bytes::from_iter(encode_prefix(length)), message.split_to(length)])
+        // A copy, since a stored value would keep the whole message and its charge.
+        (length > 0).then(|| Bytes::copy_from_slice(&message.split_to(length)))
     };
-    std::iter::from_fn(take_fields).flatten()
+    std::iter::from_fn(take_fields)
 }
 
 #[cfg(test)]
@@ -135,11 +138,9 @@ mod tests {
     fn small_messages_hold_the_operations_of_a_large_one() {
         let operations = Vec::from_iter((0..10_000).map(|id| v1::Operation { id, request: None }));
         let message = v1::BatchRequest { operations: operations.clone() }.encode_to_vec();
-        let chunks = Vec::from_iter(divide_message(message.into()));
-        let actual = chunks.chunks(2).flat_map(|pair| {
-            assert_eq!(pair[0], encode_prefix(pair[1].len())[..]);
-            assert!(pair[1].len() < SMALL_MESSAGE_BYTES + 10);
-            v1::BatchRequest::decode(&pair[1][..]).unwrap().operations
+        let actual = divide_message(message.into()).flat_map(|part| {
+            assert!(part.len() < SMALL_MESSAGE_BYTES + 10);
+            v1::BatchRequest::decode(part).unwrap().operations
         });
         assert!(actual.eq(operations));
     }

@@ -12,6 +12,7 @@ use torpor_routing::AsyncWindow;
 
 use super::pacing::TurnQueue;
 use super::window::ReceiveWindow;
+use crate::options::NodeOptions;
 
 /// The unary calls of one connection that wait for a reservation.
 pub const MAX_RESERVING_CALLS: usize = 1024;
@@ -61,12 +62,13 @@ pub struct ClientConnection {
 }
 
 impl SharedLimits {
-    pub fn new(memory_bytes: usize, client_runtime: &Handle, feed_runtime: &Handle) -> Arc<Self> {
+    pub fn new(options: &NodeOptions, client_runtime: &Handle, feed_runtime: &Handle) -> Arc<Self> {
+        let memory_bytes = options.get_client_bytes();
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
         Arc::new(Self {
             memory: MemoryBudget::new(memory_bytes),
-            feed_event_memory: MemoryBudget::new(2 * memory_bytes),
+            feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
             feed_request_memory: MemoryBudget::new(memory_bytes),
             feed_memory_queue: Mutex::default(),
             window_memory: MemoryBudget::new(memory_bytes / 2),

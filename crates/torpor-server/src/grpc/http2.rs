@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::Request;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -114,10 +115,14 @@ async fn serve_call(
     router: Router,
     client: Arc<ClientConnection>,
 ) -> Result<(), h2::Error> {
-    let request = match request.uri().path() {
-        BATCH_PATH => request.map(|stream| open_batch_body(stream, client.clone())),
-        _ => request.map(open_request_body),
+    let (mut head, stream) = request.into_parts();
+    let body = if head.uri.path() == BATCH_PATH {
+        head.extensions.insert(open_batch_body(stream, client.clone()));
+        Body::empty()
+    } else {
+        open_request_body(stream)
     };
+    let request = Request::from_parts(head, body);
     let Ok(response) = tokio::select! {
         biased;
         response = router.oneshot(request) => response,

@@ -11,6 +11,7 @@ mod redirect;
 mod reply_queue;
 mod response;
 mod stream_buffer;
+mod stream_extension;
 mod window;
 
 use std::sync::Arc;
@@ -37,7 +38,8 @@ use self::cluster_check::check_cluster;
 use self::direct::DirectService;
 pub use self::pacing::ReadPacer;
 pub use self::reply_queue::ReplyQueue;
-pub use self::response::{EncodedMessages, ResponseAccount};
+pub use self::response::{EncodedMessages, ResponseAccount, encode_message};
+pub use self::stream_extension::StreamExtension;
 use crate::acceptor::Acceptor;
 use crate::access::paths::authorize_grpc;
 use crate::process::Process;

@@ -12,21 +12,20 @@ use axum::body::{Body, HttpBody};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use h2::server::SendResponse;
 use h2::{Reason, SendStream};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use parking_lot::Mutex;
+use prost::Message;
 use tonic::Status;
 use torpor_api::error::to_status;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 
-use super::ClientConnection;
-use super::bodies::attach_charge;
+use super::bodies::{PREFIX_BYTES, attach_charge, encode_prefix};
 use super::http2::STALL_TIMEOUT;
+use super::{ClientConnection, StreamExtension};
 
 const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
 /// A stream claims at most this much of its connection's window at a time.
@@ -39,21 +38,19 @@ pub struct ResponseAccount(pub Arc<MemoryAccount>);
 
 /// An extension of a response that replaces its messages. The chunks are encoded messages with their
 /// prefixes, and a message can span several.
-#[derive(Clone)]
-pub struct EncodedMessages(Arc<Mutex<ChunkStream>>);
+pub type EncodedMessages = StreamExtension<Bytes>;
 
-type ChunkStream = BoxStream<'static, Result<Bytes, Error>>;
+pub fn encode_message(message: &impl Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut output = Vec::with_capacity(PREFIX_BYTES + length);
+    output.extend(encode_prefix(length));
+    message.encode_raw(&mut output);
+    output.into()
+}
 
-impl EncodedMessages {
-    pub fn new(chunks: ChunkStream) -> Self {
-        Self(Arc::new(Mutex::new(chunks)))
-    }
-
-    fn into_body(self) -> Body {
-        let chunks = Arc::into_inner(self.0).expect("no layer clones a response").into_inner();
-        let end = stream::iter([Ok(Frame::trailers(build_trailers(&Status::ok(""))))]);
-        Body::new(StreamBody::new(chunks.map_ok(Frame::data).map_err(to_status).chain(end)))
-    }
+fn build_body(messages: EncodedMessages) -> Body {
+    let end = stream::iter([Ok(Frame::trailers(build_trailers(&Status::ok(""))))]);
+    Body::new(StreamBody::new(messages.into_stream().map_ok(Frame::data).chain(end)))
 }
 
 fn build_trailers(status: &Status) -> HeaderMap {
@@ -68,7 +65,7 @@ pub async fn send_response(
     client: &ClientConnection,
 ) -> Result<(), h2::Error> {
     let (mut head, body) = response.into_parts();
-    let body = head.extensions.remove().map_or(body, EncodedMessages::into_body);
+    let body = head.extensions.remove().map_or(body, build_body);
     let account = head.extensions.remove::<ResponseAccount>();
     let call_charge = head.extensions.remove().filter(|_| account.is_none());
     let stream = responder.send_response(Response::from_parts(head, ()), body.is_end_stream())?;
