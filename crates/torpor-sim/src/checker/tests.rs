@@ -194,8 +194,24 @@ fn repeated_write_violates_feed() {
 
 #[test]
 fn stall_of_one_region_violates_resolved_freshness_only_above_3_seconds() {
-    for (stall_ms, expected) in [(2500, &[][..]), (3100, &[Property::ResolvedFreshness])] {
-        let violated = find_violated_properties(|history, _| stall_last_region(history, stall_ms));
+    for (stall_ms, expected) in [(2900, &[][..]), (3100, &[Property::ResolvedFreshness])] {
+        // An idle region has one event a second, so removing events could not set the lag exactly.
+        let violated = find_violated_properties(|history, _| {
+            let (events, mut stall_end) = (&mut history.subscriptions[0].events, get_time(0));
+            for (moment, event) in events.iter_mut() {
+                if let FeedRecord::RangeResolved(range, resolved_ts) = event
+                    && range.start == "r03"
+                {
+                    if moment.time < get_time(2000) {
+                        stall_end = VirtualTime::from_timestamp(*resolved_ts)
+                            + Duration::from_millis(stall_ms);
+                    } else {
+                        moment.time = moment.time.max(stall_end);
+                    }
+                }
+            }
+            events.sort_by_key(|(moment, _)| moment.time);
+        });
         assert_eq!(violated, expected);
     }
 }
