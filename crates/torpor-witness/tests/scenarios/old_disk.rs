@@ -131,11 +131,13 @@ fn restart_loop_does_not_hide_an_old_disk() {
 fn late_witness_drops_frames_and_stops_the_store_for_good() {
     let [informed, _, restored] = STORES;
     let mut cluster = Cluster::create_serving(0);
-    cluster.cut_links(restored, get_all_nodes().filter(|node| *node != informed));
+    for node in [informed, restored] {
+        cluster.cut_links(node, get_all_nodes().filter(|it| ![informed, restored].contains(it)));
+    }
     let old_disk = cluster.copy_disk(restored);
     cluster.run_for(3000);
     cluster.heal_links();
-    cluster.cut_links(restored, [informed]);
+    cluster.cut_links(informed, get_all_nodes());
     cluster.start_with_disk(restored, old_disk);
     cluster.run_for(LEADER_TIMEOUT_MS + 200);
     assert_eq!(cluster.get_status(restored), Status::Serving, "this is the detection limit");
