@@ -61,3 +61,6 @@ Of ten mutations, two survived at first: the wait for store heartbeats, and the 
 in the list (which only changes the reported reason). Both are now tested. The first version of the
 main scenario was too easy: frames in flight reached the uninformed replica when it restarted, and it
 detected the old disk by itself.
+
+Later entries [shorten the detection window](bug-recent-disk-copy.md), [relay positions](bug-silent-witness.md),
+[pass them to new members](bug-replaced-member-forgets-old-disk.md) and [stop diverged nodes](bug-silent-divergence.md).

@@ -259,6 +259,8 @@ pub enum PlacementRequest {
     Feed(FeedRequest),
     /// Divides the regions into a bounded number of equal spans, from the member's own state.
     GetRegionSpans,
+    /// The node has stopped because it or a peer has served from an old disk. It repeats this.
+    ReportDivergence(NodeId),
     /// Returns the topology if it has a node with a higher ID, and otherwise `Done`.
     GetTopologyAbove(NodeId),
     /// Gives `Timeline` if the position belongs to the history of this cluster.
@@ -343,6 +345,8 @@ pub struct ClusterStatus {
     pub holding_feed: Option<Box<str>>,
     /// By how much each live member's wall clock is ahead of the timestamps. Empty without a leader.
     pub clock_offsets_ms: Vec<(NodeId, i64)>,
+    /// The nodes that have stopped because they or their peers have served from an old disk.
+    pub diverged_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

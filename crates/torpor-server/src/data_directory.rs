@@ -30,8 +30,9 @@ use crate::bootstrap::disaster::{Fence, Successor};
 use crate::clock;
 
 /// Covers the whole directory, including the records of its log and its engine. Version 2 adds seals,
-/// and the content hashes of transactions. Version 1 is a subset of it.
-const FORMAT_VERSION: u32 = 2;
+/// and the content hashes of transactions, and version 3 the witness's lineages. Each is a subset of
+/// the next.
+const FORMAT_VERSION: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
 const TOPOLOGY_FILE: &str = "topology";
 const REMOVAL_FILE: &str = "REMOVED";
@@ -383,7 +384,7 @@ mod tests {
         let file_path = root.path().join(IDENTITY_FILE);
         let text = fs::read_to_string(&file_path).unwrap();
         for (original, replacement, expected) in
-            [("torpor 2", "torpor 3", "newer"), ("false", "true", "checksum mismatch")]
+            [("torpor 3", "torpor 4", "newer"), ("false", "true", "checksum mismatch")]
         {
             fs::write(&file_path, text.replace(original, replacement)).unwrap();
             assert!(get_open_error(root.path(), NodeRole::Store, "a").contains(expected));

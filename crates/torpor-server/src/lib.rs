@@ -29,6 +29,7 @@ mod http;
 mod inbox;
 mod latency;
 mod listeners;
+mod log_origin;
 mod log_output;
 mod log_writer;
 mod metrics;

@@ -7,7 +7,7 @@ use torpor_log::{FileDisk, Log, LogError, SegmentId, Stream};
 
 use crate::batching::BatchKind;
 use crate::fatal;
-use crate::inbox::{Backlog, InboxItem};
+use crate::inbox::InboxItem;
 use crate::metrics::Metric;
 use crate::node::Node;
 use crate::process::Process;
@@ -58,7 +58,7 @@ impl LogWriter {
         let mut commands = Vec::new();
         loop {
             self.node.log_commands.wait_for_item(None);
-            self.node.log_commands.take_items(&mut commands, [Backlog::MAX]);
+            self.node.take_log_commands(&mut commands);
             let start_time = Instant::now();
             let result = commands.drain(..).try_for_each(|command| self.run_command(command));
             if let Err(error) = result.and_then(|()| self.sync_log()) {
@@ -114,7 +114,7 @@ impl LogWriter {
         self.node.metrics.add(Metric::LogSyncMicroseconds, duration.as_micros() as u64);
         self.node.metrics.latencies.record_log_sync(duration);
         // The stamp moves first, so a frame that acknowledges these records carries their position.
-        self.node.advance_stamp(synced_position);
+        self.node.advance_stamp(synced_position, !self.unsynced_positions.is_empty());
         if let Some(core) = self.node.get_core() {
             let is_checkpointing = self.newest_segment.is_some();
             let segment_bytes = if is_checkpointing { 0 } else { self.log.get_total_bytes() };

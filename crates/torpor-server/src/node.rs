@@ -21,7 +21,7 @@ use torpor_witness::{Action, RESET_RECORD, StaleReason, Status, Witness, Witness
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock::{self, Timer};
 use crate::data_directory::Membership;
-use crate::inbox::Inbox;
+use crate::inbox::{Backlog, Inbox};
 use crate::log_writer::{AppendPosition, LogCommand, LogWriter};
 use crate::metrics::{Gauge, Metrics, Sample};
 use crate::outbox::{Outbox, ReplyTarget};
@@ -138,6 +138,8 @@ pub struct Node {
     pub membership: Membership,
     /// Higher at every start of this node.
     pub incarnation: u64,
+    /// At its start, this placement member found that its files had been copied.
+    pub is_log_copied: bool,
     pub metrics: Arc<Metrics>,
     pub topology: Arc<TopologyCache>,
     pub transport: Arc<Transport>,
@@ -163,12 +165,14 @@ impl Node {
         peer_listener: std::net::TcpListener,
     ) -> Result<Arc<Self>> {
         let NodeConfig { membership, topology, neighbors, leader_timeout, send_interval } = config;
+        let is_log_copied = process.data_directory.is_log_copied()?;
         let witness_config = WitnessConfig {
             node: membership.node,
             placement_members: list_members(&topology),
             neighbors,
             random_id: rand::random(),
             leader_timeout,
+            is_log_copied,
         };
         let (mut log, generation) = (recovered.log, topology.get_generation());
         let (mut witness, record) =
@@ -181,6 +185,7 @@ impl Node {
         let node = Arc::new(Self {
             membership,
             incarnation: witness.get_incarnation().counter,
+            is_log_copied,
             transport: Transport::new(
                 membership,
                 process.credentials.clone(),
@@ -259,10 +264,20 @@ impl Node {
         self.log_commands.push_items([(LogCommand::AppendData { position, record }, record_bytes)]);
     }
 
-    pub fn advance_stamp(&self, synced_position: SyncPosition) {
+    /// Takes the commands of the next batch, which ends with the stamps of every frame that they
+    /// depend on: no frame is admitted while the witness is locked.
+    pub fn take_log_commands(&self, commands: &mut Vec<LogCommand>) {
         let mut witness = self.witness.lock();
-        witness.handle_log_synced(synced_position);
-        self.transport.set_stamp(witness.get_stamp());
+        self.log_commands.take_items(commands, [Backlog::MAX]);
+        let record = witness.take_stamp_record();
+        commands.extend(record.map(|record| LogCommand::AppendWitness { record }));
+    }
+
+    pub fn advance_stamp(&self, synced_position: SyncPosition, has_data: bool) {
+        self.update_witness(|witness| {
+            witness.handle_log_synced(synced_position);
+            witness.report_position(clock::get_time(), has_data);
+        });
     }
 
     /// Starts the log segment of a checkpoint. It takes every append queued after this call.

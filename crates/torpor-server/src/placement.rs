@@ -51,7 +51,7 @@ pub fn run_placement(options: &NodeOptions, split_bytes: u64) -> Result<Infallib
     let start = async |process: &Arc<Process>, peer_listener| {
         let is_new = process.get_identity().membership.is_none();
         let node = start_node(process, peer_listener, endpoints, options.replaces).await?;
-        start_member(process, node, split_bytes, is_new)?;
+        start_member(process, node, Endpoints::from_options(options)?, split_bytes, is_new)?;
         // gRPC health succeeds once this returns.
         while process.get_core().is_ok_and(|core| core.is_joining()) {
             tokio::time::sleep(JOIN_POLL_INTERVAL).await;
@@ -105,6 +105,7 @@ async fn start_node(
     *replayed_member.lock() = Some(recovery);
     let node =
         membership::start_confirmed_node(process, endpoints, log, config, peer_listener).await?;
+    process.data_directory.record_log_origin()?;
     let recovery = replayed_member.lock().take().expect("it was set above");
     Ok(ConfirmedNode { node, founders, recovery })
 }
@@ -138,6 +139,7 @@ fn check_addresses(process: &Process, recorded: &NodeInfo) -> Result<()> {
 fn start_member(
     process: &Arc<Process>,
     confirmed: ConfirmedNode,
+    endpoints: Endpoints,
     split_bytes: u64,
     is_new: bool,
 ) -> Result<()> {
@@ -169,6 +171,7 @@ fn start_member(
     let (driver, process) = (Arc::new(driver), process.clone());
     node.set_core(driver.clone());
     process.peer_runtime.spawn(driver.clone().greet_silent_stores());
+    watch_membership(process.clone(), driver.clone(), endpoints)?;
     process.peer_runtime.clone().spawn(async move {
         let mut logged_leader = None;
         while !driver.state.lock().member.is_removed() {
@@ -183,6 +186,23 @@ fn start_member(
         }
         process.stop_removed_node(node.membership).await
     });
+    Ok(())
+}
+
+/// Stops a removed member that no peer tells so, because those that it knows have been replaced too.
+fn watch_membership(
+    process: Arc<Process>,
+    driver: Arc<MemberDriver>,
+    endpoints: Endpoints,
+) -> Result<()> {
+    // The futures of `Endpoints` are not `Send`.
+    std::thread::Builder::new().name("membership".into()).spawn(move || {
+        process.client_runtime.block_on(async {
+            let has_leader = || driver.state.lock().member.get_leader().is_some();
+            membership::wait_for_removal(endpoints, &driver.node, has_leader).await;
+            process.stop_removed_node(driver.node.membership).await
+        })
+    })?;
     Ok(())
 }
 

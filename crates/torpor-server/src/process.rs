@@ -48,6 +48,17 @@ pub enum StartupPhase {
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
     #[error(
+        "the data directory is a copy, so every other placement member must confirm that it is \
+         current. Start them. If one is lost or has an old disk, run `torpor recover --placement`, or \
+         `torpor recover --restored` if stores were restored too"
+    )]
+    AwaitingAllMembers,
+    #[error(
+        "{reason}. Acknowledged writes may be lost. The node keeps its files and serves nothing. \
+         Copy its data directory, then see \"Diverged\" in the runbook"
+    )]
+    Diverged { reason: String },
+    #[error(
         "{reason}. The node keeps its files and waits, because {blocker}. Start it with its current \
          data directory, or start the nodes that are down. If the whole cluster was restored from \
          copies, run `torpor recover --restored`"
@@ -236,7 +247,10 @@ impl Process {
             fenced_node.relay_fence().await;
             fatal::stop_with_error(reason)
         });
-        self.enter_phase(StartupPhase::AwaitingWitnesses);
+        self.enter_phase(match node.is_log_copied {
+            true => StartupPhase::AwaitingAllMembers,
+            false => StartupPhase::AwaitingWitnesses,
+        });
         node.wait_for_confirmation().await;
         *self.phase.lock() = StartupPhase::Starting;
     }

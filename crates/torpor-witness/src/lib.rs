@@ -18,32 +18,47 @@
 //! | Store | Its neighbors, the placement members | Two members, directly or through a relay |
 //! | Placement member | The other members, the stores | All other members, or one store |
 //!
+//! A member whose files were copied needs all other members, and a successor at least two.
 //! In a cluster without stores, a member that has served before needs only one other member.
 //! Of two copies of one disk that start together, a witness answers only the first.
 //!
-//! # Detection limit
+//! # What the witnesses know
 //!
 //! A copy of a disk is detected if one answering witness remembers a position synced after the copy
-//! was taken. A node syncs a record and sends its stamp to the placement members every second, even
-//! when idle, and a witness syncs what it remembers every second. So a copy goes undetected only if
-//! it lacks no more than what the node synced in about the last two seconds of its contact with
-//! every answering witness. That replica counts as a failed one under the durability promise.
+//! was taken. So positions are spread to those whose answer is required:
 //!
-//! A witness that was cut off, or whose own disk is old, had its last contact long ago. If only
-//! such witnesses answer, the node serves until it reaches one that knows better. A virtual machine
-//! resumed from a memory snapshot starts no new incarnation, and is not detected.
+//! - A store reports each sync to the members before it acknowledges anything in it, and they log
+//!   that. It does not wait for them. Without two confirmations, it also uses a relay, and a member
+//!   that gets the report tells the others. A member reports to some stores.
+//! - Each node tells the members the last stamps of its silent peers.
+//! - A starting member inherits the stamps of those that answer it.
+//!
+//! An old disk goes undetected if the reports of all that it lacks were lost in a crash, or if every
+//! witness that got them is silent or has an old disk too. A virtual machine resumed from a memory
+//! snapshot starts no new incarnation, and is not detected.
+//!
+//! # Divergence
+//!
+//! A witness also remembers the *lineage* of a serving incarnation: the ends of its predecessors. A
+//! lineage that does not cover a stamp proves that an old disk has served. A node of the same role
+//! that remembers such a stamp may hold committed entries that its peers have replaced, and stops
+//! with [`StaleReason::Diverged`]. Each log batch includes [`Witness::take_stamp_record`], so a node
+//! that has logged a commit has also logged the stamp of the frame that told it.
 //!
 //! # Driving it
 //!
 //! [`Recovery`] creates the [`Witness`]. The driver then calls [`Witness::handle_message`] for
 //! every `NodeMessage::Witness`, [`Witness::admit`] for every other frame,
-//! [`Witness::handle_log_synced`] after every sync and [`Witness::flush`] at
-//! [`Witness::poll_timeout`], and performs the resulting [`Action`]s. It runs the store or the
-//! placement member only while the status is [`Status::Serving`].
+//! [`Witness::handle_log_synced`] and [`Witness::report_position`] after every sync, and
+//! [`Witness::flush`] at [`Witness::poll_timeout`], and performs the resulting [`Action`]s. It runs
+//! the store or the placement member only while the status is [`Status::Serving`].
 
 mod history;
+mod message;
+mod observation;
 mod peers;
 mod record;
+mod reporter;
 mod startup;
 mod witness;
 
@@ -62,6 +77,8 @@ pub use witness::Witness;
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two requests to a peer that has not answered.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Of three voters. During a replacement, a fourth member is listed.
+const MEMBER_MAJORITY: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct WitnessConfig {
@@ -74,6 +91,8 @@ pub struct WitnessConfig {
     /// Drawn anew at each start, and not derived from anything on the disk.
     pub random_id: u64,
     pub leader_timeout: Duration,
+    /// A placement member has found that its files were copied since it last served.
+    pub is_log_copied: bool,
 }
 
 impl WitnessConfig {
@@ -111,6 +130,24 @@ pub enum StaleReason {
     UnknownIncarnation { witness: NodeId, incarnation: Incarnation },
     #[error("the log has been written to, but has no list of incarnations")]
     MissingHistory,
+    /// This node's own disk is current, and may hold the only copy of acknowledged writes.
+    #[error(
+        "node {peer} has served from an old disk, without log records that this node saw it sync, \
+         so the data of this node may have diverged from that of its peers"
+    )]
+    Diverged { peer: NodeId },
+    #[error(
+        "this node has served from an old disk, without log records that node {witness} saw it \
+         sync, so the data of its peers may have diverged"
+    )]
+    ServedFromOldDisk { witness: NodeId },
+}
+
+impl StaleReason {
+    /// Returns whether the cluster may have two histories, between which an operator must choose.
+    pub fn is_divergence(self) -> bool {
+        matches!(self, Self::Diverged { .. } | Self::ServedFromOldDisk { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

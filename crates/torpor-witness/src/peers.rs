@@ -6,10 +6,9 @@ use rustc_hash::FxHashMap;
 use torpor_log::SyncPosition;
 use torpor_proto::{MonotonicTime, NodeId};
 
+use crate::observation::Observation;
 use crate::{Incarnation, RETRY_INTERVAL, Stamp};
 
-/// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than a start waits for silent witnesses, plus the time until its first heartbeat.
 const START_GRANT_DURATION: Duration = Duration::from_secs(3);
 
@@ -19,11 +18,16 @@ pub(crate) struct Peer {
     remembered: Option<Stamp>,
     /// The value of `remembered` in the log.
     recorded: Option<Stamp>,
+    /// Where the predecessors of the remembered incarnation ended.
+    lineage: Vec<Stamp>,
+    is_lineage_changed: bool,
+    /// The lineage of an incarnation that has not served yet.
+    announced_lineage: Option<(Incarnation, Vec<Stamp>)>,
     /// A later incarnation, and where its log says that the remembered incarnation ended.
     successor: Option<(Incarnation, Stamp)>,
     /// The starting incarnation that was answered last, and until when that excludes its copies.
     start_grant: Option<(Incarnation, MonotonicTime)>,
-    contact_deadline: MonotonicTime,
+    contact_time: Option<MonotonicTime>,
     next_request_time: MonotonicTime,
 }
 
@@ -33,11 +37,63 @@ impl Peer {
         if !self.is_verified(stamp.incarnation) {
             return false;
         }
-        self.contact_deadline = now + CONTACT_TIMEOUT;
-        if stamp.is_serving() && self.remembered.is_none_or(|old| old.position < stamp.position) {
-            self.remembered = Some(stamp);
+        self.contact_time = Some(now);
+        self.remember_stamp(stamp);
+        true
+    }
+
+    /// Returns whether `stamp` is newer than the remembered one.
+    fn remember_stamp(&mut self, stamp: Stamp) -> bool {
+        if !stamp.is_serving() || self.remembered.is_some_and(|old| old.position >= stamp.position)
+        {
+            return false;
+        }
+        if self.remembered.replace(stamp).is_none_or(|old| old.incarnation != stamp.incarnation) {
+            self.lineage.clear();
+            if let Some((incarnation, ends)) = self.announced_lineage.take() {
+                self.record_ends(incarnation, &ends);
+            }
         }
         true
+    }
+
+    /// Notes where the predecessors of `incarnation` ended. An answer names only one of them, so the
+    /// longest list is kept.
+    pub fn record_ends(&mut self, incarnation: Incarnation, ends: &[Stamp]) {
+        if self.remembered.is_some_and(|stamp| stamp.incarnation == incarnation) {
+            if ends.len() > self.lineage.len() {
+                (self.lineage, self.is_lineage_changed) = (ends.to_vec(), true);
+            }
+            return;
+        }
+        let announced = self.announced_lineage.as_ref().filter(|it| it.0 == incarnation);
+        if ends.len() > announced.map_or(0, |(_, lineage)| lineage.len()) {
+            self.announced_lineage = Some((incarnation, ends.to_vec()));
+        }
+    }
+
+    /// Remembers another witness's `observation`, and returns whether it was news. The peer did issue
+    /// that stamp, so its current disk covers it.
+    pub fn adopt_observation(&mut self, observation: Observation) -> bool {
+        let Observation { node, stamp, ref ends } = observation;
+        // Otherwise a witness that an old disk has misled could erase the proof against that disk.
+        let is_same_history = self.create_observation(node).is_none_or(|own| {
+            (own.stamp.incarnation == stamp.incarnation || !ends.is_empty())
+                && !own.contradicts_stamp(stamp)
+                && !observation.contradicts_stamp(own.stamp)
+        });
+        is_same_history && {
+            self.record_ends(stamp.incarnation, ends);
+            self.remember_stamp(stamp)
+        }
+    }
+
+    fn create_observation(&self, node: NodeId) -> Option<Observation> {
+        Some(Observation { node, stamp: self.remembered?, ends: self.lineage.clone() })
+    }
+
+    fn is_silent(&self, now: MonotonicTime, duration: Duration) -> bool {
+        self.contact_time.is_none_or(|time| now >= time + duration)
     }
 
     /// A peer seen for the first time is verified, since no remembered stamp can contradict it.
@@ -109,14 +165,60 @@ impl Peers {
         self.0.keys().copied()
     }
 
-    pub fn get_recent_nodes(&self, now: MonotonicTime) -> impl Iterator<Item = NodeId> {
-        self.0.iter().filter(move |(_, peer)| now < peer.contact_deadline).map(|(node, _)| *node)
+    pub fn count_nodes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get_recent_nodes(
+        &self,
+        now: MonotonicTime,
+        max_silence: Duration,
+    ) -> impl Iterator<Item = NodeId> {
+        let peers = self.0.iter().filter(move |(_, peer)| !peer.is_silent(now, max_silence));
+        peers.map(|(node, _)| *node)
+    }
+
+    pub fn find_observation(&self, node: NodeId) -> Option<Observation> {
+        self.0.get(&node)?.create_observation(node)
+    }
+
+    pub fn get_observations(
+        &self,
+        now: MonotonicTime,
+        min_silence: Duration,
+    ) -> impl Iterator<Item = Observation> {
+        let peers = self.0.iter().filter(move |(_, peer)| peer.is_silent(now, min_silence));
+        peers.filter_map(|(node, peer)| peer.create_observation(*node))
+    }
+
+    pub fn list_lineages(&self) -> Vec<Observation> {
+        let peers = self.0.iter().filter(|(_, peer)| !peer.lineage.is_empty());
+        peers.filter_map(|(node, peer)| peer.create_observation(*node)).collect()
+    }
+
+    pub fn take_changed_lineages(&mut self) -> Vec<Observation> {
+        let changes = self.0.iter_mut().filter_map(|(node, peer)| {
+            std::mem::take(&mut peer.is_lineage_changed).then(|| peer.create_observation(*node))?
+        });
+        changes.collect()
+    }
+
+    pub fn replay_lineages(&mut self, lineages: Vec<Observation>) {
+        for Observation { node, stamp, ends } in lineages {
+            let peer = self.get_or_insert(node);
+            peer.record_ends(stamp.incarnation, &ends);
+            peer.is_lineage_changed = false;
+        }
     }
 
     /// Returns the changes that rebuild every remembered stamp.
     pub fn create_snapshot(&self) -> PeerChanges {
         let stamps = self.0.iter().filter_map(|(node, peer)| Some((*node, peer.remembered?)));
         PeerChanges { stamps: stamps.collect(), positions: Vec::new() }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.0.values().any(|peer| peer.remembered != peer.recorded)
     }
 
     pub fn take_changes(&mut self) -> PeerChanges {
@@ -149,8 +251,7 @@ impl Peers {
 
     fn replay_stamp(&mut self, node: NodeId, stamp: Stamp) {
         let peer = self.get_or_insert(node);
-        if peer.remembered.is_none_or(|old| old.position < stamp.position) {
-            peer.remembered = Some(stamp);
+        if peer.remember_stamp(stamp) {
             peer.recorded = Some(stamp);
         }
     }

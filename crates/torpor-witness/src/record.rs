@@ -6,12 +6,15 @@ use torpor_proto::MonotonicTime;
 use torpor_proto::codec::{self, DecodeError};
 
 use crate::history::History;
+use crate::observation::Observation;
 use crate::peers::{PeerChanges, Peers};
 use crate::{StaleReason, Witness, WitnessConfig};
 
 /// Makes the node forget its stale verdict and its peers' stamps, once an operator has abandoned the
 /// history that they refer to. No [`Record`] starts with this byte.
 pub const RESET_RECORD: &[u8] = &[0xff];
+/// Precedes a [`Record`] that is followed by the lineages of peers. No `Record` starts with it.
+const LINEAGE_TAG: u8 = 0xfe;
 
 /// The conclusions that outlast an incarnation.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +30,16 @@ pub(crate) struct Record {
     pub history: Option<History>,
     pub verdict: Verdict,
     pub peers: PeerChanges,
+}
+
+impl Record {
+    pub fn encode_with_lineages(&self, lineages: Vec<Observation>) -> Vec<u8> {
+        if lineages.is_empty() {
+            codec::encode(self)
+        } else {
+            codec::encode(&(LINEAGE_TAG, self, lineages))
+        }
+    }
 }
 
 /// Rebuilds a [`Witness`] from the log.
@@ -45,11 +58,15 @@ impl Recovery {
             (self.verdict.stale_reason, self.peers) = Default::default();
             return Ok(());
         }
-        let Record { history, verdict, peers } = codec::decode(record)?;
+        let (Record { history, verdict, peers }, lineages) = match record {
+            [LINEAGE_TAG, tagged_record @ ..] => codec::decode(tagged_record)?,
+            _ => (codec::decode(record)?, Vec::new()),
+        };
         self.history = history.or(self.history.take());
         self.verdict.has_served |= verdict.has_served;
         self.verdict.stale_reason = self.verdict.stale_reason.or(verdict.stale_reason);
         self.peers.replay_changes(peers);
+        self.peers.replay_lineages(lineages);
         self.has_records = true;
         Ok(())
     }

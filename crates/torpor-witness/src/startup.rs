@@ -5,12 +5,10 @@ use std::time::Duration;
 
 use torpor_proto::{MonotonicTime, NodeId};
 
-use crate::{RECORD_INTERVAL, RETRY_INTERVAL, WitnessConfig};
+use crate::{MEMBER_MAJORITY, RECORD_INTERVAL, RETRY_INTERVAL, WitnessConfig};
 
 /// Within this time, every running store has sent a heartbeat to a placement member.
 const STORE_DISCOVERY_TIMEOUT: Duration = RECORD_INTERVAL.saturating_mul(2);
-/// Of three voters. During a replacement, a fourth member is listed.
-const MEMBER_MAJORITY: usize = 2;
 
 #[derive(Debug)]
 pub(crate) struct Startup {
@@ -101,6 +99,15 @@ impl Startup {
             && self.has_required_answer(config)
     }
 
+    /// Returns whether this member may still lack stamps that a store has reported to a majority.
+    pub fn is_uninformed(&self, config: &WitnessConfig) -> bool {
+        config.is_member(config.node) && (config.is_log_copied || self.is_joining(config))
+    }
+
+    fn is_joining(&self, config: &WitnessConfig) -> bool {
+        !self.has_served && config.get_other_members().count() > MEMBER_MAJORITY
+    }
+
     fn has_required_answer(&self, config: &WitnessConfig) -> bool {
         let member_answer_count =
             config.get_other_members().filter(|member| self.answered.contains(member)).count();
@@ -111,6 +118,13 @@ impl Startup {
         // Every write that this member acknowledged is also on another member.
         if config.get_other_members().all(|member| self.answered.contains(&member)) {
             return true;
+        }
+        // A successor inherits the stores' stamps, each of which only two members may remember. A
+        // copy may have been restored together with the stores that answer.
+        if config.is_log_copied
+            || (self.is_joining(config) && member_answer_count < MEMBER_MAJORITY)
+        {
+            return false;
         }
         // The members that answered may have missed the same writes, so the stores decide. A member
         // whose disk names no store first waits for them to contact it.

@@ -1,38 +1,25 @@
-//! The state machine that the driver calls, and the one message that witnesses exchange.
+//! The state machine that the driver calls.
+
+mod dissemination;
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use torpor_log::SyncPosition;
 use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::history::History;
+use crate::message::{Body, Message, Relay};
+use crate::observation::Observation;
 use crate::peers::Peers;
 use crate::record::{Record, Verdict};
+use crate::reporter::Reporter;
 use crate::startup::Startup;
 use crate::{Action, Incarnation, RECORD_INTERVAL, StaleReason, Stamp, Status, WitnessConfig};
 
-/// Serves as a request, an answer and a heartbeat. The sender's own stamp is on the frame.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Message {
-    /// Where some of the sender's earlier incarnations ended.
-    ends: Vec<Stamp>,
-    /// The newest stamp of the receiver that the sender remembers.
-    remembered: Option<Stamp>,
-    /// The incarnation that this answers. It proves that `remembered` was read after that start.
-    answered_incarnation: Option<Incarnation>,
-    is_request: bool,
-    relay: Option<Relay>,
-}
-
-/// Carries a message between a starting store and a placement member that do not reach each other.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Relay {
-    /// The receiver forwards the message to this node.
-    To(NodeId),
-    /// The message has been forwarded from this node, whose frame had this stamp.
-    From(NodeId, Stamp),
-}
+/// A peer that has sent nothing for this long gets no heartbeats, so a removed one costs nothing.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One node's part in the protocol: it checks its own disk, and witnesses its peers.
 #[derive(Debug)]
@@ -44,9 +31,14 @@ pub struct Witness {
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
     synced_position: SyncPosition,
-    /// `synced_position` when the last periodic record was emitted.
+    /// `synced_position` when the last record was emitted.
     record_position: SyncPosition,
     next_record_time: MonotonicTime,
+    /// A remembered position covers Raft state, and is not in the log yet.
+    needs_urgent_record: bool,
+    next_urgent_record_time: MonotonicTime,
+    reporter: Reporter,
+    last_queried_peer: NodeId,
     actions: Vec<Action>,
 }
 
@@ -68,6 +60,10 @@ impl Witness {
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
             next_record_time: now + RECORD_INTERVAL,
+            needs_urgent_record: false,
+            next_urgent_record_time: now,
+            reporter: Reporter::default(),
+            last_queried_peer: NodeId::default(),
             actions: Vec::new(),
         }
     }
@@ -122,7 +118,7 @@ impl Witness {
         let peer = self.peers.get_or_insert(from);
         let is_verified = peer.admit_stamp(now, stamp);
         if !is_verified && peer.try_start_request(now) {
-            self.send_request(None, from);
+            self.send_request(None, from, Body::Empty);
         }
         is_verified
     }
@@ -153,19 +149,38 @@ impl Witness {
         if let Some(remembered) = message.remembered
             && let Err(reason) = self.history.check_stamp(from, remembered)
         {
-            self.become_stale(reason);
+            // If this node has served, the witness may have diverged from the other replicas.
+            let (node, ends) = (self.config.node, self.history.get_recent_ends().to_vec());
+            let own_observation = Observation { node, stamp: self.get_stamp(), ends };
+            self.send_body(relay, from, Body::Observations(vec![own_observation]));
+            // A later incarnation only shows that a copy has continued from this disk.
+            let has_served = self.get_status() == Status::Serving
+                && remembered.incarnation.counter <= self.history.current.counter;
+            self.become_stale(match has_served {
+                true => StaleReason::ServedFromOldDisk { witness: from },
+                false => reason,
+            });
             return Ok(());
         }
+        self.check_divergence(&Observation { node: from, stamp, ends: message.ends.clone() });
+        // A member vouches for a store only once it has inherited what the others remember.
+        let is_informed = self.config.is_member(from)
+            || !self.startup.as_ref().is_some_and(|startup| startup.is_uninformed(&self.config));
         let peer = self.peers.get_or_insert(from);
+        peer.record_ends(stamp.incarnation, &message.ends);
         peer.verify_successor(stamp.incarnation, &message.ends);
         let needs_proof = !peer.admit_stamp(now, stamp) && peer.try_start_request(now);
+        let is_granted =
+            message.is_request && is_informed && peer.try_grant_start(now, stamp, &message.ends);
+        // A contradiction precedes the answer, so that a diverged node does not start.
+        self.handle_body(now, from, relay, message.body);
         if message.is_request || needs_proof {
-            let is_granted = message.is_request && peer.try_grant_start(now, stamp, &message.ends);
             let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
             let answer = Message {
                 ends: Vec::from_iter(end),
                 answered_incarnation: is_granted.then_some(stamp.incarnation),
                 is_request: needs_proof,
+                body: self.create_answer_body(now, from),
                 ..self.create_heartbeat(from)
             };
             self.send_through(relay, from, answer);
@@ -191,41 +206,60 @@ impl Witness {
     /// segment, and syncs it before deleting the earlier segments.
     pub fn create_snapshot(&self) -> Vec<u8> {
         let history = Some(self.history.clone());
-        codec::encode(&Record {
-            history,
-            verdict: self.verdict,
-            peers: self.peers.create_snapshot(),
-        })
+        let record = Record { history, verdict: self.verdict, peers: self.peers.create_snapshot() };
+        record.encode_with_lineages(self.peers.list_lineages())
     }
 
-    /// Returns the time at which to call [`Witness::flush`]. No other method moves it earlier.
+    /// Returns a record of the stamps that are not in the log yet. The driver adds it to each batch,
+    /// after the records of all earlier actions.
+    pub fn take_stamp_record(&mut self) -> Option<Vec<u8>> {
+        self.peers.has_changes().then(|| self.take_record())
+    }
+
+    fn take_record(&mut self) -> Vec<u8> {
+        self.needs_urgent_record = false;
+        let record =
+            Record { history: None, verdict: self.verdict, peers: self.peers.take_changes() };
+        record.encode_with_lineages(self.peers.take_changed_lineages())
+    }
+
+    /// Returns the time at which to call [`Witness::flush`]. A message or a report can move it
+    /// earlier.
     pub fn poll_timeout(&self) -> MonotonicTime {
         let request_time = self.startup.as_ref().map(Startup::get_next_request_time);
-        request_time.map_or(self.next_record_time, |time| time.min(self.next_record_time))
+        let times = [request_time, self.reporter.poll_timeout(), self.get_urgent_record_time()];
+        times.into_iter().flatten().fold(self.next_record_time, MonotonicTime::min)
     }
 
     /// Runs the timers that are due.
     pub fn flush(&mut self, now: MonotonicTime) {
         if let Some(startup) = &mut self.startup {
             for (witness, relay) in startup.poll_requests(now, &self.config) {
-                self.send_request(relay, witness);
+                let is_member = self.config.is_member(witness);
+                let body = if is_member { self.create_query(now) } else { Body::Empty };
+                self.send_request(relay, witness, body);
             }
             self.try_finish_startup();
         }
         if now >= self.next_record_time {
             self.next_record_time = now + RECORD_INTERVAL;
             // With a hung disk, changes accumulate in `peers` and not in the driver's queue.
-            if self.verdict.stale_reason.is_none() && self.synced_position > self.record_position {
+            if self.can_append_record() {
                 self.append_record();
             }
             if self.get_status() == Status::Serving {
                 self.send_heartbeats(now);
             }
         }
+        self.flush_reports(now);
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = Action> {
         self.actions.drain(..)
+    }
+
+    fn is_member(&self) -> bool {
+        self.config.is_member(self.config.node)
     }
 
     fn try_finish_startup(&mut self) {
@@ -235,29 +269,41 @@ impl Witness {
     }
 
     fn become_stale(&mut self, reason: StaleReason) {
-        self.verdict.stale_reason = Some(reason);
-        self.startup = None;
-        self.append_record();
+        if self.verdict.stale_reason.is_none() {
+            self.verdict.stale_reason = Some(reason);
+            (self.startup, self.reporter) = Default::default();
+            self.append_record();
+        }
+    }
+
+    fn can_append_record(&self) -> bool {
+        self.verdict.stale_reason.is_none() && self.synced_position > self.record_position
     }
 
     /// The record is written even if it is empty, so that the position shows the age of a copy.
     fn append_record(&mut self) {
         self.record_position = self.synced_position;
-        let record =
-            Record { history: None, verdict: self.verdict, peers: self.peers.take_changes() };
-        self.actions.push(Action::AppendLog { record: codec::encode(&record) });
+        let record = self.take_record();
+        self.actions.push(Action::AppendLog { record });
     }
 
     /// Keeps the witnesses whose answer is required up to date, whatever other traffic there is.
     fn send_heartbeats(&mut self, now: MonotonicTime) {
-        let mut witnesses: Vec<_> = self.config.get_other_members().collect();
-        if self.config.is_member(self.config.node) {
-            let recent_nodes = self.peers.get_recent_nodes(now);
-            witnesses.extend(recent_nodes.filter(|node| !self.config.is_member(*node)));
+        let query = self.create_query(now);
+        for member in Vec::from_iter(self.config.get_other_members()) {
+            let heartbeat = Message { body: query.clone(), ..self.create_heartbeat(member) };
+            self.send_message(member, &heartbeat);
         }
-        for witness in witnesses {
-            self.send_message(witness, &self.create_heartbeat(witness));
+        if self.is_member() {
+            for store in Vec::from_iter(self.get_recent_stores(now)) {
+                self.send_message(store, &self.create_heartbeat(store));
+            }
         }
+    }
+
+    fn get_recent_stores(&self, now: MonotonicTime) -> impl Iterator<Item = NodeId> {
+        let recent_nodes = self.peers.get_recent_nodes(now, CONTACT_TIMEOUT);
+        recent_nodes.filter(|node| !self.config.is_member(*node))
     }
 
     fn create_heartbeat(&self, to: NodeId) -> Message {
@@ -268,8 +314,8 @@ impl Witness {
         Message { ends: self.history.get_recent_ends().to_vec(), ..self.create_heartbeat(to) }
     }
 
-    fn send_request(&mut self, relay: Option<NodeId>, to: NodeId) {
-        self.send_through(relay, to, Message { is_request: true, ..self.create_proof(to) });
+    fn send_request(&mut self, relay: Option<NodeId>, to: NodeId, body: Body) {
+        self.send_through(relay, to, Message { is_request: true, body, ..self.create_proof(to) });
     }
 
     fn send_through(&mut self, relay: Option<NodeId>, to: NodeId, message: Message) {

@@ -161,6 +161,14 @@ class Node:
         self.delete_data()
         run_tool("cp", "-a", f"{self.data_directory}.{suffix}", self.data_directory)
 
+    def restore_snapshot(self, suffix="copy"):
+        """Is restore_data, but keeps the directories' creation times, as a block device does."""
+        self.stop_process()
+        for path in list(self.data_directory.rglob("*")):
+            if path.is_file():
+                path.unlink()
+        run_tool("cp", "-a", f"{self.data_directory}.{suffix}/.", self.data_directory)
+
     def fetch_readiness(self):
         """Returns the HTTP status and the body of /readyz, or (0, "") without an answer."""
         try:
@@ -315,6 +323,26 @@ class Cluster:
             if result.returncode
             else json.loads(result.stdout)["value"]
         )
+
+    def restore_zone_behind_writes(self, restore_node):
+        """Zones a and b change `key` from "old" to "acknowledged" while zone c is down. Zone b then
+        crashes, zone a returns to its state before that write, and zone c starts."""
+        zone_a, zone_b, zone_c = ([self[f"p{zone}"], self[f"{zone}1"]] for zone in "abc")
+        self.run_command("put", "key", "old", check=True)
+        wait_until(lambda: self.get_value("key", "--store", self["c1"].id) == "old", 30, "c1")
+        for node in zone_c:
+            node.stop_process()
+        for node in zone_a:
+            node.copy_data()
+        self.run_command("put", "key", "acknowledged", check=True)
+        # With this write, zone b logs that the previous one has committed.
+        self.run_command("put", "key", "acknowledged", check=True)
+        for node in zone_b:
+            node.stop_process()
+        for node in zone_a:
+            restore_node(node)
+        for node in zone_a + zone_c:
+            node.start_process()
 
     def import_rows(self, rows):
         path = self.directory / "rows.jsonl"

@@ -64,6 +64,8 @@ pub struct Member {
     store_reports: StoreReports,
     /// The stores that have reported since the previous message toward the leader.
     heard_stores: BTreeSet<NodeId>,
+    /// Until when the status names each node that has reported its divergence.
+    divergence_deadlines: BTreeMap<NodeId, MonotonicTime>,
     /// Another member has applied the removal of this one.
     is_removal_reported: bool,
     /// Set once the process is stopping: when a leader next asks a follower to take over.
@@ -107,6 +109,7 @@ impl Member {
             transfer_backoff: TransferBackoff::default(),
             presence_deadlines: Default::default(),
             heard_stores: BTreeSet::new(),
+            divergence_deadlines: BTreeMap::new(),
             store_reports: StoreReports::default(),
             is_removal_reported: false,
             hand_over_at: None,

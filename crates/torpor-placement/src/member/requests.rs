@@ -1,5 +1,7 @@
 //! Requests from stores and clients: answered from this member's state, or batched for the leader.
 
+use std::time::Duration;
+
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::{
@@ -15,6 +17,9 @@ use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
 use crate::status::{Liveness, find_holding_feed, summarize_feeds};
+
+/// Several times the interval at which a diverged node reports.
+const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Member {
     /// Returns the nodes that this member knows of, which can be stale.
@@ -108,6 +113,10 @@ impl Member {
             | PlacementRequest::GetRoutesOfRanges { .. }
             | PlacementRequest::GetLastRoutes { .. } => return self.start_read(token, request),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
+            PlacementRequest::ReportDivergence(node) => {
+                self.divergence_deadlines.insert(node, self.clock.monotonic + DIVERGENCE_TIMEOUT);
+                Ok(PlacementResponse::Done)
+            }
             PlacementRequest::GetRegionSpans => {
                 directory.list_region_spans().map(PlacementResponse::RegionSpans)
             }
@@ -215,6 +224,9 @@ impl Member {
             feeds: summarize_feeds(self.list_feeds(), current_ts),
             holding_feed: find_holding_feed(self.list_feeds(), self.state.store_collection_point),
             clock_offsets_ms: clocks.map(|(id, unix_ms)| (id, get_offset_ms(unix_ms))).collect(),
+            diverged_nodes: (self.divergence_deadlines.iter())
+                .filter_map(|(node, deadline)| (self.clock.monotonic < *deadline).then_some(*node))
+                .collect(),
         }
     }
 }

@@ -213,6 +213,7 @@ impl<N: Network> Router<N> {
             feeds: Default::default(),
             holding_feed: None,
             clock_offsets_ms: Vec::new(),
+            diverged_nodes: Vec::new(),
         })
     }
 

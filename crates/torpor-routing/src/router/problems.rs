@@ -69,7 +69,14 @@ impl ClusterOverview {
                 format!("the clock of placement {id} is {seconds} s {direction} the timestamps")
             })
         });
+        let diverged = join_messages(status.diverged_nodes.iter().map(|id| id.to_string())).map(|ids| {
+            format!(
+                "a node has served from an old disk, so acknowledged writes may be lost; nodes that \
+                 may have diverged, and have stopped: {ids}"
+            )
+        });
         let messages = [
+            ("diverged", diverged),
             ("no_placement_leader", no_leader),
             (
                 "no_regions",
@@ -136,6 +143,7 @@ mod tests {
             feeds: Default::default(),
             holding_feed: Some("audit".into()),
             clock_offsets_ms: vec![(NodeId(1), 100)],
+            diverged_nodes: Vec::new(),
         };
         ClusterOverview { status, blocking_region: None, contention: Default::default() }
     }
@@ -152,6 +160,7 @@ mod tests {
         };
         check_fault("no_placement_leader", "unconfirmed", |it| it.placement_leader = None);
         check_fault("no_majority", "unconfirmed", |it| it.regions.without_majority = 1);
+        check_fault("diverged", "degraded", |it| it.diverged_nodes.push(NodeId(4)));
         check_fault("no_regions", "degraded", |it| it.regions.total = 0);
         check_fault("node_state", "degraded", |it| {
             it.nodes.iter_mut().for_each(|node| node.is_up = false)

@@ -131,6 +131,7 @@ impl Caller {
             | PlacementRequest::Operate(_) => self.check_role(Role::Admin),
             PlacementRequest::Join { .. }
             | PlacementRequest::JoinMember { .. }
+            | PlacementRequest::ReportDivergence(_)
             | PlacementRequest::GetInitialRegions { .. } => self.check_role(Role::Node),
         }
     }

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tonic::Code;
@@ -80,6 +80,17 @@ impl Endpoint {
     pub async fn describe_node(&self) -> Result<NodeDescription, Error> {
         match self.call(&BootstrapRequest::Describe, DESCRIBE_TIMEOUT).await? {
             BootstrapResponse::Description(description) => Ok(description),
+            _ => Err(create_unexpected_error()),
+        }
+    }
+
+    pub async fn call_placement(
+        &self,
+        cluster: ClusterId,
+        request: PlacementRequest,
+    ) -> Result<PlacementResponse, Error> {
+        match self.call(&BootstrapRequest::Placement { cluster, request }, CALL_TIMEOUT).await? {
+            BootstrapResponse::Placement(response) => Ok(response),
             _ => Err(create_unexpected_error()),
         }
     }
@@ -214,14 +225,24 @@ impl Endpoints {
             Some(index) => index,
             None => self.find_endpoint(cluster, true).await?,
         };
-        let request = BootstrapRequest::Placement { cluster, request };
-        let BootstrapResponse::Placement(response) =
-            self.list[index].call(&request, CALL_TIMEOUT).await?
-        else {
-            return Err(create_unexpected_error());
-        };
+        let response = self.list[index].call_placement(cluster, request).await?;
         self.current_index.set(Some(index));
         Ok(response)
+    }
+
+    /// Sends `request` to every endpoint, and returns the responses of those that serve it soon.
+    pub async fn call_each(
+        &self,
+        cluster: ClusterId,
+        request: &PlacementRequest,
+    ) -> Vec<PlacementResponse> {
+        let calls = self.list.iter().map(|endpoint| {
+            tokio::time::timeout(
+                DESCRIBE_TIMEOUT,
+                endpoint.call_placement(cluster, request.clone()),
+            )
+        });
+        join_all(calls).await.into_iter().flatten().flatten().collect()
     }
 
     pub async fn fetch_topology(&self, cluster: ClusterId) -> Result<Topology, Error> {

@@ -8,10 +8,11 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tokio::time::{sleep, timeout};
 use torpor_proto::Error;
-use torpor_proto::placement::{NodeRole, PlacementResponse, Topology};
+use torpor_proto::placement::{NodeRole, PlacementRequest, PlacementResponse, Topology};
 
 use super::client::Endpoints;
 use super::disaster::OfflineNode;
+use super::divergence::report_divergence;
 use super::join::create_join_request;
 use super::retirement::retire_when_unneeded;
 use crate::data_directory::Membership;
@@ -77,6 +78,9 @@ pub async fn start_confirmed_node(
     *process.recovery_state.offline_node.lock() =
         Some(OfflineNode { topology: config.topology, log });
     if let Some(reason) = stale_reason.filter(|_| !awaits_rollback) {
+        if reason.is_divergence() {
+            match report_divergence(process, endpoints, membership, reason.to_string()).await {}
+        }
         match retire_when_unneeded(process, &endpoints, membership, reason.to_string()).await {}
     }
     process.enter_phase(StartupPhase::AwaitingRollback);
@@ -98,6 +102,29 @@ async fn confirm_membership(process: &Arc<Process>, endpoints: Endpoints, node: 
     tokio::select! {
         () = process.confirm_node(node) => {}
         never = follow_topology => match never as Infallible {},
+    }
+}
+
+/// Returns once one of `endpoints` knows that this placement member has been removed. It asks each
+/// of them, since the first to answer may be another replaced member.
+pub async fn wait_for_removal(
+    mut endpoints: Endpoints,
+    node: &Node,
+    has_leader: impl Fn() -> bool,
+) {
+    let Membership { cluster, node: member } = node.membership;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if has_leader() {
+            continue;
+        }
+        endpoints.add_known_nodes(&node.topology.get_topology());
+        let responses = endpoints.call_each(cluster, &PlacementRequest::GetTopology).await;
+        if responses.iter().any(|response| {
+            matches!(response, PlacementResponse::Topology(topology) if topology.is_removed(member))
+        }) {
+            return;
+        }
     }
 }
 

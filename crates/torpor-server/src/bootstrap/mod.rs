@@ -4,6 +4,7 @@
 
 pub mod client;
 pub mod disaster;
+mod divergence;
 pub mod init;
 pub mod join;
 pub mod membership;

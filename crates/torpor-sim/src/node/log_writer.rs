@@ -47,7 +47,7 @@ impl LogWriter {
     }
 
     /// Writes the next batch if there is one and the disk is free. Returns whether it did.
-    pub fn write_batch(&mut self, witness: &Witness) -> bool {
+    pub fn write_batch(&mut self, witness: &mut Witness) -> bool {
         let next = &self.next_batch;
         let is_empty =
             next.records.is_empty() && !next.starts_segment && next.deletes_before.is_none();
@@ -62,6 +62,9 @@ impl LogWriter {
             batch.starts_segment.then(|| self.log.start_segment().expect(DISK_NEVER_FAILS));
         for (stream, record) in &batch.records {
             self.log.append(*stream, record);
+        }
+        if let Some(record) = witness.take_stamp_record() {
+            self.log.append(Stream::Witness, &record);
         }
         if new_segment.is_some() {
             self.log.append(Stream::Witness, &witness.create_snapshot());

@@ -174,10 +174,14 @@ impl Process {
                     self.drive_witness(environment);
                 }
             }
-            (LocalEvent::SyncLog, role) => {
+            (LocalEvent::SyncLog, _) => {
+                let now = context.get_now();
                 let ServerState { log_writer, witness, .. } = context.get_server();
                 let batch = log_writer.sync_batch(witness);
-                match role {
+                witness.report_position(now, !batch.sequences.is_empty());
+                self.drive_witness(environment);
+                let context = &mut Context { environment, machine: &mut self.machine };
+                match &mut self.role {
                     Role::Store(driver) => driver.handle_synced_batch(context, batch),
                     Role::Member(driver) => driver.handle_synced_batch(context, batch),
                     _ => {}
@@ -378,6 +382,8 @@ fn recover_server(environment: &mut Environment, node: &Node) -> (ServerState, R
     let members = environment.members;
     let own_member: NodeSet = node.is_member.then_some(node.id).into_iter().collect();
     let config = WitnessConfig {
+        // An old disk is a block-level snapshot.
+        is_log_copied: false,
         node: node.id,
         // A replaced member keeps its role until it learns of its removal.
         placement_members: (members.get_nodes() | own_member).to_vec(),

@@ -11,6 +11,8 @@ use torpor_proto::{MonotonicTime, NodeId};
 use torpor_witness::{Action, Recovery, Stamp, Status, Witness, WitnessConfig};
 
 pub const MEMBERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+/// A fourth member, which exists only after [`Cluster::add_successor`].
+pub const SUCCESSOR: NodeId = NodeId(30);
 /// Neighbors of each other.
 pub const STORES: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
 /// A store without neighbors.
@@ -30,6 +32,7 @@ pub fn create_config(node: NodeId, random_id: u64) -> WitnessConfig {
         neighbors: if STORES.contains(&node) { STORES.to_vec() } else { Vec::new() },
         random_id,
         leader_timeout: Duration::from_millis(LEADER_TIMEOUT_MS),
+        is_log_copied: false,
     }
 }
 
@@ -55,6 +58,9 @@ pub struct Cluster {
     pub max_extra_delay_ms: u64,
     /// The number of admitted data frames, by sender and receiver.
     pub admitted_counts: BTreeMap<(NodeId, NodeId), usize>,
+    /// The nodes that find their files copied when they start.
+    pub copied_nodes: BTreeSet<NodeId>,
+    members: Vec<NodeId>,
     processes: BTreeMap<NodeId, Process>,
     frames: Vec<Frame>,
     cut_links: BTreeSet<(NodeId, NodeId)>,
@@ -70,6 +76,8 @@ impl Cluster {
             loss_probability: 0.0,
             max_extra_delay_ms: 0,
             admitted_counts: BTreeMap::new(),
+            copied_nodes: BTreeSet::new(),
+            members: MEMBERS.to_vec(),
             processes: BTreeMap::new(),
             frames: Vec::new(),
             cut_links: BTreeSet::new(),
@@ -95,7 +103,11 @@ impl Cluster {
             Stream::Data => Ok(()),
         })
         .unwrap();
-        let config = create_config(node, self.random.random());
+        let config = WitnessConfig {
+            placement_members: self.members.clone(),
+            is_log_copied: self.copied_nodes.contains(&node),
+            ..create_config(node, self.random.random())
+        };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync().unwrap());
@@ -108,6 +120,15 @@ impl Cluster {
         let previous_disk = self.disks.insert(node, disk).unwrap();
         self.start_node(node);
         previous_disk
+    }
+
+    pub fn add_successor(&mut self) {
+        self.members.push(SUCCESSOR);
+        for process in self.processes.values_mut() {
+            process.witness.set_placement_members(self.members.clone());
+        }
+        self.disks.insert(SUCCESSOR, MemoryDisk::default());
+        self.start_node(SUCCESSOR);
     }
 
     pub fn crash_node(&mut self, node: NodeId) {
@@ -123,6 +144,10 @@ impl Cluster {
         self.cut_links.extend(peers.into_iter().flat_map(|peer| [(node, peer), (peer, node)]));
     }
 
+    pub fn count_frames(&self) -> usize {
+        self.frames.len()
+    }
+
     pub fn discard_frames(&mut self) {
         self.frames.clear();
     }
@@ -134,7 +159,12 @@ impl Cluster {
     pub fn write_data(&mut self, node: NodeId) {
         let process = self.processes.get_mut(&node).unwrap();
         process.log.append(Stream::Data, b"entry");
+        if let Some(record) = process.witness.take_stamp_record() {
+            process.log.append(Stream::Witness, &record);
+        }
         process.witness.handle_log_synced(process.log.sync().unwrap());
+        process.witness.report_position(self.now, true);
+        self.perform_actions(node);
     }
 
     pub fn truncate_log(&mut self, node: NodeId) {
@@ -182,7 +212,7 @@ impl Cluster {
             let due_frames: Vec<_> =
                 self.frames.extract_if(.., |frame| frame.delivery_time <= now).collect();
             due_frames.into_iter().for_each(|frame| self.deliver_frame(frame));
-            get_all_nodes().for_each(|node| self.run_timers(node));
+            get_all_nodes().chain([SUCCESSOR]).for_each(|node| self.run_timers(node));
         }
     }
 
@@ -220,6 +250,7 @@ impl Cluster {
                     let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();
                     log.append(Stream::Witness, &record);
                     witness.handle_log_synced(log.sync().unwrap());
+                    witness.report_position(self.now, false);
                 }
             }
         }

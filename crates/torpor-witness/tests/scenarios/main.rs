@@ -2,5 +2,7 @@
 
 mod cluster;
 mod current_disk;
+mod dissemination;
+mod divergence;
 mod old_disk;
 mod single_node;

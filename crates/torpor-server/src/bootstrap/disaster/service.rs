@@ -9,6 +9,7 @@ use torpor_proto::inventory::Inventory;
 use torpor_proto::placement::{NodeRole, Topology};
 use torpor_proto::{Error, Timestamp, codec};
 use torpor_store::engine::Engine;
+use torpor_witness::StaleReason;
 
 use super::timestamp_file::read_timestamp_bound;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
@@ -96,7 +97,10 @@ fn describe_node(process: &Process) -> Box<NodeReport> {
     let offline_topology =
         process.recovery_state.offline_node.lock().as_ref().map(|node| node.topology.clone());
     let has_old_disk = offline_topology.is_some()
-        || matches!(process.get_phase(), StartupPhase::AwaitingRetirement { .. });
+        || matches!(
+            process.get_phase(),
+            StartupPhase::AwaitingRetirement { .. } | StartupPhase::AwaitingAllMembers
+        );
     Box::new(NodeReport {
         role,
         zone,
@@ -146,6 +150,11 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
         })?,
     };
     let engine = state.engine.get().expect("a store with replicas has an engine");
+    let stale_reason = state.offline_node.lock().as_ref().and_then(|it| it.log.get_stale_reason());
+    if stale_reason.is_some_and(StaleReason::is_divergence) {
+        // Its data can differ from that of a replica at the same log position.
+        inventory.replicas.iter_mut().for_each(|replica| replica.has_unlogged_versions = true);
+    }
     inventory.collection_point = engine.get_collection_point();
     inventory.span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
     inventory.newest_ts = inventory.newest_ts.max(get_newest_timestamp(process));

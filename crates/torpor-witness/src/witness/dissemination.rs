@@ -1,0 +1,159 @@
+//! Spreads log positions beyond the nodes that saw them, and compares what two witnesses remember.
+
+use std::time::Duration;
+
+use torpor_proto::{MonotonicTime, NodeId};
+
+use super::Witness;
+use crate::message::{Body, Message};
+use crate::observation::Observation;
+use crate::reporter::Report;
+use crate::{StaleReason, Status};
+
+/// Bounds the additional syncs of a placement member.
+const MIN_URGENT_RECORD_INTERVAL: Duration = Duration::from_millis(50);
+/// The number of stores to which a placement member reports.
+const MEMBER_WITNESS_COUNT: usize = 8;
+/// Three rounds of checks.
+const MAX_RELAY_SILENCE: Duration = Duration::from_millis(300);
+/// Longer than the time between two heartbeats. Until then a peer speaks for itself.
+const MIN_QUERIED_SILENCE: Duration = Duration::from_millis(1500);
+const MAX_QUERIED_PEER_COUNT: usize = 32;
+
+impl Witness {
+    /// Follows each [`Witness::handle_log_synced`], before anything that depends on the sync is
+    /// acknowledged. `has_data` says whether the sync covered a record of the data stream.
+    pub fn report_position(&mut self, now: MonotonicTime, has_data: bool) {
+        // A member also syncs because of the stores' reports, which is no news to them.
+        if self.get_status() == Status::Serving && (has_data || !self.is_member()) {
+            self.reporter.request_report(has_data);
+        }
+        self.flush_reports(now);
+    }
+
+    /// Sends this node's report, and logs those of others, as far as the rate limits allow.
+    pub(super) fn flush_reports(&mut self, now: MonotonicTime) {
+        self.reporter.check_probe(now, self.peers.get_recent_nodes(now, MAX_RELAY_SILENCE));
+        if let Some(report) = self.reporter.poll_report(now, self.peers.count_nodes()) {
+            self.send_report(now, report);
+        }
+        if self.get_urgent_record_time().is_some_and(|time| now >= time) {
+            self.next_urgent_record_time = now + MIN_URGENT_RECORD_INTERVAL;
+            self.append_record();
+        }
+    }
+
+    pub(super) fn get_urgent_record_time(&self) -> Option<MonotonicTime> {
+        (self.needs_urgent_record && self.can_append_record())
+            .then_some(self.next_urgent_record_time)
+    }
+
+    fn send_report(&mut self, now: MonotonicTime, report: Report) {
+        let witnesses: Vec<_> = if self.is_member() {
+            self.get_recent_stores(now).take(MEMBER_WITNESS_COUNT).collect()
+        } else {
+            self.reporter.expect_confirmations(now);
+            self.config.get_other_members().collect()
+        };
+        for witness in witnesses {
+            self.send_body(None, witness, Body::Report(report));
+            if let Some(relay) = self.reporter.get_relay().filter(|relay| *relay != witness) {
+                self.send_body(Some(relay), witness, Body::Report(report));
+            }
+        }
+    }
+
+    pub(super) fn handle_body(
+        &mut self,
+        now: MonotonicTime,
+        from: NodeId,
+        relay: Option<NodeId>,
+        body: Body,
+    ) {
+        match body {
+            Body::Report(report) if self.is_member() => {
+                self.handle_store_report(now, from, report);
+                self.send_body(relay, from, Body::Confirmation);
+            }
+            Body::Empty | Body::Report(_) => {}
+            Body::Confirmation => self.reporter.record_confirmation(from, relay),
+            Body::Query(observations) => {
+                let contradictions = Vec::from_iter(observations.iter().filter_map(|queried| {
+                    let own = self.peers.find_observation(queried.node)?;
+                    own.contradicts_stamp(queried.stamp).then_some(own)
+                }));
+                if !contradictions.is_empty() {
+                    self.send_body(relay, from, Body::Observations(contradictions));
+                }
+                self.handle_observations(observations);
+            }
+            Body::Observations(observations) => self.handle_observations(observations),
+        }
+    }
+
+    fn handle_store_report(&mut self, now: MonotonicTime, store: NodeId, report: Report) {
+        if report.needs_forwarding {
+            let body = Body::Observations(Vec::from_iter(self.peers.find_observation(store)));
+            for member in Vec::from_iter(self.config.get_other_members()) {
+                self.send_body(None, member, body.clone());
+            }
+        }
+        self.needs_urgent_record |= report.has_data;
+        self.flush_reports(now);
+    }
+
+    fn handle_observations(&mut self, observations: Vec<Observation>) {
+        for observation in observations {
+            self.check_divergence(&observation);
+            // A store's start requires the answers of members, so only they need its stamps.
+            if self.is_member() && !self.config.is_member(observation.node) {
+                let peer = self.peers.get_or_insert(observation.node);
+                self.needs_urgent_record |= peer.adopt_observation(observation);
+            }
+        }
+    }
+
+    /// Stops this node if a peer has served without log records that this node saw it sync. The two
+    /// may have committed entries that the peer and a third replica have replaced since. Raft does
+    /// not notice that: it never compares committed entries, and their terms can even be equal.
+    pub(super) fn check_divergence(&mut self, observation: &Observation) {
+        let peer = observation.node;
+        // A store and a placement member share no Raft group.
+        if self.config.is_member(peer) == self.is_member()
+            && self.peers.get_remembered(peer).is_some_and(|it| observation.contradicts_stamp(it))
+        {
+            self.become_stale(StaleReason::Diverged { peer });
+        }
+    }
+
+    /// Returns what this node remembers of its silent peers, for a placement member.
+    pub(super) fn create_query(&mut self, now: MonotonicTime) -> Body {
+        let mut observations =
+            Vec::from_iter(self.peers.get_observations(now, MIN_QUERIED_SILENCE));
+        // Every store sends this, so it sends only stamps, and its peers take turns.
+        if !self.is_member() {
+            observations.retain(|observation| !self.config.is_member(observation.node));
+            observations.sort_unstable_by_key(|it| (it.node <= self.last_queried_peer, it.node));
+            observations.truncate(MAX_QUERIED_PEER_COUNT);
+            for observation in &mut observations {
+                observation.ends.clear();
+                self.last_queried_peer = observation.node;
+            }
+        }
+        Body::Query(observations)
+    }
+
+    /// Returns the body of an answer to `requester`. A member inherits all that another remembers, so
+    /// a stamp that two members knew is still known to two after a replacement.
+    pub(super) fn create_answer_body(&self, now: MonotonicTime, requester: NodeId) -> Body {
+        if self.is_member() && self.config.is_member(requester) {
+            Body::Observations(self.peers.get_observations(now, Duration::ZERO).collect())
+        } else {
+            Body::Empty
+        }
+    }
+
+    pub(super) fn send_body(&mut self, relay: Option<NodeId>, to: NodeId, body: Body) {
+        self.send_through(relay, to, Message { body, ..Message::default() });
+    }
+}

@@ -1,0 +1,126 @@
+//! An old disk is detected although the only replica that saw its last writes is down.
+
+use torpor_log::MemoryDisk;
+use torpor_proto::NodeId;
+use torpor_witness::Status;
+
+use crate::cluster::{Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR};
+
+/// Crashes `nodes[0]` at once after a write, and `nodes[1]` once it has the acknowledgement. Returns
+/// the disk of `nodes[0]` from just before that write.
+fn crash_after_write(cluster: &mut Cluster, nodes: [NodeId; 3]) -> MemoryDisk {
+    let old_disk = cluster.copy_disk(nodes[0]);
+    cluster.write_data(nodes[0]);
+    cluster.crash_node(nodes[0]);
+    cluster.run_for(LATENCY_MS);
+    cluster.crash_node(nodes[1]);
+    cluster.run_for(2 * LATENCY_MS);
+    old_disk
+}
+
+#[track_caller]
+fn assert_detected(cluster: &mut Cluster, node: NodeId, old_disk: MemoryDisk) {
+    cluster.start_with_disk(node, old_disk);
+    cluster.run_for(3000);
+    cluster.assert_stale_without_serving(node);
+}
+
+#[test]
+fn copy_that_lacks_only_the_last_write_is_detected() {
+    for nodes in [STORES, MEMBERS] {
+        for phase_ms in (0..1000).step_by(100) {
+            let mut cluster = Cluster::create_serving(phase_ms);
+            cluster.crash_node(nodes[2]);
+            cluster.run_for(phase_ms);
+            let old_disk = crash_after_write(&mut cluster, nodes);
+            assert_detected(&mut cluster, nodes[0], old_disk);
+        }
+    }
+}
+
+#[test]
+fn report_of_a_store_outlasts_a_power_loss_of_the_members() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(STORES[2]);
+    let old_disk = crash_after_write(&mut cluster, STORES);
+    MEMBERS.into_iter().for_each(|member| cluster.start_node(member));
+    assert_detected(&mut cluster, STORES[0], old_disk);
+}
+
+#[test]
+fn store_without_members_reports_through_a_neighbor_that_reaches_one() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(STORES[2]);
+    cluster.cut_links(STORES[0], MEMBERS);
+    cluster.cut_links(STORES[1], [MEMBERS[0], MEMBERS[2]]);
+    cluster.run_for(2500);
+    let old_disk = crash_after_write(&mut cluster, STORES);
+    cluster.crash_node(MEMBERS[1]);
+    cluster.heal_links();
+    assert_detected(&mut cluster, STORES[0], old_disk);
+}
+
+#[test]
+fn unconfirmed_report_is_repeated_through_a_relay() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(STORES[2]);
+    cluster.run_for(500);
+    cluster.cut_links(STORES[0], MEMBERS);
+    let old_disk = cluster.copy_disk(STORES[0]);
+    cluster.write_data(STORES[0]);
+    cluster.run_for(130);
+    cluster.crash_node(STORES[1]);
+    cluster.heal_links();
+    assert_detected(&mut cluster, STORES[0], old_disk);
+}
+
+#[test]
+fn neighbor_passes_on_the_last_position_of_a_store_that_could_not_report() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(STORES[2]);
+    cluster.run_for(500);
+    cluster.cut_links(STORES[0], MEMBERS);
+    let old_disk = cluster.copy_disk(STORES[0]);
+    cluster.write_data(STORES[0]);
+    cluster.send_frame(STORES[0], STORES[1], None);
+    cluster.crash_node(STORES[0]);
+    cluster.run_for(3000);
+    cluster.crash_node(STORES[1]);
+    cluster.heal_links();
+    assert_detected(&mut cluster, STORES[0], old_disk);
+}
+
+#[test]
+fn successor_of_a_member_vouches_for_a_store_only_with_the_stamps_of_two_members() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(STORES[2]);
+    cluster.crash_node(MEMBERS[2]);
+    let old_disk = crash_after_write(&mut cluster, STORES);
+    // The third member never learns of the write, and the successor at first reaches only that one.
+    cluster.crash_node(MEMBERS[0]);
+    cluster.cut_links(MEMBERS[1], [MEMBERS[2], SUCCESSOR, STORES[0]]);
+    cluster.add_successor();
+    cluster.start_node(MEMBERS[2]);
+    cluster.start_with_disk(STORES[0], old_disk.create_copy());
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+
+    cluster.crash_node(STORES[0]);
+    cluster.heal_links();
+    cluster.cut_links(MEMBERS[2], [MEMBERS[1], SUCCESSOR]);
+    cluster.discard_frames();
+    cluster.run_for(100);
+    assert_eq!(cluster.get_status(SUCCESSOR), Status::Serving);
+    cluster.crash_node(MEMBERS[1]);
+    cluster.start_node(SUCCESSOR);
+    assert_detected(&mut cluster, STORES[0], old_disk);
+}
+
+#[test]
+fn busy_store_sends_a_member_one_report_in_ten_milliseconds() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.run_for(550);
+    cluster.discard_frames();
+    (0..100).for_each(|_| cluster.write_data(STORES[0]));
+    assert_eq!(cluster.count_frames(), MEMBERS.len());
+}

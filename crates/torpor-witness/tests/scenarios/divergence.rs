@@ -1,0 +1,147 @@
+//! A whole zone returns to an earlier state, while the only zone that saw its writes is down.
+
+use torpor_log::MemoryDisk;
+use torpor_proto::NodeId;
+use torpor_witness::{StaleReason, Status};
+
+use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES};
+
+const RESTORED_ZONE: [NodeId; 2] = [MEMBERS[0], STORES[0]];
+const INFORMED_ZONE: [NodeId; 2] = [MEMBERS[1], STORES[1]];
+const UNINFORMED_ZONE: [NodeId; 2] = [MEMBERS[2], STORES[2]];
+
+/// Returns a cluster in which only `INFORMED_ZONE` runs, cut off, and the disks of `RESTORED_ZONE`
+/// from before the writes of those two zones.
+fn write_in_two_zones() -> (Cluster, [MemoryDisk; 2]) {
+    let mut cluster = Cluster::create_serving(0);
+    UNINFORMED_ZONE.into_iter().chain([COORDINATOR]).for_each(|node| cluster.crash_node(node));
+    let old_disks = RESTORED_ZONE.map(|node| cluster.copy_disk(node));
+    RESTORED_ZONE.into_iter().for_each(|node| cluster.write_data(node));
+    cluster.run_for(2500);
+    RESTORED_ZONE.into_iter().for_each(|node| cluster.crash_node(node));
+    for node in INFORMED_ZONE {
+        cluster.cut_links(node, RESTORED_ZONE.into_iter().chain(UNINFORMED_ZONE));
+    }
+    cluster.discard_frames();
+    (cluster, old_disks)
+}
+
+fn start_two_zones(cluster: &mut Cluster, disks: [MemoryDisk; 2]) {
+    for (node, disk) in RESTORED_ZONE.into_iter().zip(disks) {
+        cluster.start_with_disk(node, disk);
+    }
+    UNINFORMED_ZONE.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(6000);
+}
+
+fn serve_from_old_disks() -> Cluster {
+    let (mut cluster, old_disks) = write_in_two_zones();
+    start_two_zones(&mut cluster, old_disks);
+    // To these two zones, that is a restart after a power loss at the time of the snapshots.
+    cluster.assert_all_serving();
+    cluster
+}
+
+#[track_caller]
+fn assert_informed_zone_diverged(cluster: &Cluster) {
+    for (node, peer) in INFORMED_ZONE.into_iter().zip(RESTORED_ZONE) {
+        assert_eq!(cluster.get_status(node), Status::Stale(StaleReason::Diverged { peer }));
+    }
+}
+
+#[test]
+fn zone_that_holds_the_lost_writes_stops_for_good_when_its_partition_ends() {
+    for is_restored_zone_running in [true, false] {
+        let mut cluster = serve_from_old_disks();
+        if !is_restored_zone_running {
+            RESTORED_ZONE.into_iter().for_each(|node| cluster.crash_node(node));
+        }
+        cluster.heal_links();
+        cluster.run_for(3000);
+        assert_informed_zone_diverged(&cluster);
+        assert_eq!(UNINFORMED_ZONE.map(|node| cluster.get_status(node)), [Status::Serving; 2]);
+        INFORMED_ZONE.into_iter().for_each(|node| cluster.start_node(node));
+        assert_informed_zone_diverged(&cluster);
+    }
+}
+
+#[test]
+fn old_disk_that_has_served_is_not_retired_like_one_that_has_not() {
+    let mut cluster = serve_from_old_disks();
+    cluster.heal_links();
+    cluster.run_for(3000);
+    for status in RESTORED_ZONE.map(|node| cluster.get_status(node)) {
+        assert!(matches!(status, Status::Stale(reason) if reason.is_divergence()), "{status:?}");
+    }
+}
+
+#[test]
+fn store_that_crashes_just_after_it_has_logged_a_commit_finds_its_divergence() {
+    let [restored, informed, _] = STORES;
+    let mut cluster = Cluster::create_serving(0);
+    cluster.run_for(500);
+    cluster.cut_links(restored, MEMBERS);
+    let old_disk = cluster.copy_disk(restored);
+    cluster.write_data(restored);
+    cluster.send_frame(restored, informed, None);
+    cluster.crash_node(restored);
+    cluster.run_for(LATENCY_MS);
+    cluster.write_data(informed);
+    cluster.crash_node(informed);
+
+    cluster.heal_links();
+    cluster.start_with_disk(restored, old_disk);
+    cluster.run_for(3000);
+    cluster.assert_all_serving();
+    cluster.start_node(informed);
+    cluster.run_for(100);
+    cluster.assert_stale_without_serving(informed);
+}
+
+#[test]
+fn proof_of_an_old_disk_outlasts_log_truncation_and_power_loss() {
+    for is_truncated in [false, true] {
+        let mut cluster = serve_from_old_disks();
+        RESTORED_ZONE.into_iter().for_each(|node| cluster.crash_node(node));
+        if is_truncated {
+            cluster.truncate_log(MEMBERS[2]);
+        }
+        cluster.heal_links();
+        cluster.discard_frames();
+        UNINFORMED_ZONE.into_iter().chain(INFORMED_ZONE).for_each(|node| cluster.start_node(node));
+        cluster.run_for(3000);
+        assert_informed_zone_diverged(&cluster);
+        INFORMED_ZONE.into_iter().for_each(|node| cluster.assert_stale_without_serving(node));
+    }
+}
+
+#[test]
+fn zone_that_was_restored_from_copied_files_waits_for_every_member() {
+    let (mut cluster, old_disks) = write_in_two_zones();
+    cluster.copied_nodes.insert(MEMBERS[0]);
+    start_two_zones(&mut cluster, old_disks);
+    assert_eq!(RESTORED_ZONE.map(|node| cluster.get_status(node)), [Status::Starting; 2]);
+    cluster.heal_links();
+    cluster.run_for(3000);
+    RESTORED_ZONE.into_iter().for_each(|node| cluster.assert_stale_without_serving(node));
+    assert_eq!(INFORMED_ZONE.map(|node| cluster.get_status(node)), [Status::Serving; 2]);
+}
+
+#[test]
+fn current_copy_of_a_member_serves_once_every_member_answers() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.copied_nodes.extend(MEMBERS);
+    MEMBERS.into_iter().chain(STORES).for_each(|node| cluster.start_node(node));
+    cluster.run_for(100);
+    cluster.assert_all_serving();
+}
+
+#[test]
+fn zone_that_missed_a_restart_on_current_disks_keeps_serving() {
+    let (mut cluster, _) = write_in_two_zones();
+    let current_disks = RESTORED_ZONE.map(|node| cluster.copy_disk(node));
+    start_two_zones(&mut cluster, current_disks);
+    cluster.heal_links();
+    cluster.run_for(3000);
+    cluster.assert_all_serving();
+}
