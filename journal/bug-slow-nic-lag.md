@@ -15,6 +15,11 @@ resolved timestamp lagged by 4.7 to 7.4 s. The two other replicas had unimpaired
 **Fix.** A leader also steps down when its oldest uncommitted entry is older than the stall timeout. Slow links now count as a stall
 too. From the third stall of a series, the probation doubles, up to 320 s. The script's lag is 1.7 to 1.8 s.
 
+That was not enough for the audit, with 2,000 regions at 4 Mbit/s. Leaders left one by one, and the remaining 550 kept the link saturated and
+committed just within the timeout. A lock needs several such commits. Queued appends also arrived after the step-down, and postponed the election by 750 ms.
+So a store with eight late leaders in one worker now tells its neighbors, which count their links as slow and take over all its regions. The appends of a
+stalled leader postpone nothing. In 110 s of `throttle_store`, on cores that were over 90% busy, the `lag` violations went from 13 to none.
+
 | Option | Verdict |
 | --- | --- |
 | Step down by the resolved timestamp's age | Rejected by argument: locks and late timestamps raise it too, and another leader inherits those |
@@ -26,6 +31,6 @@ too. From the third stall of a series, the probation doubles, up to 320 s. The s
 **Cost.** Each return to a store that is still limited delays its regions once more, within the bound. After its repair, such a
 store can wait up to 320 s for its leaderships, unless it is restarted.
 
-**Tests.** In `impaired_links.rs`: `leader_that_commits_late_is_replaced_and_returns_ever_more_rarely`,
+**Tests.** All of `late_leaders.rs`, beginning with `leader_that_commits_late_is_replaced_and_returns_ever_more_rarely`,
 `leader_that_commits_late_stays_if_the_other_voters_are_no_majority` and
 `store_whose_links_are_slow_only_while_it_leads_gets_its_leadership_ever_more_rarely`.

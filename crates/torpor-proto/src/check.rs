@@ -79,6 +79,8 @@ pub enum Congestion {
 pub struct StoreStatus {
     pub health: Health,
     pub probation: Option<Probation>,
+    /// Many of its leaders commit late, so its neighbors count their links to it as slow.
+    pub has_late_commits: bool,
     /// The neighbors that answer and can store entries, in ascending order.
     pub links: Vec<(NodeId, LinkState)>,
 }

@@ -183,6 +183,7 @@ pub(crate) struct RoundReport {
     pub log_only_stores: Vec<NodeId>,
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
+    pub has_late_commits: bool,
     pub congestion: Congestion,
 }
 

@@ -2,7 +2,7 @@
 
 use torpor_proto::message::NodeMessage;
 use torpor_proto::region::RegionAction;
-use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters};
 
 use crate::fixture::*;
 
@@ -344,63 +344,6 @@ fn resumed_follower_answers_its_queued_appends_once() {
         assert!(!script.is_behind(follower));
         assert!(script.count_raft_messages(REGION, start_time) <= 12);
     });
-}
-
-/// Ten clients write at four times the rate that the leader's links carry. Its checks stay prompt,
-/// and it commits an entry every 400 ms.
-fn overload_links_of(script: &mut Script, senders: NodeSet) {
-    let links = Links::one_way(senders, script.get_stores());
-    script.inject(Fault::LimitBandwidth { links, bytes_per_second: 125_000 });
-    for index in 0..10 {
-        script.start_loop(script.get_clients()[1], async move |session, iteration| {
-            let value = format!("{iteration:50000}");
-            let is_committed = session.put(get_key(REGION, index), value).await.is_ok();
-            session.sleep(SECOND).await;
-            is_committed
-        });
-        script.advance(100 * MILLISECOND);
-    }
-}
-
-#[test]
-fn leader_that_commits_late_is_replaced_and_returns_ever_more_rarely() {
-    // The final checks expect the return within 14 s of the repair, so they are omitted.
-    let script = &mut Script::new(create_config(3, 1));
-    overload_links_of(script, script.leader.into());
-
-    let lag = script.measure_max_lag(80 * SECOND);
-    assert!(lag < MAX_LAG, "the lag is {lag:?}");
-    // The probations last 5, 5, 10, 20 and 40 s.
-    assert_eq!(script.get_count("stalled_leaders"), 5);
-
-    script.repair_all();
-    script.wait_until(40 * SECOND, |script| script.find_leader(REGION) == Some(script.leader));
-}
-
-#[test]
-fn leader_that_commits_late_stays_if_the_other_voters_are_no_majority() {
-    let script = &mut Script::new(create_config(3, 1));
-    script.cut_power(script.followers[0]);
-    overload_links_of(script, script.leader.into());
-
-    script.advance(20 * SECOND);
-    assert_eq!(script.get_count("stalled_leaders"), 0);
-}
-
-#[test]
-fn store_whose_links_are_slow_only_while_it_leads_gets_its_leadership_ever_more_rarely() {
-    let script = &mut Script::new(create_config(3, 1));
-    let (leader, followers) = script.get_roles();
-    for min_absence_secs in [5, 5, 10, 20] {
-        let delay =
-            script.inject(Fault::DelayLinks(Links::one_way(leader, followers), 120 * MILLISECOND));
-        script.wait_for_new_leader(MAX_LAG);
-        script.advance(SECOND / 2);
-        script.repair(delay);
-        script.advance(min_absence_secs * SECOND);
-        assert_ne!(script.find_leader(REGION), Some(leader), "after {min_absence_secs} s");
-        script.wait_until(SECOND, |script| script.find_leader(REGION) == Some(leader));
-    }
 }
 
 #[test]

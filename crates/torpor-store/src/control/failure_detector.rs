@@ -80,6 +80,7 @@ pub(super) struct FailureDetector {
     stall_count: u32,
     /// A stall before this time continues that series.
     stall_series_end: Duration,
+    late_commits_end: Duration,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub is_engine_stalled: bool,
@@ -105,6 +106,7 @@ impl FailureDetector {
             probation_end: Duration::ZERO,
             stall_count: 0,
             stall_series_end: Duration::ZERO,
+            late_commits_end: Duration::ZERO,
             disk_state: DiskState::Normal,
             holding_feed: None,
             is_engine_stalled: false,
@@ -257,6 +259,11 @@ impl FailureDetector {
         self.probation_end = self.probation_end.max(now + duration);
     }
 
+    /// The status says so for as long as the neighbors need to take over every region.
+    pub fn record_late_commits(&mut self) {
+        self.late_commits_end = self.running_time + self.tuning.get_stall_timeout();
+    }
+
     pub fn find_probation(&self) -> Option<Probation> {
         self.probation.filter(|_| self.running_time < self.probation_end)
     }
@@ -303,7 +310,8 @@ impl FailureDetector {
 
     pub fn get_status(&self) -> StoreStatus {
         let get_link = |(&id, neighbor): (&NodeId, &Neighbor)| {
-            let is_slow = neighbor.round_trips.is_slow(self.running_time);
+            let is_slow = neighbor.round_trips.is_slow(self.running_time)
+                || neighbor.liveness.status.as_ref().is_some_and(|it| it.has_late_commits);
             match neighbor.get_health() {
                 health if !self.is_answering(neighbor) || !health.can_follow() => None,
                 Health::Healthy if is_slow => Some((id, LinkState::Slow)),
@@ -314,6 +322,7 @@ impl FailureDetector {
         StoreStatus {
             health: self.get_health(),
             probation: self.find_probation(),
+            has_late_commits: self.running_time < self.late_commits_end,
             links: self.neighbors.iter().filter_map(get_link).collect(),
         }
     }

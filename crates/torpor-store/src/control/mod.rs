@@ -533,6 +533,9 @@ impl Control {
         if report.has_stalled_leader {
             self.detector.start_probation(Probation::AfterStall);
         }
+        if report.has_late_commits {
+            self.detector.record_late_commits();
+        }
         running.congestion = running.congestion.max(report.congestion);
         running.neighbors.extend(report.neighbors);
         running.log_only_stores.extend(report.log_only_stores);

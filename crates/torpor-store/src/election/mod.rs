@@ -31,6 +31,8 @@ pub(crate) struct Elections {
     lists: Lists,
     /// Since the previous round.
     pub has_stalled_leader: bool,
+    /// In this round, the leaders with an entry that has waited for the response timeout.
+    late_leader_count: usize,
 }
 
 impl Worker {

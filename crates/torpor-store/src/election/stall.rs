@@ -11,6 +11,9 @@ use crate::Counter;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
+/// With this many late leaders in one worker, the fault is the store's and not a region's.
+const MIN_LATE_LEADER_COUNT: usize = 8;
+
 /// A leader's last index and the running time, for each round whose entries are not all committed.
 #[derive(Default)]
 pub(crate) struct UncommittedRounds(ThinVec<(LogIndex, Duration)>);
@@ -27,6 +30,15 @@ impl UncommittedRounds {
 }
 
 impl Context {
+    /// Once a round. Returns whether the store should give up all its leaderships. If they left one by
+    /// one, the rest would keep its links saturated, and commit just within the stall timeout.
+    pub(crate) fn take_late_commits(&mut self) -> bool {
+        // Syncs that are late here too are no evidence that another store would do better.
+        let sync_wait = self.output.log.get_sync_wait(self.env.running_time);
+        std::mem::take(&mut self.elections.late_leader_count) >= MIN_LATE_LEADER_COUNT
+            && sync_wait <= self.env.get_rounds(2)
+    }
+
     /// Treats slow links as a stall. If the leaders' own traffic saturates them, they recover as soon as
     /// the store leads nothing, and only a growing probation keeps the leaderships from cycling.
     pub(super) fn check_own_links(&mut self) {
@@ -69,9 +81,11 @@ impl Replica {
         }
         let commit_wait =
             awake.uncommitted_rounds.record_round(commit_index, awake.group.get_last_index(), now);
-        if now - awake.commit_progress.1 > timeout
-            || (commit_wait > timeout && self.has_faster_majority(context))
-        {
+        let progress_wait = now - awake.commit_progress.1;
+        let is_late = commit_wait > context.env.config.tuning.get_response_timeout()
+            && self.has_faster_majority(context);
+        context.elections.late_leader_count += usize::from(is_late);
+        if progress_wait > timeout || (is_late && commit_wait > timeout) {
             context.output.counters.increment(Counter::StalledLeaders);
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
             context.output.needs_extra_round = true;

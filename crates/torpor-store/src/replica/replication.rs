@@ -4,6 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use torpor_proto::check::Probation;
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::Peer;
@@ -93,6 +94,8 @@ impl Replica {
             self.win_election(context);
         } else if let Some(leader) = leader.and_then(|leader| self.find_replica(leader))
             && context.env.liveness.is_answering(leader.store)
+            // The queued appends of a stalled leader still arrive after it has stepped down.
+            && (term > self.get_applied().term || context.env.liveness.find_probation(leader.store) != Some(Probation::AfterStall))
         {
             self.await_claim(context.env.config.tuning.get_response_timeout(), context);
         } else if term > previous.0 {

@@ -82,6 +82,7 @@ impl Worker {
             log_only_stores: self.context.log_only_followers.list_stores(&self.replicas),
             vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
+            has_late_commits: self.context.take_late_commits(),
         };
         self.context.output.send_to_control(ControlEvent::RoundFinished(Box::new(report)));
     }
