@@ -28,6 +28,11 @@ a feed reads a history of over 16 versions.
 s. With a condition for each key it took 9.5 to 11.0 s, so the first try has one range as its read set. A `DeletePrefix`
 call does not succeed while writers keep overwriting its keys. The command does.
 
+**Two regressions,** from a model's independent test of the fix. Beside 300 overwrites a second, 100,000 keys took 21 s instead of
+0.6 s, because a failed batch was read again with single gets. It is now scanned again, and halved. The other is the cost above: beside one
+key that is written every 20 ms, 100 of 100 calls ended with `conflict`. Deleting that key would again let a store that is cut from its
+caller delete newer values, so it stays open (`tests/processes/bulk/delete_prefix_never_succeeds.py`).
+
 **Test.** `delete_prefix_call_keeps_what_is_written_after_its_request_ts`,
 `suspended_prefix_delete_keeps_recreated_keys_and_deletes_overwritten_ones` and
 `prefix_delete_completes_beside_writers_of_its_keys`.

@@ -228,6 +228,14 @@ class Ledger:
 
     def _check_source(self) -> None:
         """Another feed, or other shards, would add charges that the totals already hold."""
+        feeds = self._connection.execute(
+            "SELECT feed FROM checkpoints WHERE checkpoint IS NOT NULL"
+        ).fetchall()
+        if feeds and (self._row["feed"],) not in feeds:
+            raise BillingError(
+                f"the database holds the totals of --feed {feeds[0][0]}; pass that, or start "
+                "again with a new --feed and database"
+            )
         for feed, shard_count in self._connection.execute(
             "SELECT feed, shard_count FROM source"
         ).fetchall():

@@ -311,6 +311,18 @@ def test_database_is_owned_by_the_highest_session(tmp_path):
     assert second.read_position().checkpoint == "checkpoint"
 
 
+def test_database_without_a_source_row_refuses_another_feed_and_keeps_its_own(tmp_path):
+    path, shard = tmp_path / "billing.sqlite", billing.FeedShard("billing", 0, 1)
+    ledger = billing.Ledger(path, shard)
+    ledger.take_shard(1)
+    ledger.commit_batch(ledger.read_position(), billing.Batch(), "checkpoint")
+    with sqlite3.connect(path) as connection:
+        connection.execute("DELETE FROM source")
+    with pytest.raises(billing.BillingError, match="--feed billing"):
+        billing.Ledger(path, billing.FeedShard("other", 0, 1)).take_shard(2)
+    billing.Ledger(path, shard).take_shard(3)
+
+
 @pytest.mark.parametrize("value", [b"1_000", b"1.5", b"", b"%d" % 2**63, b"9" * 5000])
 def test_value_that_is_no_decimal_number_of_64_bits_is_refused(value):
     with pytest.raises(billing.BillingError, match="charge/acme/1"):

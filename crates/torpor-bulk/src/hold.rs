@@ -85,7 +85,14 @@ impl HistoryHold {
 
     /// Ends the hold. After a failure, its lease does.
     pub async fn release_history(&self) {
-        self.drop_feeds(self.list_feeds().await.unwrap_or_default()).await;
+        self.keep_newest_leases(0).await;
+    }
+
+    pub async fn keep_newest_leases(&self, lease_count: usize) {
+        let mut feeds = self.list_feeds().await.unwrap_or_default();
+        feeds.sort_by_key(|feed| feed.created_ts);
+        feeds.truncate(feeds.len().saturating_sub(lease_count));
+        self.drop_feeds(feeds).await;
     }
 
     /// Leaves the hold as it was before this run.

@@ -27,6 +27,8 @@ use crate::{Progress, invalid_argument};
 const LOCK_FILE_NAME: &str = "lock";
 /// A directory with only these counts as empty.
 const IGNORED_FILE_NAMES: [&str; 3] = [LOCK_FILE_NAME, TEMPORARY_FILE_NAME, "lost+found"];
+/// A job that backs up into a new copy of its directory each time leaves one hold for each.
+const MAX_HELD_COPIES: usize = 8;
 const MAX_PARALLEL_FILE_WRITES: usize = 3;
 /// Saving the manifest takes at most about one part in this many of the elapsed time.
 const SAVE_INTERVAL_FACTOR: u32 = 10;
@@ -91,7 +93,8 @@ pub async fn create_backup(
         Cursor::Key(_) => (BackupKind::Full, timestamp),
         Cursor::Timestamp(start_ts) => (BackupKind::Incremental, start_ts),
     };
-    let directory_id = identify_directory(directory, &manifest)?;
+    let (directory_id, manifest_id) =
+        (identify_directory(directory, &manifest)?, manifest.id.clone());
     let hold =
         HistoryHold::new(client, &format!("backup-{directory_id}"), RUN_LEASE).keep_predecessor();
     let old_chunk_count = count_saved_chunks(directory);
@@ -104,12 +107,16 @@ pub async fn create_backup(
     }
     let chunks = result?;
     if let Some(lease) = options.keep_history {
-        let next_hold = HistoryHold::new(client, &format!("keep-{directory_id}"), lease);
+        let family = format!("keep-{}", &compute_sha256(manifest_id.as_bytes())[..12]);
+        let next_hold = HistoryHold::new(client, &format!("{family}-{directory_id}"), lease);
         let failure = "the backup is complete, but the cluster does not keep the later history";
         match lease.as_secs() {
             0 => next_hold.release_history().await,
             _ => next_hold.renew_lease(timestamp).await.context(failure)?,
         }
+        HistoryHold::new(client, &family, lease).keep_newest_leases(MAX_HELD_COPIES).await;
+        // The clusters of earlier releases store the directory's hold under this name.
+        HistoryHold::new(client, &format!("backup-{manifest_id}"), lease).release_history().await;
     }
     hold.release_history().await;
     Ok(BackupSummary {

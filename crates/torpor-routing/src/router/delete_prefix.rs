@@ -3,6 +3,7 @@
 //! A pause or a partition can delay any step until after the caller has given up and written new
 //! data. So each delete is conditional on a version that the call has examined.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -123,24 +124,28 @@ impl<N: Network> Deletion<N> {
     }
 
     async fn delete_batch(self: Arc<Self>, batch: Batch) -> Result<u64, Error> {
-        let (mut old_versions, mut changed_keys) = (batch.versions, Vec::new());
-        let mut scan_ts = Some(batch.read_ts);
-        // Each failure removes a key from the batch, so concurrent writers cannot starve the others.
-        loop {
-            let new_versions = old_versions.extract_if(.., |version| version.1 > self.start_ts);
+        let (mut groups, mut scan_ts) = (vec![batch.versions], Some(batch.read_ts));
+        let (mut changed_keys, mut deleted_count) = (BTreeSet::new(), 0);
+        // Each failure removes a key and halves its group, so writers cannot starve the other keys.
+        while let Some(mut versions) = groups.pop() {
+            let new_versions = versions.extract_if(.., |version| version.1 > self.start_ts);
             changed_keys.extend(new_versions.map(|(key, _)| key));
-            if old_versions.is_empty()
-                || self.try_delete(&old_versions, scan_ts.take(), None).await?
-            {
-                break;
+            if versions.is_empty() || self.try_delete(&versions, scan_ts.take(), None).await? {
+                deleted_count += versions.len() as u64;
+                continue;
             }
-            let reads =
-                old_versions.into_iter().map(|(key, _)| self.read_version(key, Freshness::Fresh));
-            old_versions = collect_concurrently(reads).await?.into_iter().flatten().collect();
+            let mut remaining = Some(get_covering_range(&versions));
+            while let Some(range) = remaining {
+                let batches;
+                (batches, remaining) = self.read_page(range).await?;
+                for Batch { versions, .. } in batches {
+                    groups.extend(versions.chunks(versions.len().div_ceil(2)).map(Vec::from));
+                }
+            }
         }
         let deletes = changed_keys.into_iter().map(|key| self.delete_if_overwritten(key));
         let results = collect_concurrently(deletes).await?;
-        Ok(old_versions.len() as u64 + results.into_iter().map(u64::from).sum::<u64>())
+        Ok(deleted_count + results.into_iter().map(u64::from).sum::<u64>())
     }
 
     /// Returns whether it has deleted `key`, which has been written since the start.
@@ -192,9 +197,7 @@ impl<N: Network> Deletion<N> {
         let origin = self.options.origin.clone();
         let mut request = CommitRequest { mutations, origin, id, ..CommitRequest::default() };
         if let Some(read_ts) = scan_ts {
-            let end = get_successor(&versions[versions.len() - 1].0);
-            request.read_set =
-                ReadSet { read_ts, spans: vec![KeyRange::new(versions[0].0.clone(), end)] };
+            request.read_set = ReadSet { read_ts, spans: vec![get_covering_range(versions)] };
         } else {
             request.conditions.extend(versions.iter().map(|(key, commit_ts)| Condition {
                 key: key.clone(),
@@ -243,6 +246,11 @@ impl<N: Network> Deletion<N> {
         let row = self.router.get(key.clone(), options, self.timeout).await?.row;
         Ok(row.map(|row| (key, row.commit_ts)))
     }
+}
+
+/// `versions` are ascending by key, and not empty.
+fn get_covering_range(versions: &[Version]) -> KeyRange {
+    KeyRange::new(versions[0].0.clone(), get_successor(&versions[versions.len() - 1].0))
 }
 
 async fn collect_concurrently<T>(
