@@ -201,6 +201,31 @@ impl Database {
         Ok(cursor.get_version(get_row_prefix(version_key)))
     }
 
+    /// Reads every entry, and calls `pause` after each `step_bytes`. No file stays pinned meanwhile.
+    pub fn read_all_entries(&self, step_bytes: usize, mut pause: impl FnMut()) {
+        for &family in Family::VARIANTS {
+            let mut position = Some(Vec::new());
+            while let Some(start) = position {
+                let mut options = ReadOptions::default();
+                options.set_total_order_seek(true);
+                options.fill_cache(false);
+                let iterator = self.db.raw_iterator_cf_opt(self.get_handle(family), options);
+                let (mut cursor, mut read_bytes) =
+                    (Cursor { iterator, directory: self.get_directory() }, 0);
+                cursor.iterator.seek(start);
+                while let Some((key, value)) =
+                    cursor.get_entry().filter(|_| read_bytes <= step_bytes)
+                {
+                    read_bytes += key.len() + value.len();
+                    cursor.iterator.next();
+                }
+                position = cursor.get_entry().map(|(key, _)| key.to_vec());
+                drop(cursor);
+                pause();
+            }
+        }
+    }
+
     pub fn start_updates(&self) -> Updater<'_> {
         Updater { database: self, batch: WriteBatch::default() }
     }

@@ -95,6 +95,11 @@ impl RocksEngine {
         self.collector.lock().run_pass();
     }
 
+    /// Reads all flushed data, so that a damaged block stops the process. Calls `pause` after each `step_bytes`.
+    pub fn verify_checksums(&self, step_bytes: usize, pause: impl FnMut()) {
+        self.storage.database.read_all_entries(step_bytes, pause);
+    }
+
     /// Returns a number that rises while a flush prepares its files in memory.
     pub fn count_applied_batches(&self) -> u64 {
         self.storage.database.applied_batch_count.load(Ordering::SeqCst)

@@ -49,8 +49,12 @@ fn get_open_error(directory: &Path) -> OpenError {
 }
 
 fn read_rows_in_child_process(directory: &Path) -> Output {
+    run_test_in_child_process("flipped_bit_stops_the_process_and_names_the_file", directory)
+}
+
+fn run_test_in_child_process(test_name: &str, directory: &Path) -> Output {
     Command::new(env::current_exe().unwrap())
-        .args(["--exact", "flipped_bit_stops_the_process_and_names_the_file", "--nocapture"])
+        .args(["--exact", test_name, "--nocapture"])
         .env(DIRECTORY_VARIABLE, directory)
         .current_dir(directory)
         .output()
@@ -77,6 +81,27 @@ fn flipped_bit_stops_the_process_and_names_the_file() {
     let output = read_rows_in_child_process(directory.path());
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success());
+    assert!(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()), "{stderr}");
+}
+
+#[test]
+fn verification_finds_a_flipped_bit_in_rows_that_nothing_reads() {
+    if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
+        return RocksEngine::open(directory.as_ref(), MEMORY_BYTES)
+            .unwrap()
+            .verify_checksums(1000, || ());
+    }
+    let directory = tempfile::tempdir().unwrap();
+    create_engine(directory.path());
+    let test_name = "verification_finds_a_flipped_bit_in_rows_that_nothing_reads";
+    assert!(run_test_in_child_process(test_name, directory.path()).status.success());
+    let path = find_file(directory.path(), ".sst");
+    edit_file(&path, |content| {
+        let index = content.len() * 2 / 3;
+        content[index] ^= 1;
+    });
+    let output = run_test_in_child_process(test_name, directory.path());
+    let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(stderr.starts_with("fatal:") && stderr.contains(path.to_str().unwrap()), "{stderr}");
 }
 

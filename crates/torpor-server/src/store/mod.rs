@@ -8,6 +8,7 @@ mod engine_watchdog;
 mod host;
 mod monitoring;
 mod saturation;
+mod scrubber;
 mod startup;
 mod tasks;
 mod topology;

@@ -21,6 +21,7 @@ use super::checkpoint::Checkpointer;
 use super::control::{ControlDriver, MAX_WORKER_COUNT};
 use super::dispatch::StoreCore;
 use super::host::StoreHost;
+use super::scrubber::run_scrubber;
 use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
@@ -119,7 +120,8 @@ async fn start_store(
         node,
     });
     start_gateway(process, &store, workers[0].create_unowned_data_finder());
-    store.clone().start_engine_watchdog(rocks_engine)?;
+    store.clone().start_engine_watchdog(rocks_engine.clone())?;
+    thread::Builder::new().name("scrubber".into()).spawn(move || run_scrubber(&rocks_engine))?;
     start_threads(process, store, workers, options)
 }
 
