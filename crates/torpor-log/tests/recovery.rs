@@ -363,3 +363,15 @@ fn file_disk_recovers_truncates_and_locks() {
     assert_eq!(log.get_synced_position(), SyncPosition(2));
     assert_eq!(log.get_segment_bytes(), segment_bytes);
 }
+
+/// Open: this looks like damage to a synced batch whose marker a power loss has discarded.
+#[test]
+#[should_panic(expected = "checksum mismatch in a completely written batch")]
+fn torn_batch_with_stale_blocks_is_cut_off() {
+    let disk = MemoryDisk::default();
+    let (mut log, _) = open_log(disk.clone()).unwrap();
+    log.append(Stream::Data, &[7; 2000]);
+    log.write_batch().unwrap();
+    let copy = edit_copy(&disk, SEGMENTS[0], |bytes| bytes[1024..].fill(0xab));
+    assert_eq!(open_log(copy).unwrap().1, []);
+}
