@@ -136,6 +136,13 @@ impl Collector {
         if self.is_compaction_due()
             && let Some(bounds) = std::mem::take(&mut self.garbage).bounds
         {
+            // The compaction's own flush of the removals can return before it has ended.
+            let state = self.storage.pause_flushes();
+            if state.is_closing {
+                return;
+            }
+            database.flush_memtables();
+            drop(state);
             // A running compaction filters by an older point, and a manual one skips its output.
             database.wait_for_running_compactions(RUNNING_COMPACTION_TIMEOUT);
             database.compact_versions(&bounds);

@@ -267,7 +267,7 @@ impl Database {
 
     /// RocksDB 11.8 compares each family's memtables with the ID of another family's when it waits for
     /// an atomic flush. So it can return too early if an earlier flush of other families is running.
-    fn flush_memtables(&self) {
+    pub fn flush_memtables(&self) {
         let handles: Vec<_> = Family::VARIANTS.iter().map(|&it| self.get_handle(it)).collect();
         loop {
             self.db
