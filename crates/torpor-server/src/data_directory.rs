@@ -6,6 +6,7 @@
 //! | `topology` | The addresses of the other nodes |
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
+//! | `engine/PROBE` | Is synced at intervals if `engine/` has its own file system, to detect a stall |
 //! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::seal) |
 //! | `losses`, `timestamp` | What a store keeps for a recovery of the placement service |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
