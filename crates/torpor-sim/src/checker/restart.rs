@@ -5,7 +5,7 @@
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::{NodeId, Timestamp};
 use torpor_store::Worker;
-use torpor_store::engine::{Engine, MemoryEngine};
+use torpor_store::engine::{Engine, MemoryEngine, Version};
 
 use crate::node::AppliedVersions;
 
@@ -18,6 +18,9 @@ pub(crate) fn check_restarted_replicas(
     applied_versions: &AppliedVersions,
 ) {
     let versions = applied_versions.lock();
+    // A replayed chunk repeats a deletion. Once that has expired, no read can tell it from no version.
+    let history_ts = engine.get_collection_point().history_ts;
+    let is_visible = |version: &Version| version.value.is_some() || version.commit_ts > history_ts;
     // A disaster recovery gives up writes.
     let replicas = worker.list_complete_replicas().filter(|it| it.0.epoch.0 < RECOVERY_EPOCH_STEP);
     for (descriptor, complete_ts) in replicas {
@@ -27,7 +30,7 @@ pub(crate) fn check_restarted_replicas(
             let Some((&applied_ts, _)) = history.range(..=complete_ts).next_back() else {
                 continue;
             };
-            match engine.get(key, Timestamp::MAX) {
+            match engine.get(key, Timestamp::MAX).filter(is_visible) {
                 Some(version) => assert!(
                     version.commit_ts >= applied_ts,
                     "the restart of store {store} brings back {version:?} of {key:?} in region \
