@@ -3,7 +3,6 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::{KeyRange, Timestamp};
@@ -20,7 +19,6 @@ use crate::storage::Storage;
 const DELETIONS_PER_BATCH: usize = 1000;
 /// All versions are compacted when one in this many can be garbage.
 const GARBAGE_DIVISOR: u64 = 3;
-const RUNNING_COMPACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
 
 pub struct Collector {
@@ -143,8 +141,6 @@ impl Collector {
             }
             database.flush_memtables();
             drop(state);
-            // A running compaction filters by an older point, and a manual one skips its output.
-            database.wait_for_running_compactions(RUNNING_COMPACTION_TIMEOUT);
             database.compact_versions(&bounds);
             database.compact_family(Family::Deletions);
             if span_ts > history_ts {

@@ -8,11 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
 
 use rocksdb::{
-    Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBPinnableSlice, ErrorKind, FlushOptions,
-    ReadOptions, ReadTier, WriteBatch, properties,
+    BottommostLevelCompaction, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
+    DBPinnableSlice, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch, properties,
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
@@ -306,12 +305,21 @@ impl Database {
 
     /// Rewrites the whole family through its filter. RocksDB reports an error at the next write.
     pub fn compact_family(&self, family: Family) {
-        self.db.compact_range_cf(self.get_handle(family), None::<&[u8]>, None::<&[u8]>);
+        self.compact_range(family, None);
     }
 
     /// Rewrites the files that overlap `bounds`, as [`Self::compact_family`] does.
     pub fn compact_versions(&self, bounds: &Bounds) {
-        self.db.compact_range(Some(&bounds.start), Some(&bounds.end));
+        self.compact_range(Family::Versions, Some(bounds));
+    }
+
+    fn compact_range(&self, family: Family, bounds: Option<&Bounds>) {
+        // By default RocksDB skips the last level's new files, which a concurrent compaction may have
+        // filtered by an older point. Version 11.8 also skips the old files that follow them.
+        let mut options = CompactOptions::default();
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+        let (start, end) = bounds.map(|bounds| (&bounds.start, &bounds.end)).unzip();
+        self.db.compact_range_cf_opt(self.get_handle(family), start, end, &options);
     }
 
     /// Returns the free space that [`Self::compact_versions`] can need before it releases any.
@@ -325,18 +333,6 @@ impl Database {
                 file.size as u64;
         }
         first_level_bytes + other_bytes.min(self.budget.get_max_compaction_bytes())
-    }
-
-    /// Gives up after `timeout`, since a busy database is always compacting.
-    pub fn wait_for_running_compactions(&self, timeout: Duration) {
-        let deadline = Instant::now() + timeout;
-        let count_running = || {
-            let count = self.db.property_int_value(properties::NUM_RUNNING_COMPACTIONS);
-            count.or_abort(self.get_directory()).unwrap_or(0)
-        };
-        while count_running() > 0 && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(10));
-        }
     }
 
     /// Ends the compactions in progress, and starts no more. No update may follow.
@@ -372,7 +368,42 @@ impl Updater<'_> {
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::KeyRange;
+    use torpor_proto::placement::CollectionPoint;
+    use torpor_proto::txn::{CommittedWrite, Mutation};
+
     use super::*;
+
+    #[test]
+    fn compaction_drops_the_garbage_on_both_sides_of_a_newly_written_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (database, _) = Database::open(directory.path(), MemoryBudget::new(64 << 20)).unwrap();
+        let store_versions = |key: &'static str, flush_number, timestamps: [u64; 2]| {
+            let mutations = vec![Mutation::Put { key: key.into(), value: "value".into() }];
+            let create_write = |ts| {
+                CommittedWrite::new(Timestamp(ts), Default::default(), mutations.clone()).into()
+            };
+            let mut batch = torpor_store::engine::WriteBatch::default();
+            batch.writes.extend(timestamps.map(create_write));
+            let buffer = WriteBuffer::new(flush_number, Vec::new());
+            buffer.insert_batch(&mut batch);
+            database.store_buffer(&buffer, buffer.extend_summary(Summary::default()));
+        };
+        for (flush_number, key) in (1..).zip(["a", "b", "c"]) {
+            store_versions(key, flush_number, [1, 3]);
+            database.compact_versions(&Bounds::from_range(
+                VERSION_SPACE,
+                &KeyRange::from_key(key.as_bytes()),
+            ));
+        }
+        store_versions("b", 4, [2, 4]);
+        let point = CollectionPoint { history_ts: Timestamp(4), first_try_ms: 0 };
+        database.filter_state.durable_point.raise_to(point);
+        database.compact_family(Family::Versions);
+        let files = database.db.live_files().unwrap();
+        let version_files = files.iter().filter(|file| file.column_family_name == "default");
+        assert_eq!(version_files.map(|file| file.num_entries).sum::<u64>(), 3);
+    }
 
     #[test]
     fn stored_buffer_is_durable_although_a_flush_of_another_family_was_running() {
