@@ -132,11 +132,13 @@ impl DataDirectory {
             if role == NodeRole::Store {
                 check_exists(&directory.get_engine_path())?;
             }
-            // A mount point without its volume exists too.
-            check_exists(&directory.get_log_path().join(torpor_log::MANIFEST_FILE_NAME))?;
         }
         if identity.set_aside_name.is_none() {
             directory.check_seals(&identity)?;
+            if identity.is_bootstrapped {
+                // A mount point without its volume exists too.
+                check_exists(&directory.get_log_path().join(torpor_log::MANIFEST_FILE_NAME))?;
+            }
         }
         Ok(Some((directory, identity)))
     }
