@@ -59,7 +59,7 @@ impl Operator {
     }
 
     /// Returns the time of the next action.
-    pub fn run_due(&mut self, cluster: &mut Cluster) -> VirtualTime {
+    pub fn run_due(&mut self, cluster: &mut Cluster, end_time: VirtualTime) -> VirtualTime {
         for joining in self.joining_stores.extract_if(.., |joining| joining.has_answer()) {
             cluster.finish_join(joining);
         }
@@ -69,7 +69,10 @@ impl Operator {
             if !self.actions.is_empty()
                 && let Some(request) = self.draw_request(cluster)
             {
-                cluster.start_operation(request, self.random.draw_log_uniform_ms(100, 3200));
+                // A drain begins only at a repetition of its request, which must not follow the
+                // recovery check's finding that nothing moves.
+                let timeout = self.random.draw_log_uniform_ms(100, 3200);
+                cluster.start_operation(request, timeout.min(end_time - cluster.get_time()));
             }
         }
         self.next_action
