@@ -22,8 +22,8 @@ const MAX_LIVE_LAG_MS: u64 = 1000;
 const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
 /// A read that takes longer has stalled, and a client that takes longer has paused.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
-const ISOLATION_MESSAGE: &str = "the store reaches neither the timestamp service nor another zone; \
-                                 resume the feed at another store";
+const ISOLATION_MESSAGE: &str =
+    "the store reaches no store of another zone; resume the feed at another store";
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 
