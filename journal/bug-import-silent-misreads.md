@@ -19,3 +19,7 @@ was ignored with a notice, and its rows got empty values. That name now matches 
 
 **Test.** `delimiter_without_a_header_is_recognized_or_requested`, `quote_after_a_space_is_refused` and
 `malformed_text_of_any_encoding_is_refused_with_its_line_number`.
+
+**A regression,** from a model's independent test of the fix. Any quote in the first key ruled a delimiter out, so `container|40",5` was
+split at `|`. Only a quote that opens a field does that now, and this row asks for `--delimiter`
+(`only_a_quote_that_opens_a_field_rules_out_a_delimiter`).

@@ -216,8 +216,10 @@ fn find_delimiter(preamble: &[u8]) -> Result<u8> {
         let key_bytes = loop {
             let cells = records.read_record().ok()??;
             if cells.iter().any(|cell| cell.text.bytes().any(is_data)) {
-                // An unquoted key with a quote ends inside another delimiter's quoted field.
-                let is_key = cells[0].is_quoted || !cells[0].text.contains('"');
+                // Such a key would end inside another delimiter's quoted field.
+                let opens_field = |pair: &[u8]| DELIMITERS.contains(&pair[0]) && pair[1] == b'"';
+                let is_key =
+                    cells[0].is_quoted || !cells[0].text.as_bytes().windows(2).any(opens_field);
                 break (is_key && cells.len() > 1).then(|| cells[0].text.len())?;
             }
         };
@@ -310,5 +312,17 @@ pub(super) fn append_row(output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
             output.extend_from_slice(encoded.as_bytes());
         }
         output.push(terminator);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_quote_that_opens_a_field_rules_out_a_delimiter() {
+        assert_eq!(find_delimiter(b"a;\"b,c\"\n").unwrap(), b';');
+        let error = find_delimiter(b"container|40\",5\n").unwrap_err();
+        assert!(error.to_string().contains("--delimiter"), "{error}");
     }
 }
