@@ -16,7 +16,17 @@ Rule 3 and the backpressure on `Batch` need h2's flow control, which hyper hides
 the slices that it still holds, was designed and dropped: it can only close the whole connection.
 
 Ending a call cannot be avoided: any number of clients can pause, and each holds a page or a frame. With 120 paused scans and 36
-paused `Batch` streams, a store with `--memory 512MB` ends some of them, and serves the next scan after at most that wait.
+paused `Batch` streams, a store with `--memory 512MB` ends some of them, and peaks at about 300 MiB.
+
+## What remains
+
+- Once paused calls fill the budget for feed events, a new scan or replay waits 10 s for each budget of them that is ahead in the
+  queue. A shorter timeout would end consumers that merely process a batch for a few seconds. Dropping a paused call's events and
+  reading them again would avoid both, but needs a resumable position inside a message, and was not built.
+- Each budget has a minimum that holds the largest legal message, and these add up to more than a small `--memory`. With eight
+  `Feed` calls of 32 MB of ranges at a time, after the other largest calls, a store of 512 MB peaked at 398 to 632 MiB.
+
+`tests/processes/open_bugs.toml` names a test for each.
 
 ## Recorded cases that were examined
 

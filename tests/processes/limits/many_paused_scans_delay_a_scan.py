@@ -1,0 +1,20 @@
+"""An initial scan starts promptly, although paused ones hold all of the store's memory for feed events."""
+
+import time
+
+from support import Cluster, build_put, finish
+from torpor.v1 import torpor_pb2 as pb
+
+with Cluster() as cluster:
+    stub, paused_stub = (
+        cluster.create_stub(),
+        cluster.create_stub(options=[("grpc.http2.bdp_probe", 0)]),
+    )
+    puts = [build_put(b"row/%03d" % index, bytes(10_000)) for index in range(500)]
+    stub.Commit(pb.CommitRequest(mutations=puts), timeout=30)
+    paused_calls = [paused_stub.Feed(pb.FeedRequest(initial_scan=True)) for _ in range(45)]
+    time.sleep(2)
+    start_time = time.time()
+    next(stub.Feed(pb.FeedRequest(initial_scan=True), timeout=60))
+    delay_s = time.time() - start_time
+    finish(delay_s > 3, "the first rows within 3 s", f"{delay_s:.1f} s")
