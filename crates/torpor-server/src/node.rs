@@ -352,7 +352,13 @@ impl Node {
         let now = clock::get_time();
         for (message, _) in &frame.messages {
             if let NodeMessage::Witness(payload) = message {
+                // After a rollback of every node, a store that joined later belongs to the abandoned
+                // history. One that is only newer than this topology objects again once it is listed.
+                let is_outsider = self.get_core().is_some() && self.topology.is_unknown(from);
                 self.update_witness(|witness| {
+                    if is_outsider && witness.is_objection(from, payload) {
+                        return self.topology.request_refresh();
+                    }
                     if let Err(error) = witness.handle_message(now, from, frame.stamp, payload) {
                         tracing::warn!(%from, %error, "ignoring a malformed witness message");
                     }

@@ -30,6 +30,12 @@ impl TopologyCache {
         self.topology.borrow().is_removed(node)
     }
 
+    /// Returns whether `node` is neither listed nor removed.
+    pub fn is_unknown(&self, node: NodeId) -> bool {
+        let topology = self.topology.borrow();
+        topology.find_node(node).is_none() && !topology.is_removed(node)
+    }
+
     pub fn merge_topology(&self, update: &Topology) {
         self.topology.send_if_modified(|topology| {
             let merged = topology.merge(update);

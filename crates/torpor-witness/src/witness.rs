@@ -196,6 +196,12 @@ impl Witness {
         Ok(())
     }
 
+    /// Returns whether [`Witness::handle_message`] would find this node's disk old in `payload`.
+    pub fn is_objection(&self, from: NodeId, payload: &[u8]) -> bool {
+        let remembered = codec::decode::<Message>(payload).ok().and_then(|it| it.remembered);
+        remembered.is_some_and(|stamp| self.history.check_stamp(from, stamp).is_err())
+    }
+
     /// Returns a `NodeMessage::Witness` payload to send first on a new connection. It lets `to`
     /// verify this node at once. Without it, `to` can drop frames for one round trip.
     pub fn create_greeting(&self, to: NodeId) -> Bytes {

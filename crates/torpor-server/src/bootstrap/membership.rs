@@ -139,7 +139,9 @@ async fn check_membership(
     // A member's successor has a higher ID. A missing store may only be newer than the topology.
     let is_removed = topology.is_removed(node)
         || (role == NodeRole::Store && topology.find_node(node).is_none() && {
-            let response = endpoints.call_placement(cluster, create_join_request(process, None));
+            // A directory that never listed `node` refuses to replace it, so this adds no store.
+            let response =
+                endpoints.call_placement(cluster, create_join_request(process, Some(node)));
             matches!(response.await?, PlacementResponse::Removed(_))
         });
     if !is_removed {
