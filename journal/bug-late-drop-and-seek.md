@@ -20,5 +20,9 @@ are still waiting.
 **Cost.** Placement format 4. A create of an existing feed writes a log entry. A gRPC program whose seek or drop takes
 over 250 ms beside an acknowledging consumer gets `conflict`.
 
+**Still open.** A model's independent test of the fix showed that cost in Python too: with 180 ms between zones, 6 of 6 seeks beside an
+acknowledging consumer failed, since each repetition is as slow (`tests/processes/timing/seek_refused_with_zone_delay.py`). A longer window
+would let a late seek undo more acknowledgements. Fencing the consumers in a first request, and moving them in a second, is untried.
+
 **Test.** `feeds::tests::late_requests` in torpor-placement, and
 `test_slow_seek_is_refused_after_an_acknowledgement_and_repeated`.

@@ -8,7 +8,13 @@ from typing import NamedTuple, Self
 import grpc
 
 from torpor._connection import Backoff, Connection
-from torpor._errors import RETRYABLE_ERRORS, TorporError, TransportError, convert_rpc_error
+from torpor._errors import (
+    RETRYABLE_ERRORS,
+    TorporError,
+    TransportError,
+    UnavailableError,
+    convert_rpc_error,
+)
 from torpor._messages import Row, decode_row, decode_value
 from torpor.v1 import torpor_pb2
 
@@ -77,7 +83,10 @@ class Feed:
                 self._batches = None
                 if not isinstance(error, RETRYABLE_ERRORS):
                     raise
-                backoff = backoff or Backoff(self._connection.timeout)
+                # A store that answers cannot tell its own isolation from the other zones' outage.
+                is_stalled = type(error) is UnavailableError and self._checkpoint is not None
+                if backoff is None or is_stalled:
+                    backoff = Backoff(self._connection.timeout)
                 if not backoff.wait_for_retry():
                     raise
                 continue
