@@ -1,5 +1,6 @@
 //! The recovery from the permanent loss of a majority, and the gaps that it leaves.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,18 @@ pub struct Survivor {
     pub prepared_merge: Option<(RegionId, KeyRange)>,
 }
 
+/// The peers that the directory lists, but that their stores have removed, by the region's start key.
+/// A rebuilt directory lacks a move that only the lost nodes had recorded.
+pub type RemovedPeers = BTreeMap<Key, Vec<Peer>>;
+
+impl RegionDescriptor {
+    pub fn has_lost_majority(&self, lost_stores: &[NodeId], removed_peers: &[Peer]) -> bool {
+        let is_removed =
+            |store| self.find_peer(store).is_some_and(|it| removed_peers.contains(&it));
+        !self.has_majority(|store| !lost_stores.contains(&store) && !is_removed(store))
+    }
+}
+
 /// One step of a recovery. Each is idempotent, and is refused unless the lost stores are down.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryStep {
@@ -104,10 +117,12 @@ pub enum RecoveryStep {
     ReplaceVoters {
         gap_ts: Timestamp,
         survivors: Vec<(KeyRange, Survivor)>,
+        /// By start key, for those regions and the regions at which their survivors start.
+        removed_peers: RemovedPeers,
     },
 }
 
-/// A page of the regions that have no majority without `lost_stores`.
+/// A page of the regions that have no majority without `lost_stores`, or can have [`RemovedPeers`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRegions {
     pub regions: Vec<RegionDescriptor>,

@@ -16,7 +16,7 @@ use crate::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
     RetryKey, Txn,
 };
-use crate::{Epoch, Error, NodeId, RegionId, Timestamp, TxnId};
+use crate::{Epoch, Error, NodeId, RegionId, ReplicaId, Timestamp, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -141,7 +141,7 @@ pub enum RegionOperation {
     /// Concerns the whole store, whatever the region: estimates the bytes of the versions above each
     /// of these ascending timestamps. Gives `Response::HistoryBytes`.
     MeasureHistory(Vec<Timestamp>),
-    /// At any replica, without waking it. Gives `Response::Survivor`.
+    /// At any replica, without waking it. Gives `Response::Survivor` or `Response::RemovedReplica`.
     DescribeSurvivor,
     /// At any voter, without waking it. Gives `Response::Checksum`.
     Checksum(Box<ChecksumRequest>),
@@ -186,6 +186,8 @@ pub enum Response {
         frame: Box<FeedFrame>,
     },
     Checksum(Box<Checksum>),
+    /// The last replica of the region that the store has held.
+    RemovedReplica(ReplicaId),
 }
 
 pub type Reply = Result<Response, Error>;

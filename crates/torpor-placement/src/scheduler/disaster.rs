@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use torpor_proto::disaster::{
-    Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep, Survivor,
+    Gap, LostRegions, PLACEMENT_CONTACT_TIMEOUT, RECOVERY_EPOCH_STEP, RecoveryStep, RemovedPeers,
+    Survivor,
 };
 use torpor_proto::operator::{OperatorResponse, Progress};
 use torpor_proto::region::{Peer, RegionAction, RegionCommand, RegionDescriptor};
@@ -69,21 +70,21 @@ impl Scheduler {
             RecoveryStep::RecordGap(gap) => {
                 Ok(Step::Propose(DirectoryCommand::RecordGap(gap.clone())))
             }
-            RecoveryStep::ReplaceVoters { gap_ts, survivors } => {
+            RecoveryStep::ReplaceVoters { gap_ts, survivors, removed_peers } => {
                 let (gap, lost) = (find_gap(*gap_ts, context)?, list_lost_stores(lost, context));
                 let (table, mut remaining_count) = (context.directory.get_created_regions()?, 0);
                 for (range, survivor) in survivors {
                     let region = table.get_region(&range.start);
                     let (is_fragment, known) =
                         (region.record.is_fragment, region.into_descriptor());
-                    if known.range != *range || !is_region_lost(&known, &lost) {
+                    if known.range != *range || !is_region_lost(&known, &lost, removed_peers) {
                         continue;
                     }
                     check_coverage(gap, &known)?;
                     if is_fragment && range.start != survivor.descriptor.range.start {
                         return self.assign_region_id(known);
                     }
-                    self.order_recovery(&lost, gap.to_ts, known, survivor, context)?;
+                    self.order_recovery(&lost, removed_peers, gap.to_ts, known, survivor, context)?;
                     remaining_count += 1;
                 }
                 Ok(make_progress(remaining_count))
@@ -105,6 +106,7 @@ impl Scheduler {
     fn order_recovery(
         &mut self,
         lost: &[NodeId],
+        removed_peers: &RemovedPeers,
         gap_ts: Timestamp,
         known: RegionDescriptor,
         survivor: &Survivor,
@@ -121,7 +123,9 @@ impl Scheduler {
             // The order commits the survivor's log, which a live majority may still replace.
             let parent =
                 context.directory.regions.get_region(&source.range.start).into_descriptor();
-            if parent.find_peer(peer.store) == Some(*peer) && !is_region_lost(&parent, lost) {
+            if parent.find_peer(peer.store) == Some(*peer)
+                && !is_region_lost(&parent, lost, removed_peers)
+            {
                 return Ok(());
             }
             (known.id, Peer { replica: ReplicaId(epoch), store: peer.store })
@@ -211,16 +215,35 @@ fn list_lost_stores(lost: &[NodeId], context: &Context) -> Vec<NodeId> {
     stores.map(|store| store.info.id).filter(|store| check_down(*store, context).is_ok()).collect()
 }
 
-fn is_region_lost(region: &RegionDescriptor, lost: &[NodeId]) -> bool {
-    !region.has_majority(|store| !lost.contains(&store))
+fn is_region_lost(
+    region: &RegionDescriptor,
+    lost: &[NodeId],
+    removed_peers: &RemovedPeers,
+) -> bool {
+    region
+        .has_lost_majority(lost, removed_peers.get(&region.range.start).map_or(&[], Vec::as_slice))
+}
+
+/// Returns whether the directory can lack a move of `region`, and the stores that can prove it are up.
+/// Without a rebuild of the directory, only a lost store can have left a move unreported.
+fn may_have_removed_peers(region: &RegionDescriptor, lost: &[NodeId], context: &Context) -> bool {
+    let is_rebuilt = context.directory.get_last_node_id().get_generation() > 0;
+    (is_rebuilt || region.list_peers().any(|peer| lost.contains(&peer.store)))
+        && region
+            .list_peers()
+            .all(|it| lost.contains(&it.store) || context.liveness.is_up(it.store))
 }
 
 fn list_lost_regions(lost: &[NodeId], start: &Key, context: &Context) -> Result<Step, Error> {
     let lost_stores = list_lost_stores(lost, context);
     let mut regions = context.directory.get_created_regions()?.list_regions_from(start);
     let descriptors = regions.by_ref().take(MAX_VISITED_REGIONS).map(|it| it.into_descriptor());
+    let may_be_lost = |region: &RegionDescriptor| {
+        region.has_lost_majority(&lost_stores, &[])
+            || may_have_removed_peers(region, &lost_stores, context)
+    };
     let page = LostRegions {
-        regions: descriptors.filter(|region| is_region_lost(region, &lost_stores)).collect(),
+        regions: descriptors.filter(may_be_lost).collect(),
         next_key: regions.next().map(|region| region.range.start),
         lost_stores,
     };

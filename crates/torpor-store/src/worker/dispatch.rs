@@ -13,7 +13,7 @@ use crate::internal::{Asker, DecisionAnswer, LocalMessage, WorkerEvent};
 
 use crate::lifecycle::Offer;
 use crate::read::{IndexRequester, check_checksum_request};
-use crate::region::LogOnlyFollower;
+use crate::region::{LogOnlyFollower, Tombstone};
 use crate::replica::Replica;
 use crate::task::{Job, JobResult};
 use crate::txn::{Prefetch, Proposal, Submission};
@@ -28,7 +28,13 @@ impl Worker {
             return context.measure_history(token, timestamps);
         }
         let Some(replica) = self.replicas.get_mut(&request.region) else {
-            return context.output.reply(token, Err(Error::StaleRoute(request.region)));
+            let reply = match (request.operation, self.tombstones.get(&request.region)) {
+                (RegionOperation::DescribeSurvivor, Some(&Tombstone::Removed(replica))) => {
+                    Ok(Response::RemovedReplica(replica))
+                }
+                _ => Err(Error::StaleRoute(request.region)),
+            };
+            return context.output.reply(token, reply);
         };
         let create_submission =
             |proposal| Submission { token, client: request.client, deadline, proposal };

@@ -4,8 +4,9 @@ mod survivors;
 
 use std::time::Duration;
 
-use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, Survivor};
+use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, RemovedPeers, Survivor};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse};
+use torpor_proto::region::Peer;
 use torpor_proto::{Error, KeyRange, NodeId, RegionId, Timestamp};
 
 use super::Router;
@@ -25,6 +26,8 @@ pub struct LostRegion {
     pub range: KeyRange,
     /// The replica to recover from, or the reason why only a restore can replace the region.
     pub survivor: Result<Survivor, String>,
+    /// The peers that the directory lists, but that their stores have removed.
+    pub removed_peers: Vec<Peer>,
 }
 
 /// What a recovery has done.
@@ -73,7 +76,8 @@ impl<N: Network> Router<N> {
             let phases =
                 survivors.chunk_by(|a, b| is_replica_replaced(a) == is_replica_replaced(b));
             for survivors in phases.flat_map(|phase| phase.chunks(MAX_REGIONS_PER_ORDER)) {
-                self.replace_voters(lost, gap.to_ts, survivors, timeout).await?;
+                let removed_peers = select_removed_peers(&regions, survivors);
+                self.replace_voters(lost, gap.to_ts, survivors, removed_peers, timeout).await?;
             }
             gaps.push(gap);
             previous_survivors = survivors;
@@ -116,12 +120,14 @@ impl<N: Network> Router<N> {
         lost: &[NodeId],
         gap_ts: Timestamp,
         survivors: &[(KeyRange, Survivor)],
+        removed_peers: RemovedPeers,
         timeout: Duration,
     ) -> Result<(), Error> {
         let (network, deadline) = (self.get_network(), self.compute_deadline(timeout));
+        let step =
+            RecoveryStep::ReplaceVoters { gap_ts, survivors: survivors.to_vec(), removed_peers };
         loop {
-            let step = RecoveryStep::ReplaceVoters { gap_ts, survivors: survivors.to_vec() };
-            let response = self.call_step(lost, step, timeout).await?;
+            let response = self.call_step(lost, step.clone(), timeout).await?;
             match expect_response!(response, OperatorResponse::Progress)?.remaining_count {
                 0 => return Ok(()),
                 count if network.now() >= deadline => {
@@ -147,6 +153,19 @@ impl<N: Network> Router<N> {
 /// Returns whether the recovery of this range replaces the survivor, which releases its other keys.
 fn is_replica_replaced((range, survivor): &(KeyRange, Survivor)) -> bool {
     range.start == survivor.descriptor.range.start
+}
+
+/// `regions` are in key order.
+fn select_removed_peers(
+    regions: &[LostRegion],
+    survivors: &[(KeyRange, Survivor)],
+) -> RemovedPeers {
+    let keys = survivors.iter().flat_map(|(range, it)| [&range.start, &it.descriptor.range.start]);
+    let entries = keys.filter_map(|key| {
+        let index = regions.binary_search_by_key(&key, |region| &region.range.start).ok()?;
+        Some((key.clone(), regions[index].removed_peers.clone()))
+    });
+    entries.filter(|(_, peers)| !peers.is_empty()).collect()
 }
 
 /// Returns the spans and the survivors of as many regions as one gap holds. Those that replace their

@@ -8,9 +8,9 @@ use torpor_proto::disaster::{LostRegions, RecoveryStep, Survivor};
 use torpor_proto::inspection::Inspection;
 use torpor_proto::operator::OperatorResponse;
 use torpor_proto::placement::{NodeRole, PlacementResponse};
-use torpor_proto::region::RegionDescriptor;
+use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::{Error, Key, NodeId, RegionId};
+use torpor_proto::{Error, Key, NodeId, RegionId, ReplicaId};
 
 use super::{LostRegion, PROGRESS_INTERVAL};
 use crate::network::expect_response;
@@ -23,7 +23,25 @@ struct Search {
     region: RegionDescriptor,
     /// The stores of its replicas that are not lost.
     stores: Vec<NodeId>,
+    removed_peers: Vec<Peer>,
     survivor: Option<Survivor>,
+}
+
+/// What a store has of one region.
+enum ReplicaState {
+    Present(Box<Survivor>),
+    Removed(ReplicaId),
+    /// The store has no data, but can be a member that votes.
+    Unknown,
+}
+
+impl ReplicaState {
+    fn into_survivor(self) -> Option<Survivor> {
+        match self {
+            Self::Present(survivor) => Some(*survivor),
+            Self::Removed(_) | Self::Unknown => None,
+        }
+    }
 }
 
 impl<N: Network> Router<N> {
@@ -72,7 +90,9 @@ impl<N: Network> Router<N> {
                 .buffered(MAX_CONCURRENT_INSPECTIONS);
             let page: Vec<Option<Search>> = inspections.try_collect().await?;
             if page.iter().all(Option::is_some) {
-                searches.extend(page.into_iter().flatten());
+                let is_lost =
+                    |it: &Search| it.region.has_lost_majority(&lost_stores, &it.removed_peers);
+                searches.extend(page.into_iter().flatten().filter(is_lost));
                 return Ok(next_key);
             }
             if network.now() >= deadline {
@@ -85,22 +105,50 @@ impl<N: Network> Router<N> {
     }
 
     /// Every peer must answer, so that each run chooses the same one. Returns `None` if one of them
-    /// is ahead of the directory.
+    /// is ahead of the directory, and `region` has no majority.
     async fn inspect_peers(
         &self,
         region: RegionDescriptor,
         lost: &[NodeId],
         timeout: Duration,
     ) -> Result<Option<Search>, Error> {
-        let stores = region.list_peers().map(|peer| peer.store);
-        let stores = Vec::from_iter(stores.filter(|store| !lost.contains(store)));
+        let peers = Vec::from_iter(region.list_peers().filter(|peer| !lost.contains(&peer.store)));
+        let stores = Vec::from_iter(peers.iter().map(|peer| peer.store));
         let calls = stores.iter().map(|store| self.describe_survivor(region.id, *store, timeout));
-        let replicas = Vec::from_iter(try_join_all(calls).await?.into_iter().flatten());
+        let (mut replicas, mut removed_peers) = (Vec::new(), Vec::new());
+        for (state, peer) in try_join_all(calls).await?.into_iter().zip(peers) {
+            if self.is_peer_removed(&region, peer, &state, timeout).await? {
+                removed_peers.push(peer);
+            }
+            replicas.extend(state.into_survivor());
+        }
         let is_unreported = replicas.iter().any(|Survivor { descriptor, .. }| {
             descriptor.epoch > region.epoch && descriptor.range.overlaps(&region.range)
         });
         let survivor = choose_survivor(&region, replicas);
-        Ok((!is_unreported).then_some(Search { region, stores, survivor }))
+        let must_wait = is_unreported && region.has_lost_majority(lost, &removed_peers);
+        Ok((!must_wait).then_some(Search { region, stores, removed_peers, survivor }))
+    }
+
+    /// Returns whether the store of `peer` has held the keys of `region` and has released them: it has
+    /// removed that replica, or the child of a split that the directory lacks.
+    async fn is_peer_removed(
+        &self,
+        region: &RegionDescriptor,
+        peer: Peer,
+        state: &ReplicaState,
+        timeout: Duration,
+    ) -> Result<bool, Error> {
+        let key = &region.range.start;
+        let has_released_key = match state {
+            ReplicaState::Present(it) => {
+                it.descriptor.epoch > region.epoch && !it.descriptor.range.contains(key)
+            }
+            ReplicaState::Removed(replica) => peer.replica <= *replica,
+            ReplicaState::Unknown => false,
+        };
+        Ok(has_released_key
+            && self.list_replicas_of_key(key, peer.store, timeout).await?.is_empty())
     }
 
     /// Unless `search` has a survivor, asks `stores` for any replica with its keys: one that has been
@@ -126,25 +174,34 @@ impl<N: Network> Router<N> {
         store: NodeId,
         timeout: Duration,
     ) -> Result<Vec<Survivor>, Error> {
+        let regions = self.list_replicas_of_key(key, store, timeout).await?;
+        let calls = regions.iter().map(|region| self.describe_survivor(region.id, store, timeout));
+        Ok(try_join_all(calls).await?.into_iter().filter_map(ReplicaState::into_survivor).collect())
+    }
+
+    async fn list_replicas_of_key(
+        &self,
+        key: &Key,
+        store: NodeId,
+        timeout: Duration,
+    ) -> Result<Vec<RegionDescriptor>, Error> {
         let request = Request::Inspect(Inspection::LocateKey(key.clone()));
         let response = self.call_survivor(store, request, timeout).await?;
         let response = *expect_response!(response, Response::Placement)?;
-        let regions = expect_response!(response, PlacementResponse::Regions)?;
-        let calls = regions.iter().map(|region| self.describe_survivor(region.id, store, timeout));
-        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+        expect_response!(response, PlacementResponse::Regions)
     }
 
-    /// Returns `None` if `store` has no data of `region`.
     async fn describe_survivor(
         &self,
         region: RegionId,
         store: NodeId,
         timeout: Duration,
-    ) -> Result<Option<Survivor>, Error> {
+    ) -> Result<ReplicaState, Error> {
         let request = RegionRequest::new(region, RegionOperation::DescribeSurvivor);
         match self.call_survivor(store, Request::Region(request), timeout).await {
-            Err(Error::StaleRoute(_)) => Ok(None),
-            reply => Ok(Some(*expect_response!(reply?, Response::Survivor)?)),
+            Err(Error::StaleRoute(_)) => Ok(ReplicaState::Unknown),
+            Ok(Response::RemovedReplica(replica)) => Ok(ReplicaState::Removed(replica)),
+            reply => Ok(ReplicaState::Present(expect_response!(reply?, Response::Survivor)?)),
         }
     }
 
@@ -170,7 +227,12 @@ impl Search {
             Some(store) => format!("store {store} has no replica of it"),
             None => "no replica survives".into(),
         });
-        LostRegion { id: self.region.id, range: self.region.range, survivor }
+        LostRegion {
+            id: self.region.id,
+            range: self.region.range,
+            survivor,
+            removed_peers: self.removed_peers,
+        }
     }
 }
 

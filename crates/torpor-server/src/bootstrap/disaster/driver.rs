@@ -79,7 +79,9 @@ impl PlacementRecovery {
         let replicas = self.fetch_inventory().await?.replicas;
         let descriptors = Vec::from_iter(replicas.into_iter().map(|replica| replica.descriptor));
         let running_stores = self.survey.nodes.stores.iter().map(|(_, info)| info.id).collect();
-        Ok(find_majority_losses(&descriptors, &running_stores))
+        // A rollback continues each region from a single copy.
+        let min_replica_count = if self.options.is_restored { 1 } else { 2 };
+        Ok(find_majority_losses(&descriptors, &running_stores, min_replica_count))
     }
 
     /// Restarts every store, and returns the new members once they have a leader. `publish_report`

@@ -15,19 +15,24 @@ pub struct MajorityLoss {
 }
 
 /// Returns the losses in key order. `descriptors` are those of the replicas on `running_stores`.
-/// Some can be stale, so the highest epoch decides for each key.
+/// Some can be stale, so the highest epoch decides for each key. Even that one can name a store that has
+/// removed its replica, so a key also needs `min_replica_count` replicas.
 pub fn find_majority_losses(
     descriptors: &[RegionDescriptor],
     running_stores: &BTreeSet<NodeId>,
+    min_replica_count: usize,
 ) -> Vec<MajorityLoss> {
     let boundaries = descriptors.iter().flat_map(|it| [&it.range.start, &it.range.end]);
-    // Each entry describes the keys up to the next entry.
-    let mut newest_by_start: BTreeMap<Key, Option<&RegionDescriptor>> =
-        boundaries.cloned().chain([Key::new()]).map(|key| (key, None)).collect();
+    // Each entry describes the keys up to the next entry, and counts their replicas.
+    let mut newest_by_start: BTreeMap<Key, (Option<&RegionDescriptor>, usize)> =
+        boundaries.cloned().chain([Key::new()]).map(|key| (key, (None, 0))).collect();
     for descriptor in descriptors {
         let KeyRange { start, end } = &descriptor.range;
         let end = if end.is_empty() { Bound::Unbounded } else { Bound::Excluded(end) };
-        for (_, newest) in newest_by_start.range_mut::<Key, _>((Bound::Included(start), end)) {
+        for (_, (newest, replica_count)) in
+            newest_by_start.range_mut::<Key, _>((Bound::Included(start), end))
+        {
+            *replica_count += 1;
             if newest.is_none_or(|it| it.epoch < descriptor.epoch) {
                 *newest = Some(descriptor);
             }
@@ -37,8 +42,8 @@ pub fn find_majority_losses(
         |it: &RegionDescriptor| it.has_majority(|store| running_stores.contains(&store));
     let ends = newest_by_start.keys().skip(1).cloned().chain([Key::new()]);
     let mut losses = Vec::<MajorityLoss>::new();
-    for ((start, newest), end) in newest_by_start.iter().zip(ends) {
-        if newest.is_some_and(has_majority) {
+    for ((start, (newest, replica_count)), end) in newest_by_start.iter().zip(ends) {
+        if newest.is_some_and(has_majority) && *replica_count >= min_replica_count {
             continue;
         }
         let region = newest.map(|descriptor| descriptor.id);
@@ -91,6 +96,6 @@ mod tests {
             MajorityLoss { range: create_range("", "d"), region: Some(RegionId(1)) },
             MajorityLoss { range: create_range("e", ""), region: None },
         ];
-        assert_eq!(find_majority_losses(&descriptors, &[1, 2, 3].map(NodeId).into()), expected);
+        assert_eq!(find_majority_losses(&descriptors, &[1, 2, 3].map(NodeId).into(), 2), expected);
     }
 }
