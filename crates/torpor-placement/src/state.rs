@@ -10,6 +10,7 @@ use torpor_proto::disaster::Gap;
 use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
+use torpor_proto::timeline::TimelineId;
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 
@@ -51,6 +52,8 @@ pub(crate) enum Command {
         update: FeedUpdate,
         received_ts: Timestamp,
     },
+    /// Replaces `StartTimeline`, which only format 3 holds. See [`Timelines::first_strict_id`].
+    StartStrictTimeline(Timeline),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +85,8 @@ pub(crate) enum Chunk {
     /// These follow `Feeds`, which holds the feeds themselves only in formats 2 and 3.
     Feed(Arc<NamedFeed>, FeedUsage),
     ManualMerge(ManualMerge),
+    /// Follows `Timelines`.
+    FirstStrictTimeline(TimelineId),
 }
 
 pub(crate) struct State {
@@ -122,6 +127,10 @@ impl State {
                 finalized.into_iter().for_each(|attempt| self.decisions.finalize(attempt));
             }
             Command::StartTimeline(timeline) => self.start_timeline(timeline),
+            Command::StartStrictTimeline(timeline) => {
+                self.timelines.first_strict_id.get_or_insert(timeline.id);
+                self.start_timeline(timeline);
+            }
             Command::Directory(command) => self.directory.apply_command(command),
             Command::CollectSpans(point) => {
                 self.raise_store_point(point);
@@ -182,6 +191,7 @@ impl State {
         chunks.extend(self.directory.manual_merges.list_merges().cloned().map(Chunk::ManualMerge));
         chunks.push_back(Chunk::SpanPoints(SpanPoints::clone(&self.span_points)));
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
+        chunks.extend(self.timelines.first_strict_id.map(Chunk::FirstStrictTimeline));
         let (feed_table, feeds) = self.feeds.split_table();
         chunks.push_back(Chunk::Feeds(feed_table));
         chunks.extend(feeds.map(|(feed, usage)| Chunk::Feed(feed, usage)));
@@ -210,6 +220,7 @@ impl State {
             Chunk::ManualMerge(merge) => self.directory.manual_merges.add_merge(merge),
             Chunk::SpanPoints(points) => self.span_points = points.into(),
             Chunk::Timelines(timelines) => self.timelines = timelines,
+            Chunk::FirstStrictTimeline(id) => self.timelines.first_strict_id = Some(id),
             Chunk::Feeds(feeds) => self.feeds = feeds,
             Chunk::Feed(feed, usage) => self.feeds.load_feed(feed, usage),
             Chunk::Decisions(pages) => self.decisions.load_pages(pages),

@@ -28,19 +28,26 @@ impl Timeline {
     }
 }
 
-/// Ascending by ID.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Timelines(VecDeque<Timeline>);
+pub(crate) struct Timelines {
+    /// Ascending by ID.
+    entries: VecDeque<Timeline>,
+    /// From this timeline on, a valid position after an outage has a timeline from after that outage.
+    /// Before it, feeds of an older version ran, whose checkpoints kept the timeline of their start.
+    #[serde(skip)]
+    pub first_strict_id: Option<TimelineId>,
+}
 
 impl Timelines {
     /// Keeps every timeline and outage above `history_ts`, where a feed can still start.
     pub fn add_timeline(&mut self, timeline: Timeline, history_ts: Timestamp) {
         // The time before the creation of the cluster is no outage.
         let is_contiguous = timeline.is_contiguous && timeline.previous_end_ts > Timestamp::ZERO;
-        self.0.push_back(Timeline { is_contiguous, ..timeline });
-        while self.0.len() > MAX_TIMELINES && self.0[1].id.0 <= history_ts {
-            self.0.pop_front();
-            (self.0[0].previous_end_ts, self.0[0].is_contiguous) = (Timestamp::ZERO, false);
+        self.entries.push_back(Timeline { is_contiguous, ..timeline });
+        while self.entries.len() > MAX_TIMELINES && self.entries[1].id.0 <= history_ts {
+            self.entries.pop_front();
+            (self.entries[0].previous_end_ts, self.entries[0].is_contiguous) =
+                (Timestamp::ZERO, false);
         }
     }
 
@@ -51,7 +58,10 @@ impl Timelines {
         current_ts: Timestamp,
     ) -> Result<(), Error> {
         let timestamp = position.timestamp;
-        if self.is_timeline_abandoned(position.timeline) || self.is_timestamp_abandoned(position) {
+        if self.is_timeline_abandoned(position.timeline)
+            || self.is_timestamp_abandoned(position)
+            || self.has_missed_outage(position)
+        {
             return Err(Error::InvalidArgument(format!(
                 "timestamp {timestamp} is from an abandoned history: every node of the cluster was \
                  rolled back to an earlier copy; discard the data derived from that history, and \
@@ -69,7 +79,7 @@ impl Timelines {
 
     /// `history_ts` is the start of the retained history.
     pub fn get_status(&self, history_ts: Timestamp, current_ts: Timestamp) -> TimelineStatus {
-        let timeline = self.0.back().map_or(TimelineId::UNKNOWN, |timeline| timeline.id);
+        let timeline = self.entries.back().map_or(TimelineId::UNKNOWN, |timeline| timeline.id);
         let outages = self.list_from(history_ts).filter_map(Timeline::get_outage).collect();
         TimelineStatus { timeline, current_ts, outages }
     }
@@ -94,9 +104,18 @@ impl Timelines {
             && outage.is_some_and(|outage| outage.contains(timestamp))
     }
 
+    /// Detects a history that was still running when this one resumed from a copy of it.
+    fn has_missed_outage(&self, HistoryPosition { timeline, timestamp }: HistoryPosition) -> bool {
+        let Some(first_strict_id) = self.first_strict_id else { return false };
+        let later =
+            self.list_from(timeline.0.max(first_strict_id.0)).filter(|it| it.id != timeline);
+        timeline != TimelineId::UNKNOWN
+            && later.take_while(|it| it.id.0 <= timestamp).any(|it| it.get_outage().is_some())
+    }
+
     /// Lists the timelines whose IDs are at least `timestamp`.
     fn list_from(&self, timestamp: Timestamp) -> impl Iterator<Item = &Timeline> {
-        self.0.range(self.0.partition_point(|timeline| timeline.id.0 < timestamp)..)
+        self.entries.range(self.entries.partition_point(|timeline| timeline.id.0 < timestamp)..)
     }
 }
 
@@ -151,6 +170,18 @@ mod tests {
     }
 
     #[test]
+    fn position_that_has_missed_an_outage_is_refused_unless_an_older_version_ran() {
+        let entries = [(0, 10, true), (20, 30, true), (40, 50, true), (60, 61, true)];
+        let mut timelines = create_timelines(entries);
+        timelines.first_strict_id = Some(TimelineId(create_ts(50)));
+        let check_at =
+            |seconds| [0, 10, 30, 50].map(|it| is_accepted(&timelines, it, create_ts(seconds)));
+        assert_eq!(check_at(35), [true; 4]);
+        assert_eq!(check_at(55), [true, false, false, true]);
+        assert_eq!(check_at(65), [true, false, false, true]);
+    }
+
+    #[test]
     fn limit_drops_no_timeline_of_the_retained_history() {
         let mut timelines = create_timelines([(0, 10, true), (20, 30, true)]);
         for seconds in 40..5000 {
@@ -184,7 +215,7 @@ mod tests {
         assert!(is_accepted(&recovered, 25, create_ts(26)));
         assert!(!is_accepted(&recovered, 15, create_ts(26)));
         let truncated = create_timelines((1..5000).map(|index| (10 * index - 5, 10 * index, true)));
-        assert_eq!(truncated.0.len(), MAX_TIMELINES);
+        assert_eq!(truncated.entries.len(), MAX_TIMELINES);
         assert!(is_accepted(&truncated, 10, create_ts(49_991)));
         assert!(!is_accepted(&truncated, 10, create_ts(49_987)));
     }

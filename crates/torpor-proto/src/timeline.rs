@@ -2,7 +2,7 @@
 //!
 //! No node witnesses such a rollback, and the cluster keeps its ID. But the timestamp service starts
 //! a *timeline* whenever it gets a new leader or resumes after a stall. So a position of the
-//! abandoned history names a timeline that this history lacks, or lies in an [`Outage`] of it.
+//! abandoned history names a timeline that this history lacks, or has missed an [`Outage`] of it.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ impl TimelineId {
 /// A timestamp, with the history in which it was observed. The default is in every history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryPosition {
-    /// Any timeline of that history. A later one excludes more of the other histories.
+    /// A timeline of that history, with no [`Outage`] between it and `timestamp`, or any later one.
     pub timeline: TimelineId,
     pub timestamp: Timestamp,
 }
@@ -53,4 +53,10 @@ pub struct TimelineStatus {
     pub current_ts: Timestamp,
     /// The outages within the retained history, in ascending order.
     pub outages: Vec<Outage>,
+}
+
+impl TimelineStatus {
+    pub fn get_position(&self) -> HistoryPosition {
+        HistoryPosition { timeline: self.timeline, timestamp: self.current_ts }
+    }
 }

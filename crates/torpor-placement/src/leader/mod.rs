@@ -152,7 +152,7 @@ impl Leadership {
         }
         let can_propose = raft.get_last_index().0 - applied_index.0 < MAX_UNAPPLIED_ENTRIES;
         if can_propose && let Some(timeline) = allocator.take_timeline(config.seed) {
-            raft.propose(Command::StartTimeline(timeline).encode());
+            raft.propose(Command::StartStrictTimeline(timeline).encode());
         }
         if can_propose && let Some(timestamp_bound) = allocator.take_renewal() {
             let collection_point =

@@ -75,6 +75,7 @@ pub struct Feed<N> {
     router: Router<N>,
     checkpoints: CheckpointTable,
     timeline_guard: TimelineGuard,
+    has_idle_history_check: bool,
     start_ts: Timestamp,
     /// The latest minimum that has been passed to `assembler`.
     collected_ts: Timestamp,
@@ -122,6 +123,7 @@ enum Completion {
     /// Holds whether the store answered on the direct path.
     Probe(NodeId, bool),
     HistoryCheck(Result<TimelineStatus, Error>),
+    IdleHistoryCheck(Result<(), Error>),
     AddressRefresh,
     Discovery,
     ScanPage(Result<Page, Error>),
@@ -164,6 +166,7 @@ impl<N: Network> Feed<N> {
                 ..Checkpoint::new(router.get_topology().cluster, start_ts)
             }),
             timeline_guard: TimelineGuard::new(timeline_status),
+            has_idle_history_check: false,
             router,
             start_ts,
             collected_ts: start_ts,
@@ -317,7 +320,12 @@ impl<N: Network> Feed<N> {
                 self.schedule_tick(time);
                 self.start_report(time);
             }
-            Completion::Discovery => self.schedule_discovery(),
+            Completion::Discovery => {
+                self.schedule_discovery();
+                self.start_idle_history_check();
+            }
+            Completion::IdleHistoryCheck(Err(error)) if !error.is_retryable() => return Err(error),
+            Completion::IdleHistoryCheck(_) => self.has_idle_history_check = false,
             Completion::ScanPage(page) => {
                 let Page { rows, next_key } = page?;
                 self.continue_scan(next_key.as_ref());

@@ -215,6 +215,12 @@ impl<N: Network> Router<N> {
         subscription.start = start.map_or(acknowledged, |start| start.position);
         // The previous consumer can have acknowledged a timestamp that was issued later.
         subscription.fresh_ts = subscription.fresh_ts.max(subscription.start.timestamp);
+        // That timestamp can follow an outage, so the checkpoints need a later timeline.
+        if subscription.start.timestamp > subscription.timeline_status.current_ts {
+            let position = subscription.timeline_status.get_position();
+            subscription.timeline_status =
+                self.check_history(position, deadline - self.get_network().now()).await?;
+        }
         subscription.filter.shard = consumer.shard;
         subscription.session = Some((name, consumer));
         Ok(())

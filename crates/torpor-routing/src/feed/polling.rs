@@ -152,6 +152,23 @@ impl<N: Network> Feed<N> {
         }));
     }
 
+    /// After a rollback, every route can be older than the feed's, so that no frame starts a check.
+    /// A success confirms no later frame, since the rollback can still follow.
+    pub(super) fn start_idle_history_check(&mut self) {
+        if self.has_idle_history_check
+            || self.is_scanning
+            || self.connections.values().any(Connection::has_subscription)
+        {
+            return;
+        }
+        self.has_idle_history_check = true;
+        let (router, position) = (self.router.clone(), self.timeline_guard.get_position());
+        self.calls.push(Box::pin(async move {
+            let result = router.check_history(position, HISTORY_CHECK_TIMEOUT).await;
+            Completion::IdleHistoryCheck(result.map(drop))
+        }));
+    }
+
     /// Lists the stores to try, in order, as proxies for `store`: its neighbors that answer polls,
     /// another store that does, and then any store.
     fn list_proxies(&self, store: NodeId) -> Vec<NodeId> {

@@ -42,8 +42,11 @@ impl TimelineGuard {
     /// Returns the position to check, unless a check is in progress.
     pub fn hold_frame(&mut self, store: NodeId, frame: Box<FeedFrame>) -> Option<HistoryPosition> {
         self.held_frames.push((store, frame));
-        let TimelineStatus { timeline, current_ts: timestamp, .. } = self.status;
-        (self.held_frames.len() == 1).then_some(HistoryPosition { timeline, timestamp })
+        (self.held_frames.len() == 1).then_some(self.get_position())
+    }
+
+    pub fn get_position(&self) -> HistoryPosition {
+        self.status.get_position()
     }
 
     /// Returns the held frames, each of which must be admitted again.
