@@ -77,9 +77,15 @@ impl Scheduler {
                     let region = table.get_region(&range.start);
                     let (is_fragment, known) =
                         (region.record.is_fragment, region.into_descriptor());
-                    if known.range != *range || !is_region_lost(&known, &lost, removed_peers) {
+                    // Replicas that were moved away before a merge each continue their own keys.
+                    let is_unmerged_part = known.range.contains_range(range)
+                        && known.find_peer(survivor.peer.store) != Some(survivor.peer);
+                    if !(known.range == *range || is_unmerged_part)
+                        || !is_region_lost(&known, &lost, removed_peers)
+                    {
                         continue;
                     }
+                    let known = RegionDescriptor { range: range.clone(), ..known };
                     check_coverage(gap, &known)?;
                     if is_fragment && range.start != survivor.descriptor.range.start {
                         return self.assign_region_id(known);

@@ -302,6 +302,32 @@ fn replica_that_was_moved_away_stays_and_continues_if_it_is_the_last() {
 }
 
 #[test]
+fn replicas_that_were_moved_away_before_a_merge_continue_their_own_keys() {
+    let script = &mut create_script();
+    let (leader, [survivor, follower]) = script.get_roles();
+    let absence = script.cut_power(survivor);
+    script.advance(SECOND);
+    for region in [REGION, NEXT_REGION] {
+        let to = script.start_move(region, survivor);
+        script.wait_for_move(region, to);
+        script.advance(SECOND);
+    }
+    script.merge_regions();
+    let missed_key = get_key(NEXT_REGION, SPLIT_KEY_INDEX);
+    let missed_ts = script.put(&missed_key, "missed").unwrap();
+    script.advance(SECOND);
+    let lost = [leader, follower, script.find_spare_store(survivor)];
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.advance(MAX_LAG);
+    script.repair(absence);
+
+    let (plan, report) = recover_regions(script, &lost);
+    assert_eq!(Vec::from_iter(plan.iter().map(|region| region.id)), [REGION; 2]);
+    assert_in_gap(&report, &missed_key, missed_ts);
+    assert_keys_are_served(script);
+}
+
+#[test]
 fn recovery_is_repeatable_after_a_power_loss_of_the_survivor_before_its_sync() {
     let script = &mut create_script();
     let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));

@@ -19,6 +19,7 @@ use crate::{Network, Router};
 const MAX_CONCURRENT_INSPECTIONS: usize = 64;
 
 /// A region of the directory, and the replicas that have been found for it.
+#[derive(Clone)]
 struct Search {
     region: RegionDescriptor,
     /// The stores of its replicas that are not lost.
@@ -65,7 +66,7 @@ impl<N: Network> Router<N> {
             let results = stream::iter(searches)
                 .map(|search| self.search_stores(search, &stores, timeout))
                 .buffered(MAX_CONCURRENT_INSPECTIONS);
-            searches = results.try_collect().await?;
+            searches = results.try_concat().await?;
         }
         Ok(searches.into_iter().map(Search::into_lost_region).collect())
     }
@@ -152,20 +153,35 @@ impl<N: Network> Router<N> {
     }
 
     /// Unless `search` has a survivor, asks `stores` for any replica with its keys: one that has been
-    /// moved away, or that has missed a split.
+    /// moved away, or that has missed a split. Replicas that were moved away before a merge divide
+    /// the region among them, if they have all of its keys.
     async fn search_stores(
         &self,
         search: Search,
         stores: &[NodeId],
         timeout: Duration,
-    ) -> Result<Search, Error> {
-        if search.survivor.is_some() {
-            return Ok(search);
+    ) -> Result<Vec<Search>, Error> {
+        let (mut parts, mut remainder) = (Vec::new(), search.clone());
+        while remainder.survivor.is_none() {
+            let key = &remainder.region.range.start;
+            let calls =
+                stores.iter().map(|store| self.describe_replicas_of_key(key, *store, timeout));
+            let replicas = try_join_all(calls).await?.concat();
+            remainder.survivor = choose_survivor(&remainder.region, replicas.clone());
+            if remainder.survivor.is_none() {
+                let Some(part) = remainder.split_first_part(replicas) else {
+                    return Ok(vec![search]);
+                };
+                parts.push(part);
+            }
         }
-        let key = &search.region.range.start;
-        let calls = stores.iter().map(|store| self.describe_replicas_of_key(key, *store, timeout));
-        let survivor = choose_survivor(&search.region, try_join_all(calls).await?.concat());
-        Ok(Search { survivor, ..search })
+        // A later part keeps the ID of its replica, and so its start key.
+        let has_own_id = |it: &Survivor| it.descriptor.range.start == remainder.region.range.start;
+        if !parts.is_empty() && !remainder.survivor.as_ref().is_some_and(has_own_id) {
+            return Ok(vec![search]);
+        }
+        parts.push(remainder);
+        Ok(parts)
     }
 
     async fn describe_replicas_of_key(
@@ -222,6 +238,18 @@ impl<N: Network> Router<N> {
 }
 
 impl Search {
+    /// Takes the keys of the most recent former replica that starts with the region and ends within it.
+    fn split_first_part(&mut self, mut replicas: Vec<Survivor>) -> Option<Self> {
+        replicas.retain(|Survivor { descriptor, peer, .. }| {
+            descriptor.range.start == self.region.range.start
+                && self.region.find_peer(peer.store) != Some(*peer)
+        });
+        let range = replicas.iter().max_by_key(|it| it.descriptor.epoch)?.descriptor.range.clone();
+        self.region.range.start = range.end.clone();
+        let region = RegionDescriptor { range, ..self.region.clone() };
+        Some(Self { survivor: choose_survivor(&region, replicas), region, ..self.clone() })
+    }
+
     fn into_lost_region(self) -> LostRegion {
         let survivor = self.survivor.ok_or_else(|| match self.stores.first() {
             Some(store) => format!("store {store} has no replica of it"),
