@@ -21,3 +21,6 @@ stamps of its silent peers, for a store that failed before it found a relay, and
 
 **Tests.** `store_without_members_reports_through_a_neighbor_that_reaches_one`, `unconfirmed_report_is_repeated_through_a_relay`,
 `neighbor_passes_on_the_last_position_of_a_store_that_could_not_report`, and the process test `silent_witness`.
+
+The independent audit's fault `restore_unwitnessed_disk` passed its one run. Its scenario `old-disks` found no safety violation in one run,
+and one feed that started 3.7 s late at a rebuilt store, on two cores that were 87% busy. That is not diagnosed.

@@ -105,3 +105,7 @@ replaced. `node remove` and `--replaces` keep the first rule for that reason, an
 `node_with_an_old_disk_sets_it_aside_and_rejoins` failed once in 14 runs. A read at the successor store was refused, because its reloaded
 route still named the predecessor. Any member serves routes from its own state, and one had just joined, so that one is the suspect.
 It was not confirmed. Such a read now keeps reloading while its route names a removed store.
+
+In 32 later runs the stale route did not recur. They ran three at a time on two cores, beside up to eight other clusters. Five failed
+differently: the newest store refused a write as `overloaded`, in the three logs that were read at about the time when the member of
+its zone was killed. That is not diagnosed.
