@@ -39,9 +39,11 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt reuses a timestamp up to this age as its `begin_ts`, which saves a round trip.
 const MAX_BEGIN_TS_AGE: Duration = Duration::from_millis(200);
 const MAX_PARALLEL_PARTS: usize = 256;
-/// How long an attempt keeps its locks and its permit while one of its regions has no leader.
-const STALL_TIMEOUT: Duration = Duration::from_millis(50);
-const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an attempt keeps its locks and its permit while one of its regions has no leader. It covers
+/// an ordinary failover, during which repeated attempts would add to the backlog.
+const STALL_TIMEOUT: Duration = Duration::from_millis(800);
+/// For this long after such a stall, other attempts do not wait for that region while they hold anything.
+const STALL_MEMORY: Duration = Duration::from_secs(5);
 /// The timeouts suffice for this many parts. Each further one extends them by `DURATION_PER_PART`.
 const MAX_ORDINARY_PART_COUNT: usize = 1000;
 /// `MAX_PARALLEL_PARTS` locks take two round trips, of up to 200 ms each.
@@ -98,6 +100,21 @@ impl<H: Host> Gateway<H> {
             return Ok(timestamp);
         }
         self.fetch_timestamp().await.inspect(|timestamp| self.set_recent_timestamp(*timestamp))
+    }
+
+    fn compute_stall_deadline(&self, region: RegionId) -> MonotonicTime {
+        let now = self.get_host().now();
+        match self.shared.stall_times.read().get(&region) {
+            Some(&stall_time) if now - stall_time < STALL_MEMORY => now,
+            _ => now + STALL_TIMEOUT,
+        }
+    }
+
+    fn record_stall(&self, region: RegionId) {
+        let (now, mut stall_times) = (self.get_host().now(), self.shared.stall_times.write());
+        if stall_times.insert(region, now).is_none() && stall_times.len().is_power_of_two() {
+            stall_times.retain(|_, stall_time| now - *stall_time < STALL_MEMORY);
+        }
     }
 
     fn set_recent_timestamp(&self, timestamp: Timestamp) {
@@ -202,6 +219,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             };
         if let Verdict::Stalled(region, _) = verdict {
             self.stalled_region = Some(region);
+            self.gateway.record_stall(region);
         }
         let resolve = |commit_ts| self.resolve_parts(attempt, commit_ts, &parts, permit);
         match verdict {
@@ -387,11 +405,8 @@ impl<'a, H: Host> Coordinator<'a, H> {
         };
         let mut retry = Retry::new(self.deadline);
         retry.holds_keys = holds_other_keys;
-        // A large attempt is dear to repeat, and one of its regions often changes its leader.
-        let stall_timeout =
-            (STALL_TIMEOUT + DURATION_PER_PART * part_count as u32).min(MAX_STALL_TIMEOUT);
         retry.stall_deadline =
-            holds_other_keys.then(|| self.gateway.get_host().now() + stall_timeout);
+            holds_other_keys.then(|| self.gateway.compute_stall_deadline(part.route.region));
         let (router, key) = (self.gateway.get_router(), &part.range.start);
         match router.call_region(key, part.route, Target::Leader, &mut retry, build_request).await {
             // An unanswered copy of the request can still take the lock, so the part needs a release.

@@ -5,12 +5,13 @@ mod coordinator;
 mod parts;
 mod registry;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use torpor_flow::{Cost, WorkClass};
 use torpor_proto::feed::{FeedFrame, FeedPoll};
 use torpor_proto::inspection::Inspection;
@@ -85,6 +86,8 @@ struct Shared<H> {
     registry: Mutex<Registry>,
     coordination_window: AsyncWindow,
     bulk_coordination_window: AsyncWindow,
+    /// When an attempt last found each of these regions without a leader.
+    stall_times: RwLock<BTreeMap<RegionId, MonotonicTime>>,
     /// An issued timestamp, and when it was received.
     recent_timestamp: Mutex<Option<(Timestamp, MonotonicTime)>>,
 }
@@ -107,6 +110,7 @@ impl<H: Host> Gateway<H> {
                 registry: Mutex::default(),
                 coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
                 bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),
+                stall_times: RwLock::default(),
                 recent_timestamp: Mutex::default(),
             }
         });
