@@ -19,3 +19,6 @@ coordinator therefore validates the read set again afterwards.
 **Tests.** The first two scripts in `hazards/commit_outcomes.rs`, and
 `failed_condition_is_not_final_while_the_read_set_cannot_be_validated`. The simulator and the fault suite now send such
 commits, and require a failed condition to fit a point before the read set changed.
+
+A model's independent test of the fix found no violation in about 8,000 such commits. It noted that the reported condition need not be the
+first that failed at that moment, since regions are validated at different times. It did fail, with the reported value, as promised.

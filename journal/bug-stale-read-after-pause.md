@@ -12,3 +12,7 @@ ms. That still follows timestamps at 90% of real time, and covers Rust clients t
 would have covered only stores.
 
 **Tests.** `observation_that_waited_during_a_pause_does_not_set_the_estimate_back`.
+
+**A regression,** from a model's independent test of the fix. A store passed a brief step of its wall clock to Rust clients, which
+then kept it for five times its size. A store now sends a time that depends only on its monotonic clock. That function no longer
+receives the wall clock, so there is no test of its own.

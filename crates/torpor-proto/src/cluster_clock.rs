@@ -36,7 +36,7 @@ impl ClusterClock {
     /// socket for any time, so it lowers the estimate only as far as slow timestamps explain.
     pub fn record_time(&self, mut cluster_ms: u64, now: MonotonicTime, unix_ms: u64) {
         let now_ms = now.0 / 1000;
-        let estimate_ms = self.monotonic_offset_ms.load(Acquire).wrapping_add(now_ms);
+        let estimate_ms = self.extrapolate_time_ms(now);
         if self.has_observation() && cluster_ms < estimate_ms {
             let interval_ms = now_ms.saturating_sub(self.recorded_at_ms.load(Relaxed));
             match interval_ms.min(MAX_CORRECTION_INTERVAL_MS) / 5 {
@@ -66,15 +66,20 @@ impl ClusterClock {
     }
 
     /// Returns the time that a node may pass to its clients, if its timestamps have risen recently.
-    pub fn find_confirmed_time_ms(&self, now: MonotonicTime, unix_ms: u64) -> Option<u64> {
-        (now.0 < self.confirmed_until_us.load(Acquire)).then(|| self.estimate_time_ms(now, unix_ms))
+    /// It ignores the wall clock, because a client would take long to correct a step of that.
+    pub fn find_confirmed_time_ms(&self, now: MonotonicTime) -> Option<u64> {
+        (now.0 < self.confirmed_until_us.load(Acquire)).then(|| self.extrapolate_time_ms(now))
+    }
+
+    fn extrapolate_time_ms(&self, now: MonotonicTime) -> u64 {
+        self.monotonic_offset_ms.load(Acquire).wrapping_add(now.0 / 1000)
     }
 
     /// Returns `unix_ms` before the first observation. The wall clock can step back, and the monotonic
     /// clock stops while the machine is suspended. An estimate that is too high harms no request, so
     /// the higher one counts.
     pub fn estimate_time_ms(&self, now: MonotonicTime, unix_ms: u64) -> u64 {
-        let by_monotonic = self.monotonic_offset_ms.load(Acquire).wrapping_add(now.0 / 1000);
+        let by_monotonic = self.extrapolate_time_ms(now);
         let wall_offset_ms = self.wall_offset_ms.load(Relaxed).cast_signed();
         by_monotonic.max(unix_ms.saturating_add_signed(wall_offset_ms))
     }
@@ -89,9 +94,9 @@ mod tests {
         let (clock, now) = (ClusterClock::default(), MonotonicTime(1000));
         for (newest_ms, expected) in [(0, None), (500, None), (500, None), (9000, Some(9000))] {
             clock.observe_timestamp(Timestamp::from_physical_ms(newest_ms), now, 7);
-            assert_eq!(clock.find_confirmed_time_ms(now, 7), expected);
+            assert_eq!(clock.find_confirmed_time_ms(now), expected);
         }
-        assert_eq!(clock.find_confirmed_time_ms(now + OBSERVATION_TIMEOUT, 7), None);
+        assert_eq!(clock.find_confirmed_time_ms(now + OBSERVATION_TIMEOUT), None);
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub fn has_cluster_time() -> bool {
 }
 
 pub fn find_confirmed_cluster_ms() -> Option<u64> {
-    CLUSTER_CLOCK.find_confirmed_time_ms(get_time(), get_unix_ms())
+    CLUSTER_CLOCK.find_confirmed_time_ms(get_time())
 }
 
 /// A `deadline` in the past gives the current instant.

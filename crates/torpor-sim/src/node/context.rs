@@ -111,8 +111,7 @@ impl Context<'_> {
                 Payload::Message { stamp, message, cluster_ms: None },
             );
         }
-        let cluster_ms =
-            self.machine.cluster_clock.find_confirmed_time_ms(self.get_now(), self.get_unix_ms());
+        let cluster_ms = self.machine.cluster_clock.find_confirmed_time_ms(self.get_now());
         let cluster_ms = cluster_ms.filter(|_| is_client(to));
         self.environment.send_payload(from, to, Payload::Message { stamp, message, cluster_ms });
     }
