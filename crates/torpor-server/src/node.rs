@@ -177,6 +177,7 @@ impl Node {
         let (mut log, generation) = (recovered.log, topology.get_generation());
         let (mut witness, record) =
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
+        witness.set_zones(topology.nodes.iter().map(|info| (info.id, info.zone.clone())));
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync()?);
 

@@ -16,7 +16,7 @@
 //! | Node | Witnesses | Required answer |
 //! | --- | --- | --- |
 //! | Store | Its neighbors, the placement members | Two members, directly or through a relay |
-//! | Placement member | The other members, the stores | All other members, or one store |
+//! | Placement member | The other members, the stores | All other members, or stores of two zones |
 //!
 //! A member whose files were copied needs all other members, and a successor at least two.
 //! In a cluster without stores, a member that has served before needs only one other member.

@@ -1,6 +1,6 @@
 //! Decides when a starting node has heard from enough witnesses to serve.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::{MonotonicTime, NodeId};
@@ -17,6 +17,7 @@ pub(crate) struct Startup {
     /// Whether the node's log or configuration named a store.
     has_store_list: bool,
     has_served: bool,
+    pub zones: BTreeMap<NodeId, String>,
     /// It grows by one interval for each round of requests, so a pause of this node does not count
     /// as silence of its witnesses.
     silence_duration: Duration,
@@ -43,6 +44,7 @@ impl Startup {
             answered: BTreeSet::new(),
             has_served,
             silence_duration: Duration::ZERO,
+            zones: BTreeMap::new(),
             round_count: 0,
             next_request_time: now,
         }
@@ -74,6 +76,12 @@ impl Startup {
         if let Some(relay) = self.choose_relay().filter(|_| !config.is_member(config.node)) {
             let members = self.get_unanswered().filter(|witness| config.is_member(*witness));
             requests.extend(members.map(|member| (member, Some(relay))));
+        } else if let Some(relay) = self.choose_relay()
+            && self.silence_duration >= config.leader_timeout
+            && !self.has_required_answer(config)
+        {
+            // A member may reach the stores of only one zone.
+            requests.extend(self.get_unanswered().map(|witness| (witness, Some(relay))));
         }
         requests
     }
@@ -104,6 +112,17 @@ impl Startup {
         config.is_member(config.node) && (config.is_log_copied || self.is_joining(config))
     }
 
+    /// Counts the zones of the stores among `nodes`. A store without a known zone counts as one, so that
+    /// an outdated topology cannot keep a member from starting.
+    fn count_zones<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a NodeId>,
+        config: &WitnessConfig,
+    ) -> usize {
+        let stores = nodes.filter(|node| !config.is_member(**node));
+        BTreeSet::from_iter(stores.map(|store| self.zones.get(store).ok_or(store))).len()
+    }
+
     fn is_joining(&self, config: &WitnessConfig) -> bool {
         !self.has_served && config.get_other_members().count() > MEMBER_MAJORITY
     }
@@ -132,7 +151,11 @@ impl Startup {
             return false;
         }
         let is_store = |node: &NodeId| !config.is_member(*node);
-        self.answered.iter().any(is_store)
+        // The stores of one zone may have been down with the member that answered.
+        let zone_count = self.count_zones(self.answered.union(&self.unanswered), config);
+        let required_count =
+            if member_answer_count >= MEMBER_MAJORITY { 1 } else { zone_count.clamp(1, 2) };
+        self.count_zones(self.answered.iter(), config) >= required_count
             || (self.has_served && member_answer_count > 0 && !self.unanswered.iter().any(is_store))
     }
 }

@@ -104,6 +104,13 @@ impl Witness {
         }
     }
 
+    /// Names the zones of the nodes, which a starting placement member needs for its required answer.
+    pub fn set_zones(&mut self, zones: impl IntoIterator<Item = (NodeId, String)>) {
+        if let Some(startup) = &mut self.startup {
+            startup.zones.extend(zones);
+        }
+    }
+
     /// Takes the result of every log sync, before anything that depends on it is acknowledged.
     pub fn handle_log_synced(&mut self, position: SyncPosition) {
         self.synced_position = self.synced_position.max(position);

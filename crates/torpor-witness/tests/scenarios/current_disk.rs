@@ -143,3 +143,13 @@ fn store_that_reaches_one_member_or_one_neighbor_serves_through_it() {
         cluster.assert_all_serving();
     }
 }
+
+#[test]
+fn member_that_reaches_one_store_serves_through_it() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(MEMBERS[2]);
+    cluster.cut_links(MEMBERS[0], [STORES[1], STORES[2], COORDINATOR]);
+    cluster.start_node(MEMBERS[0]);
+    cluster.run_for(LEADER_TIMEOUT_MS + 100);
+    cluster.assert_all_serving();
+}

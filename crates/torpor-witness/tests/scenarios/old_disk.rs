@@ -215,3 +215,25 @@ fn answers_of_an_isolated_zone_are_not_enough() {
     cluster.run_for(200);
     cluster.assert_stale_without_serving(restored);
 }
+
+#[test]
+fn member_does_not_trust_the_store_of_a_zone_that_was_down() {
+    let mut cluster = Cluster::create_serving(0);
+    let uninformed_zone = [MEMBERS[2], STORES[2]];
+    uninformed_zone.into_iter().for_each(|node| cluster.crash_node(node));
+    let old_disk = cluster.copy_disk(MEMBERS[0]);
+    cluster.write_data(MEMBERS[0]);
+    cluster.run_for(2100);
+    get_all_nodes().for_each(|node| cluster.crash_node(node));
+    cluster.discard_frames();
+    uninformed_zone.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.start_with_disk(MEMBERS[0], old_disk);
+    cluster.run_for(5000);
+    assert_eq!(cluster.get_status(MEMBERS[0]), Status::Starting);
+
+    // The second store's answer needs a relay.
+    cluster.cut_links(MEMBERS[0], [STORES[0]]);
+    cluster.start_node(STORES[0]);
+    cluster.run_for(300);
+    cluster.assert_stale_without_serving(MEMBERS[0]);
+}
