@@ -4,7 +4,7 @@ use torpor_log::MemoryDisk;
 use torpor_proto::NodeId;
 use torpor_witness::Status;
 
-use crate::cluster::{Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR};
+use crate::cluster::{COORDINATOR, Cluster, LATENCY_MS, MEMBERS, STORES, SUCCESSOR};
 
 /// Crashes `nodes[0]` at once after a write, and `nodes[1]` once it has the acknowledgement. Returns
 /// the disk of `nodes[0]` from just before that write.
@@ -98,7 +98,7 @@ fn successor_of_a_member_vouches_for_a_store_only_with_the_stamps_of_two_members
     let old_disk = crash_after_write(&mut cluster, STORES);
     // The third member never learns of the write, and the successor at first reaches only that one.
     cluster.crash_node(MEMBERS[0]);
-    cluster.cut_links(MEMBERS[1], [MEMBERS[2], SUCCESSOR, STORES[0]]);
+    cluster.cut_links(MEMBERS[1], [MEMBERS[2], SUCCESSOR, STORES[0], COORDINATOR]);
     cluster.add_successor();
     cluster.start_node(MEMBERS[2]);
     cluster.start_with_disk(STORES[0], old_disk.create_copy());
