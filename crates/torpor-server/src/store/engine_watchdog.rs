@@ -71,10 +71,12 @@ impl Store {
     pub fn start_engine_watchdog(self: Arc<Self>, engine: Arc<RocksEngine>) -> io::Result<()> {
         let directory = &self.process.data_directory;
         let (engine_path, mut previous_progress) = (directory.get_engine_path(), (0, 0));
+        let probed_engine = engine.clone();
         // It also covers a stall of some files only, or of the compactions that a flush waits for.
         let is_flush_progressing = move || {
-            engine.get_flush_backlog() == FlushBacklog::Small || {
-                let progress = (engine.count_applied_batches(), measure_file_bytes(&engine_path));
+            probed_engine.get_flush_backlog() == FlushBacklog::Small || {
+                let progress =
+                    (probed_engine.count_applied_batches(), measure_file_bytes(&engine_path));
                 std::mem::replace(&mut previous_progress, progress) != progress
             }
         };
@@ -86,15 +88,17 @@ impl Store {
                 true
             })?);
         }
-        self.process.peer_runtime.clone().spawn(self.watch_probes(probes));
+        self.process.peer_runtime.clone().spawn(self.watch_probes(engine, probes));
         Ok(())
     }
 
-    async fn watch_probes(self: Arc<Self>, probes: Vec<Probe>) {
+    async fn watch_probes(self: Arc<Self>, engine: Arc<RocksEngine>, probes: Vec<Probe>) {
         let mut was_stalled = false;
         loop {
             tokio::time::sleep(TICK_INTERVAL).await;
-            let is_stalled = probes.iter().filter(|probe| probe.count_tick()).count() > 0;
+            let is_overdue = probes.iter().filter(|probe| probe.count_tick()).count() > 0;
+            // With a small backlog the store admits every write, and a majority may need it.
+            let is_stalled = is_overdue && engine.get_flush_backlog() != FlushBacklog::Small;
             if std::mem::replace(&mut was_stalled, is_stalled) != is_stalled {
                 self.run_control([ControlInput::SetEngineStalled(is_stalled)]);
                 match is_stalled {
