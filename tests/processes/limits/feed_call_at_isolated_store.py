@@ -67,7 +67,7 @@ def measure_lag_s(cluster, cut_role):
     }}""",
     )
     Client([cluster.endpoints[(isolated_index + 1) % 3]]).put("charge/acme/1", "1")
-    max_lag_s, end_time = 0, time.time() + 8
+    max_lag_s, end_time = 0, time.time() + 25
     while time.time() < end_time:
         max_lag_s = max(max_lag_s, time.time() - (state["resolved_ts"] >> 18) / 1000)
         time.sleep(0.05)
