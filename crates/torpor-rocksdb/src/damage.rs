@@ -33,3 +33,23 @@ pub fn find_damaged_file(directory: &Path, message: &str) -> Option<PathBuf> {
     let paths = fs::read_dir(directory).ok()?.flatten().map(|entry| entry.path());
     paths.filter(|path| path.extension().is_some_and(|it| it == "sst")).find(is_damaged)
 }
+
+/// Refuses a record of a recyclable type, on which RocksDB's reader loops for ever. RocksDB writes
+/// none to a MANIFEST. It reports all other damage itself, including an unreadable file.
+pub fn check_manifest_record_types(path: &Path) -> Result<(), crate::OpenError> {
+    /// No record crosses the boundary of a block.
+    const BLOCK_BYTES: usize = 32 << 10;
+    const RECYCLABLE_TYPES: [u8; 4] = [5, 6, 7, 8];
+    for mut block in fs::read(path).unwrap_or_default().chunks(BLOCK_BYTES) {
+        // A header starts with a checksum of 4 bytes.
+        while let [_, _, _, _, length_low, length_high, record_type, rest @ ..] = block {
+            if RECYCLABLE_TYPES.contains(record_type) {
+                let cause = format!("a record has the invalid type {record_type}");
+                return Err(crate::OpenError::Corrupt { path: path.to_owned(), cause });
+            }
+            let length = u16::from_le_bytes([*length_low, *length_high]);
+            block = rest.get(usize::from(length)..).unwrap_or_default();
+        }
+    }
+    Ok(())
+}

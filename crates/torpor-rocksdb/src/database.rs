@@ -21,7 +21,7 @@ use torpor_store::engine::{CacheMiss, Version};
 use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
-use crate::damage::find_manifest_path;
+use crate::damage::{check_manifest_record_types, find_manifest_path};
 use crate::error::OrAbort;
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
@@ -105,6 +105,7 @@ impl Database {
         });
         // Opening the database replaces its MANIFEST.
         let manifest_path = find_manifest_path(directory).unwrap_or_else(path);
+        check_manifest_record_types(&manifest_path)?;
         let db = DB::open_cf_descriptors(&options, directory, families)
             .map_err(|source| OpenError::from_rocksdb(directory, source))?;
         let expected_number = marker.as_ref().map_or(0, |marker| marker.flush_number);

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{env, fs};
 
@@ -141,6 +141,31 @@ fn list_record_offsets(manifest: &[u8]) -> Vec<usize> {
         Some(offset + 7 + usize::from(length)).filter(|next| *next < manifest.len())
     };
     std::iter::successors(Some(0), get_next).collect()
+}
+
+#[test]
+fn flipped_bit_in_a_manifest_record_type_is_refused_unless_no_data_is_lost() {
+    let original = tempfile::tempdir().unwrap();
+    create_engine(original.path());
+    for offset in list_record_offsets(&fs::read(find_file(original.path(), "MANIFEST")).unwrap()) {
+        for bit in 0..8 {
+            let copy = copy_directory(original.path());
+            edit_file(&find_file(copy.path(), "MANIFEST"), |content| {
+                content[offset + 6] ^= 1 << bit
+            });
+            let (directory, (sender, receiver)) = (copy.path().to_owned(), mpsc::channel());
+            std::thread::spawn(move || {
+                _ = sender.send(RocksEngine::open(&directory, MEMORY_BYTES))
+            });
+            match receiver.recv_timeout(Duration::from_secs(30)) {
+                Ok(Ok(engine)) => assert!(engine.get(&format_key(1), Timestamp::MAX).is_some()),
+                Ok(Err(error)) => assert!(error.to_string().contains("MANIFEST"), "{error}"),
+                Err(error) => {
+                    panic!("open with bit {bit} flipped in the record at {offset}: {error}")
+                }
+            }
+        }
+    }
 }
 
 /// The write buffer exceeds a memtable, so RocksDB stores it in two steps.

@@ -1,0 +1,10 @@
+# A flipped bit in a MANIFEST record's type made the start loop for ever
+
+A model's independent test of the storage fixes changed a record's type from 1 to 5. The store used a whole core, logged nothing, and
+did not exit. 0.1.0 does the same.
+
+Types 5 to 8 are those of RocksDB's recycled logs. gdb showed the loop in its `log::Reader::ReadRecord`.
+
+The engine now walks the record headers before it opens RocksDB, and refuses these types with an error that names the MANIFEST. It leaves
+lengths and checksums to RocksDB, which accepts a torn last record. The test is
+`flipped_bit_in_a_manifest_record_type_is_refused_unless_no_data_is_lost`, which flips each bit of each record's type.
