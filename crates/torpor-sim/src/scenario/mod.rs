@@ -114,7 +114,7 @@ fn run_scenario(
             workload.run_due(cluster),
             contention.run_due(cluster),
             consumers.run_due(cluster),
-            operator.run_due(cluster, end_time),
+            operator.run_due(cluster),
             faults.run_due(cluster),
             replacer.run_due(cluster),
             overloads.run_due(cluster),

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use strum::VariantArray;
-use torpor_proto::operator::OperatorRequest;
-use torpor_proto::{Key, NodeId, RegionId};
+use torpor_proto::operator::{OperatorRequest, OperatorResponse};
+use torpor_proto::{Error, Key, NodeId, RegionId};
 
 use super::Profile;
-use crate::cluster::{Cluster, Joining};
+use crate::cluster::{Cluster, Joining, Pending};
 use crate::config::get_key;
 use crate::random::Random;
 use crate::time::VirtualTime;
@@ -32,6 +32,7 @@ pub(super) struct Operator {
     max_interval: Duration,
     next_action: VirtualTime,
     joining_stores: Vec<Joining>,
+    pending_requests: Vec<Pending<Result<OperatorResponse, Error>>>,
     added_store_count: usize,
     draining_store: Option<NodeId>,
 }
@@ -52,6 +53,7 @@ impl Operator {
             max_interval: Duration::from_millis(random.choose(&intervals_ms)),
             next_action: cluster.get_time(),
             joining_stores: Vec::new(),
+            pending_requests: Vec::new(),
             added_store_count: 0,
             draining_store: None,
             random,
@@ -59,7 +61,7 @@ impl Operator {
     }
 
     /// Returns the time of the next action.
-    pub fn run_due(&mut self, cluster: &mut Cluster, end_time: VirtualTime) -> VirtualTime {
+    pub fn run_due(&mut self, cluster: &mut Cluster) -> VirtualTime {
         for joining in self.joining_stores.extract_if(.., |joining| joining.has_answer()) {
             cluster.finish_join(joining);
         }
@@ -69,10 +71,8 @@ impl Operator {
             if !self.actions.is_empty()
                 && let Some(request) = self.draw_request(cluster)
             {
-                // A drain begins only at a repetition of its request, which must not follow the
-                // recovery check's finding that nothing moves.
                 let timeout = self.random.draw_log_uniform_ms(100, 3200);
-                cluster.start_operation(request, timeout.min(end_time - cluster.get_time()));
+                self.pending_requests.push(cluster.start_operation(request, timeout));
             }
         }
         self.next_action
@@ -83,6 +83,10 @@ impl Operator {
         self.replace_lost_stores(cluster);
         for joining in self.joining_stores {
             cluster.finish_join(joining);
+        }
+        // A drain begins only at a repetition of its request, which must precede `wait_until_settled`.
+        for request in self.pending_requests {
+            cluster.wait_for_task(request);
         }
     }
 
