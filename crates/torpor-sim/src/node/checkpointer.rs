@@ -11,6 +11,12 @@ use super::log_writer::SyncedBatch;
 use super::{LocalEvent, StoreStep};
 use crate::environment::Environment;
 
+struct LateWorker {
+    truncated_sequence: u64,
+    /// A script has chosen the delay, so no snapshot shortens it.
+    is_scripted: bool,
+}
+
 pub(super) struct Checkpointer {
     /// For each worker, the sequence number of its last durable record.
     synced_sequences: Vec<u64>,
@@ -20,8 +26,8 @@ pub(super) struct Checkpointer {
     /// The segment that the running checkpoint began with.
     segment: Option<SegmentId>,
     unready_worker_count: usize,
-    /// The workers that have not begun their part yet, each with its truncated sequence.
-    late_workers: BTreeMap<usize, u64>,
+    /// The workers that have not begun their part yet.
+    late_workers: BTreeMap<usize, LateWorker>,
     /// A worker has asked for the next checkpoint.
     is_urgent: bool,
 }
@@ -53,7 +59,7 @@ impl Checkpointer {
     }
 
     /// A snapshot may wait for this checkpoint. The checkers take a store with a late worker for a
-    /// healthy one, so no worker is late for it, or for the running one.
+    /// healthy one, so no worker has a random delay in it, or in the running one.
     pub fn request_urgent_checkpoint(&mut self, context: &mut Context<'_>) {
         self.is_urgent = true;
         self.end_delays(context);
@@ -61,13 +67,13 @@ impl Checkpointer {
     }
 
     pub fn end_delays(&self, context: &mut Context<'_>) {
-        for &worker_index in self.late_workers.keys() {
+        for (&worker_index, _) in self.late_workers.iter().filter(|(_, it)| !it.is_scripted) {
             context.schedule_after(Duration::ZERO, LocalEvent::StartLateWorker { worker_index });
         }
     }
 
     pub fn start_late_worker(&mut self, worker_index: usize) -> Option<WorkerInput> {
-        let truncated_sequence = self.late_workers.remove(&worker_index)?;
+        let truncated_sequence = self.late_workers.remove(&worker_index)?.truncated_sequence;
         Some(WorkerInput::Checkpoint { truncated_sequence })
     }
 
@@ -81,8 +87,16 @@ impl Checkpointer {
         for (worker_index, synced_sequence) in self.synced_sequences.iter_mut().enumerate() {
             if batch.new_segment.is_some() {
                 let truncated_sequence = *synced_sequence;
-                if let Some(delay) = draw_skew(context, worker_index).filter(|_| !self.is_urgent) {
-                    self.late_workers.insert(worker_index, truncated_sequence);
+                let scripted_skew = context
+                    .environment
+                    .checkpoint_skews
+                    .remove(&(context.machine.node, worker_index));
+                if let Some(delay) =
+                    scripted_skew.or_else(|| draw_skew(context).filter(|_| !self.is_urgent))
+                {
+                    let worker =
+                        LateWorker { truncated_sequence, is_scripted: scripted_skew.is_some() };
+                    self.late_workers.insert(worker_index, worker);
                     context.schedule_after(delay, LocalEvent::StartLateWorker { worker_index });
                 } else {
                     inputs.push((worker_index, WorkerInput::Checkpoint { truncated_sequence }));
@@ -134,10 +148,8 @@ fn schedule_periodic_checkpoint(context: &mut Context<'_>) {
     context.schedule_after(delay, LocalEvent::CheckpointTimer);
 }
 
-fn draw_skew(context: &mut Context<'_>, worker_index: usize) -> Option<Duration> {
-    let Environment { config, random, checkpoint_skews, .. } = context.environment;
-    checkpoint_skews.remove(&(context.machine.node, worker_index)).or_else(|| {
-        let is_late = !config.max_checkpoint_skew.is_zero() && random.draw_bool(50);
-        is_late.then(|| random.draw_duration(config.max_checkpoint_skew))
-    })
+fn draw_skew(context: &mut Context<'_>) -> Option<Duration> {
+    let Environment { config, random, .. } = context.environment;
+    let is_late = !config.max_checkpoint_skew.is_zero() && random.draw_bool(50);
+    is_late.then(|| random.draw_duration(config.max_checkpoint_skew))
 }
