@@ -4,16 +4,21 @@
 
 use std::time::Duration;
 
+use torpor_proto::placement::NodeRole;
 use torpor_proto::{Key, KeyRange};
 
 use super::Router;
 use super::health::SILENCE_TIMEOUT;
 use crate::Network;
-use crate::route_page::{Position, Route, RoutePage};
+use crate::route_page::{Position, REPLICA_COUNT, Route, RoutePage};
 
 /// A search visits every replica of every store, so a router sends at most 1,000 such requests a second.
 const SEARCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+/// About 100 times what a search takes, since it blocks the workers and many routers can search.
+const SEARCH_INTERVAL_PER_REPLICA: Duration = Duration::from_micros(10);
 const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// The routes that have been found wait no longer for the next search.
+const MAX_SEARCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_REGIONS_PER_RANGE: usize = 32;
 
 impl<N: Network> Router<N> {
@@ -50,7 +55,10 @@ impl<N: Network> Router<N> {
         {
             key = page.get_end();
             pages.push(page);
-            if key.is_empty() || !range.contains(&key) {
+            if key.is_empty()
+                || !range.contains(&key)
+                || self.get_search_interval() > MAX_SEARCH_DELAY
+            {
                 break;
             }
             network.sleep_until(network.now() + self.get_search_interval()).await;
@@ -59,7 +67,11 @@ impl<N: Network> Router<N> {
     }
 
     fn get_search_interval(&self) -> Duration {
-        SEARCH_INTERVAL_PER_NODE * self.get_topology().nodes.len() as u32
+        let topology = self.get_topology();
+        let store_count = topology.list_nodes(NodeRole::Store).count().max(1);
+        let replicas_per_store = topology.region_count as usize * REPLICA_COUNT / store_count;
+        (SEARCH_INTERVAL_PER_NODE * topology.nodes.len() as u32)
+            .max(SEARCH_INTERVAL_PER_REPLICA * replicas_per_store as u32)
     }
 
     fn claim_search(&self) -> bool {
