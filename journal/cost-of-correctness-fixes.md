@@ -15,3 +15,17 @@ cluster had three stores and 20,000 regions. No run had a violation. This machin
 
 The failed requests of the failover were a regression. Three runs on a shared machine, at 40,000 and 55,000 operations/s, did not
 reproduce it.
+
+The first guess was wrong: that coordinators repeated their attempts in every failover. With that changed (7fc3668), six more
+alternating runs gave:
+
+| Figure | 26897c9 | After the change |
+| --- | --- | --- |
+| Worst lag, ms | 451 to 688 | 455 to 692 |
+| Server CPU per operation, µs | 239 to 243 | 242 to 252 |
+| Client CPU per operation, µs | 40.7 to 41.5 | 41.8 to 43.9 |
+| Requests that the load thread did not send | 331, 0, 0, 0, 0, 0 | 15,553, 10,463, 13,488, 1,698, 0, 2,288 |
+| Refused as `overloaded` | None | 23, 0, 10, 0, 0, 0 |
+
+None failed in the second of the fault. On this machine the scenario's one load thread is at its limit, and the client's 4% more CPU
+time takes it past that. Which fix costs those 4% was not measured.

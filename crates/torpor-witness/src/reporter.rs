@@ -33,7 +33,8 @@ pub(crate) struct Report {
 struct Probe {
     deadline: MonotonicTime,
     direct_members: BTreeSet<NodeId>,
-    is_relay_confirmed: bool,
+    /// Those that have confirmed directly or through the current relay.
+    members: BTreeSet<NodeId>,
 }
 
 #[derive(Debug, Default)]
@@ -78,15 +79,17 @@ impl Reporter {
         self.probe.get_or_insert_with(|| Probe {
             deadline: now + CONFIRMATION_TIMEOUT,
             direct_members: BTreeSet::new(),
-            is_relay_confirmed: false,
+            members: BTreeSet::new(),
         });
     }
 
     pub fn record_confirmation(&mut self, member: NodeId, relay: Option<NodeId>) {
         let Some(probe) = &mut self.probe else { return };
-        match relay {
-            Some(_) => probe.is_relay_confirmed |= relay == self.relay,
-            None => _ = probe.direct_members.insert(member),
+        if relay.is_none() {
+            probe.direct_members.insert(member);
+        }
+        if relay.is_none() || relay == self.relay {
+            probe.members.insert(member);
         }
         if probe.direct_members.len() >= MEMBER_MAJORITY {
             (self.probe, self.relay) = (None, None);
@@ -96,7 +99,8 @@ impl Reporter {
     /// Changes to the next of `candidates` if a report has remained unconfirmed.
     pub fn check_probe(&mut self, now: MonotonicTime, candidates: impl Iterator<Item = NodeId>) {
         let expired_probe = self.probe.take_if(|probe| now >= probe.deadline);
-        if expired_probe.is_none_or(|probe| probe.is_relay_confirmed) {
+        // A relay is of no use if it reaches only the member that the store reaches itself.
+        if expired_probe.is_none_or(|probe| probe.members.len() > probe.direct_members.len()) {
             return;
         }
         self.relay = candidates.min_by_key(|node| (Some(*node) <= self.relay, *node));
