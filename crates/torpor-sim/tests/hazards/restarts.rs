@@ -1,5 +1,7 @@
 //! Restarts with region records from different moments, and after interrupted checkpoints.
 
+use std::time::Duration;
+
 use torpor_proto::region::RegionAction;
 use torpor_proto::{Key, RegionId};
 use torpor_sim::{ClusterConfig, Fault, get_key};
@@ -158,5 +160,35 @@ fn checkpoint_waits_for_no_split_that_follows_its_records() {
 
         assert!(script.inspect_replica(LATER_CHILD, store).is_none());
         assert_eq!(script.get_coverage().get_count("simulator", "store_checkpoints"), 1);
+    });
+}
+
+/// An open bug: the snapshot's range is vacant only after a checkpoint, which waits for every worker.
+/// The checkers run after the failed assertion, and their report replaces its message.
+#[test]
+#[should_panic(expected = "P5 silence")]
+fn blocked_snapshot_does_not_wait_for_a_late_worker() {
+    check_snapshot_behind_late_worker(10 * SECOND);
+}
+
+#[test]
+fn snapshot_arrives_if_no_worker_is_late() {
+    check_snapshot_behind_late_worker(Duration::ZERO);
+}
+
+fn check_snapshot_behind_late_worker(skew: Duration) {
+    run_script_with_config(create_snapshot_config(), |script| {
+        let lagging = script.followers[0];
+        script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
+        let held = script.merge_without_telling(lagging);
+        let cut = script.make_snapshot_necessary(lagging);
+        script.start_skewed_checkpoint(lagging, CHILD_WORKER, skew);
+        script.repair(held);
+        script.repair(cut);
+        if !skew.is_zero() {
+            script.wait_for_count("snapshots_blocked", MAX_LAG);
+        }
+        script.advance(MAX_LAG);
+        assert!(script.get_count("replicas_created") > 0, "the snapshot is blocked after MAX_LAG");
     });
 }
