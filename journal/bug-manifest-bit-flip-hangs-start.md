@@ -8,3 +8,6 @@ Types 5 to 8 are those of RocksDB's recycled logs. gdb showed the loop in its `l
 The engine now walks the record headers before it opens RocksDB, and refuses these types with an error that names the MANIFEST. It leaves
 lengths and checksums to RocksDB, which accepts a torn last record. The test is
 `flipped_bit_in_a_manifest_record_type_is_refused_unless_no_data_is_lost`, which flips each bit of each record's type.
+
+**Still open.** A model's independent test of the fix found that types 11 and 131 loop too. Adding them to `RECYCLABLE_TYPES` is untried.
+`tests/processes/operations/manifest_type_11_hangs_start.py` is expected to fail.

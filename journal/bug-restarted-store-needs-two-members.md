@@ -11,3 +11,5 @@ It also waits while the second member is two hops away.
 
 **Tests.** `store_restart_without_placement_majority.py` and `restarted_store_needs_two_members.py` in `tests/processes/operations` are
 expected to fail.
+
+A member has the same limit of one hop toward the stores of two zones (`restarted_member_needs_two_zones.py`, also expected to fail).

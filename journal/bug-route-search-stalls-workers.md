@@ -12,3 +12,6 @@
 **Cost.** Without a placement majority, a router learns five routes a second at 20,000 replicas per store.
 
 **Test.** Only that benchmark.
+
+**Still open.** A model's independent test measured that cost: 34 of 100 concurrent gets were answered within 10 s, against 100 before
+this fix and 1 at 26897c9. `tests/processes/operations/route_search_rate_fails_gets.py` is expected to fail.
