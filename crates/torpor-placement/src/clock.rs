@@ -108,6 +108,15 @@ impl PeerSamples {
         self.samples.get(&member).copied()
     }
 
+    pub fn list_recent_senders(
+        &self,
+        now: MonotonicTime,
+        max_age: Duration,
+    ) -> impl Iterator<Item = NodeId> {
+        let recent = self.samples.iter().filter(move |(_, it)| now - it.received_at < max_age);
+        recent.map(|(member, _)| *member)
+    }
+
     pub fn record_relayed(&mut self, member: NodeId, sample: PeerSample) {
         self.relayed_samples.insert(member, sample);
     }

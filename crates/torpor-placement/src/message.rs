@@ -24,6 +24,9 @@ pub(crate) struct Envelope {
     /// The sender's term when it sent the message. The receiver adopts a higher term before it reads
     /// `body`, so every message that a leader handles as the leader confirms its term.
     pub term: Term,
+    /// The sender's commit position. A membership takes effect when it is applied, so without a leader
+    /// the members could otherwise disagree for ever on who may campaign and whose vote is needed.
+    pub commit: LogPosition,
     pub unix_ms: u64,
     /// The wall clock of the third voter, which the receiver may not reach.
     pub third_clock: Option<(NodeId, u64)>,

@@ -26,7 +26,7 @@ impl Member {
             Ok(envelope) if from != self.config.id => envelope,
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        let Envelope { term, unix_ms, third_clock, sync_latency, link, heard_stores, body } =
+        let Envelope { term, commit, unix_ms, third_clock, sync_latency, link, heard_stores, body } =
             envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
         if matches!(body, Body::Removal) {
@@ -49,6 +49,10 @@ impl Member {
             self.raft.observe_term(term);
             self.leadership = None;
             self.election.restart_election(self.clock.running);
+        }
+        // A commit is a fact, whoever reports it. Only the sender of a removal can have another history.
+        if !self.is_leader() && !self.is_removal_reported {
+            self.raft.observe_commit(commit);
         }
         self.handle_body(from, body);
     }
@@ -212,6 +216,15 @@ impl Member {
         self.state.directory.membership.list_members().filter(move |member| *member != id)
     }
 
+    /// Lists the recent senders that have joined after what this member has applied. Such a candidate
+    /// times its election by the members that it hears.
+    fn list_unknown_peers(&self) -> Vec<NodeId> {
+        let directory = &self.state.directory;
+        (self.peer_samples.list_recent_senders(self.clock.monotonic, MAX_SAMPLE_AGE))
+            .filter(|id| !directory.membership.has_member(*id) && !directory.is_member_removed(*id))
+            .collect()
+    }
+
     fn handle_resignation(&mut self, leader: NodeId, term: Term) {
         if term == self.get_term() && !self.election.has_leader_resigned(term) {
             self.election.handle_resignation(self.clock.running, leader, term);
@@ -245,7 +258,7 @@ impl Member {
 
     pub(super) fn send_messages(&mut self) {
         let now = self.clock.running;
-        for peer in self.list_peers() {
+        for peer in self.list_peers().chain(self.list_unknown_peers()) {
             let deadline = self.presence_deadlines.entry(peer).or_default();
             let has_message = self.outbox.iter().any(|(to, _)| *to == peer);
             if !has_message && now >= *deadline {
@@ -269,6 +282,7 @@ impl Member {
             let link = self.links.create_report(now, to, self.peer_samples.voters);
             let payload = codec::encode(&Envelope {
                 term,
+                commit: self.raft.get_commit(),
                 unix_ms,
                 third_clock,
                 sync_latency,

@@ -61,24 +61,3 @@ fn leadership_is_not_handed_to_an_idle_store_whose_disk_hangs() {
         script.advance(2 * MAX_LAG);
     });
 }
-
-/// The candidate allows its election twice the sync time of the fastest member that it hears. That is
-/// the hung one, because the returning member does not know the candidate, and sends it nothing.
-#[test]
-#[should_panic(expected = "the feed has stalled")]
-fn member_that_missed_a_replacement_elects_the_successor_beside_a_hung_disk() {
-    // The final checks would report the stall under another message.
-    let script = &mut Script::new(create_config(3, 1));
-    let leader = script.get_placement_leader().unwrap();
-    let [replaced, absent] = (script.get_members() - leader).to_vec().try_into().unwrap();
-    let crash = script.cut_power(absent);
-    let joining = script.start_member_replacement(replaced);
-    script.finish_member_join(joining);
-    script.wait_until(2 * MAX_LAG, |script| !script.is_replacing_member());
-    script.inject(Fault::HangDisk(leader));
-    script.advance(2 * SECOND);
-    script.repair(crash);
-
-    script.advance(MAX_LAG + SECOND);
-    assert!(script.get_lag() < MAX_LAG, "the feed has stalled");
-}

@@ -18,6 +18,7 @@ mod lock_waits;
 mod log_only;
 mod long_pulls;
 mod malformed_snapshots;
+mod member_elections;
 mod missing_voters;
 mod operator_commands;
 mod overload;

@@ -1,0 +1,49 @@
+//! Elections of the placement service among members that know different parts of a replacement.
+
+use torpor_sim::{Fault, Links, NodeSet};
+
+use crate::fixture::*;
+
+/// The candidate allows its election twice the sync time of the fastest member that it hears. That
+/// would be the hung one if the returning member sent nothing to a candidate that it does not know.
+#[test]
+fn member_that_missed_a_replacement_elects_the_successor_beside_a_hung_disk() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let leader = script.get_placement_leader().unwrap();
+        let [replaced, absent] = (script.get_members() - leader).to_vec().try_into().unwrap();
+        let crash = script.cut_power(absent);
+        let joining = script.start_member_replacement(replaced);
+        script.finish_member_join(joining);
+        script.wait_until(2 * MAX_LAG, |script| !script.is_replacing_member());
+        script.inject(Fault::HangDisk(leader));
+        script.advance(2 * SECOND);
+        script.repair(crash);
+
+        script.advance(MAX_LAG);
+        assert!(script.measure_max_lag(SECOND) < MAX_LAG, "the feed has stalled");
+    });
+}
+
+/// The leader fails at each moment of the replacement. At some, the replaced member has the longest log
+/// but has applied its demotion, while the others still need its vote.
+#[test]
+fn demoted_member_tells_the_candidates_that_the_joint_configuration_has_ended() {
+    for crash_ms in (0..).step_by(5) {
+        let script = &mut Script::new(create_config(3, 1));
+        let leader = script.get_placement_leader().unwrap();
+        let [replaced, third] = (NodeSet::MEMBERS - leader).to_vec().try_into().unwrap();
+        let joining = script.start_member_replacement(replaced);
+        let successor = script.finish_member_join(joining);
+        script.cut_links(leader, third);
+        script.inject(Fault::DelayLinks(Links::one_way(leader, successor), 20 * MILLISECOND));
+        script.advance(crash_ms * MILLISECOND);
+        if !script.is_replacing_member() {
+            return assert!(crash_ms > 50, "the replacement took only {crash_ms} ms");
+        }
+        script.cut_power(leader);
+        script.break_connections(leader, NodeSet::ALL - leader);
+
+        let lag = script.measure_max_lag(MAX_LAG + SECOND);
+        assert!(lag < MAX_LAG, "the lag is {lag:?} after a crash at {crash_ms} ms");
+    }
+}
