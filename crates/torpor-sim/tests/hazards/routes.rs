@@ -28,7 +28,11 @@ fn get_member_roles(script: &Script) -> (NodeId, [NodeId; 2]) {
 fn request_of_an_unverified_store_is_refused_and_sent_again() {
     run_script(|script| {
         let (store, [restarted, _]) = script.get_roles();
-        let hold = script.hold_messages(restarted, store, WITNESS_MESSAGES);
+        // Any other server would relay the proof.
+        let senders = (script.get_stores() | script.get_members()) - store;
+        let holds = Vec::from_iter(
+            senders.iter().map(|from| script.hold_messages(from, store, WITNESS_MESSAGES)),
+        );
         script.restart_node(restarted);
         let forward_ping = |script: &mut Script| {
             let (client, request) =
@@ -41,7 +45,7 @@ fn request_of_an_unverified_store_is_refused_and_sent_again() {
         let result = forward_ping(script);
         assert!(matches!(&result, Ok(Err(error)) if error.is_retryable()), "{result:?}");
 
-        script.repair(hold);
+        holds.into_iter().for_each(|hold| script.repair(hold));
         assert!(matches!(forward_ping(script), Ok(Ok(_))));
     });
 }
