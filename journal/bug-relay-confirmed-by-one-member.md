@@ -9,6 +9,7 @@
 **Fix.** A relay is kept only if it adds a member. Requiring two members in all was tried first. It gave up the only useful relay in
 `store_without_members_reports_through_a_neighbor_that_reaches_one`.
 
-**Still open, by reading.** A store that reaches no member keeps a relay that reaches one, even if that member is cut from the others.
+A store still kept a relay that reached one isolated member. [Routes of any length](bug-restarted-store-needs-two-members.md) have
+replaced this rule, and require two confirmations.
 
 **Test.** `tests/processes/operations/relay_confirmed_by_one_member.py`.

@@ -138,7 +138,7 @@ pub struct Node {
     pub membership: Membership,
     /// Higher at every start of this node.
     pub incarnation: u64,
-    /// At its start, this placement member found that its files had been copied.
+    /// At its start, this node found that its files had been copied.
     pub is_log_copied: bool,
     pub metrics: Arc<Metrics>,
     pub topology: Arc<TopologyCache>,
@@ -168,7 +168,7 @@ impl Node {
         let is_log_copied = process.data_directory.is_log_copied()?;
         let witness_config = WitnessConfig {
             node: membership.node,
-            placement_members: list_members(&topology),
+            placement_members: list_ids(&topology, NodeRole::Placement),
             neighbors,
             random_id: rand::random(),
             leader_timeout,
@@ -178,6 +178,7 @@ impl Node {
         let (mut witness, record) =
             recovered.witness.finish(witness_config, log.get_synced_position(), clock::get_time());
         witness.set_zones(topology.nodes.iter().map(|info| (info.id, info.zone.clone())));
+        witness.set_stores(list_ids(&topology, NodeRole::Store));
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync()?);
 
@@ -212,7 +213,7 @@ impl Node {
         std::thread::Builder::new().name("log".into()).spawn(|| log_writer.run())?;
         node.transport.start(peer_listener, node.clone(), leader_timeout)?;
         process.peer_runtime.spawn(node.clone().run_witness_timer());
-        process.peer_runtime.spawn(node.clone().follow_placement_members());
+        process.peer_runtime.spawn(node.clone().follow_topology());
         Ok(node)
     }
 
@@ -294,11 +295,14 @@ impl Node {
         self.log_commands.push_items([(LogCommand::DeleteOldSegments, 0)]);
     }
 
-    async fn follow_placement_members(self: Arc<Self>) {
+    async fn follow_topology(self: Arc<Self>) {
         let mut changes = self.topology.watch_changes();
         loop {
-            let members = list_members(&changes.borrow_and_update());
-            self.witness.lock().set_placement_members(members);
+            let topology = changes.borrow_and_update().clone();
+            self.update_witness(|witness| {
+                witness.set_placement_members(list_ids(&topology, NodeRole::Placement));
+                witness.set_stores(list_ids(&topology, NodeRole::Store));
+            });
             changes.changed().await.expect("the node owns the sender");
         }
     }
@@ -355,9 +359,10 @@ impl Node {
             if let NodeMessage::Witness(payload) = message {
                 // After a rollback of every node, a store that joined later belongs to the abandoned
                 // history. One that is only newer than this topology objects again once it is listed.
-                let is_outsider = self.get_core().is_some() && self.topology.is_unknown(from);
+                let is_outsider =
+                    |node| self.get_core().is_some() && self.topology.is_unknown(node);
                 self.update_witness(|witness| {
-                    if is_outsider && witness.is_objection(from, payload) {
+                    if witness.find_objector(from, payload).is_some_and(is_outsider) {
                         return self.topology.request_refresh();
                     }
                     if let Err(error) = witness.handle_message(now, from, frame.stamp, payload) {
@@ -396,8 +401,8 @@ impl Node {
     }
 }
 
-fn list_members(topology: &Topology) -> Vec<NodeId> {
-    topology.list_nodes(NodeRole::Placement).map(|info| info.id).collect()
+fn list_ids(topology: &Topology, role: NodeRole) -> Vec<NodeId> {
+    topology.list_nodes(role).map(|info| info.id).collect()
 }
 
 impl FrameHandler for Node {

@@ -105,7 +105,6 @@ async fn start_node(
     *replayed_member.lock() = Some(recovery);
     let node =
         membership::start_confirmed_node(process, endpoints, log, config, peer_listener).await?;
-    process.data_directory.record_log_origin()?;
     let recovery = replayed_member.lock().take().expect("it was set above");
     Ok(ConfirmedNode { node, founders, recovery })
 }

@@ -48,9 +48,9 @@ pub enum StartupPhase {
     #[error("the node is waiting for the placement service to confirm that its disk is current")]
     AwaitingWitnesses,
     #[error(
-        "the data directory is a copy, so every other placement member must confirm that it is \
-         current. Start them. If one is lost or has an old disk, run `torpor recover --placement`, or \
-         `torpor recover --restored` if stores were restored too"
+        "the data directory is a copy, so every other placement member, or serving stores of two \
+         zones, must confirm that it is current. Start them. If a member is lost or has an old disk, \
+         run `torpor recover --placement`, or `torpor recover --restored` if stores were restored too"
     )]
     AwaitingAllMembers,
     #[error(
@@ -247,10 +247,12 @@ impl Process {
             fenced_node.relay_fence().await;
             fatal::stop_with_error(reason)
         });
-        self.enter_phase(match node.is_log_copied {
-            true => StartupPhase::AwaitingAllMembers,
-            false => StartupPhase::AwaitingWitnesses,
-        });
+        self.enter_phase(
+            match node.is_log_copied && self.get_identity().role == NodeRole::Placement {
+                true => StartupPhase::AwaitingAllMembers,
+                false => StartupPhase::AwaitingWitnesses,
+            },
+        );
         node.wait_for_confirmation().await;
         *self.phase.lock() = StartupPhase::Starting;
     }

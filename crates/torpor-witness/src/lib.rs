@@ -15,10 +15,13 @@
 //!
 //! | Node | Witnesses | Required answer |
 //! | --- | --- | --- |
-//! | Store | Its neighbors, the placement members | Two members, directly or through a relay |
+//! | Store | Its neighbors, the placement members | Two members, or every store |
 //! | Placement member | The other members, the stores | All other members, or stores of two zones |
 //!
-//! A member whose files were copied needs all other members, and a successor at least two.
+//! Either set includes a node that saw the last acknowledgement: all nodes of the same role include
+//! its receiver, and a majority of the other role includes one that got its report. Requests and
+//! reports are relayed over any number of nodes. A node whose files were copied, or a member's
+//! successor, counts for no such set until it serves, except as one of "all other members".
 //! In a cluster without stores, a member that has served before needs only one other member.
 //! Of two copies of one disk that start together, a witness answers only the first.
 //!
@@ -28,8 +31,8 @@
 //! was taken. So positions are spread to those whose answer is required:
 //!
 //! - A store reports each sync to the members before it acknowledges anything in it, and they log
-//!   that. It does not wait for them. Without two confirmations, it also uses a relay, and a member
-//!   that gets the report tells the others. A member reports to some stores.
+//!   that. It does not wait for them. Without two confirmations, it searches for relays. A member
+//!   reports to some stores.
 //! - Each node tells the members the last stamps of its silent peers.
 //! - A starting member inherits the stamps of those that answer it.
 //!
@@ -77,7 +80,8 @@ pub use witness::Witness;
 const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between two requests to a peer that has not answered.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// Of three voters. During a replacement, a fourth member is listed.
+/// During a replacement, a fourth member is listed.
+const MEMBER_COUNT: usize = 3;
 const MEMBER_MAJORITY: usize = 2;
 
 #[derive(Clone, Debug)]
@@ -91,7 +95,7 @@ pub struct WitnessConfig {
     /// Drawn anew at each start, and not derived from anything on the disk.
     pub random_id: u64,
     pub leader_timeout: Duration,
-    /// A placement member has found that its files were copied since it last served.
+    /// The node has found that its files were copied since it last served.
     pub is_log_copied: bool,
 }
 
@@ -102,6 +106,15 @@ impl WitnessConfig {
 
     fn get_other_members(&self) -> impl Iterator<Item = NodeId> {
         self.placement_members.iter().copied().filter(|member| *member != self.node)
+    }
+
+    /// A successor, which has the highest ID, counts only once its predecessor has left. Two of four
+    /// members would have none in common with the other two.
+    fn is_member_majority<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> bool {
+        let count_older = |node| self.placement_members.iter().filter(|it| *it < node).count();
+        let is_counted =
+            |node| self.placement_members.contains(node) && count_older(node) < MEMBER_COUNT;
+        nodes.into_iter().filter(|node| is_counted(node)).count() >= MEMBER_MAJORITY
     }
 }
 

@@ -31,13 +31,30 @@ pub(crate) enum Body {
     /// The receiver returns those of its own observations that contradict these.
     Query(Vec<Observation>),
     Observations(Vec<Observation>),
+    /// In an answer to a store: every store that the sender knows of.
+    Stores(Vec<NodeId>),
 }
 
-/// Carries a message between a store and a placement member that do not reach each other.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Relay {
-    /// The receiver forwards the message to this node.
-    To(NodeId),
-    /// The message has been forwarded from this node, whose frame had this stamp.
-    From(NodeId, Stamp),
+/// The nodes that forward a message, in order. It is empty for a direct message.
+pub(crate) type Route = Vec<NodeId>;
+
+/// Carries a message between two nodes that do not reach each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub origin: NodeId,
+    pub origin_stamp: Stamp,
+    /// Leads from the receiver of this frame back to `origin`.
+    pub return_route: Route,
+    /// The nodes after the receiver of this frame, up to and including the destination.
+    pub remaining_nodes: Vec<NodeId>,
+}
+
+impl Relay {
+    /// Returns the node to which `receiver` forwards the message, unless it is the destination.
+    pub fn take_next_hop(&mut self, receiver: NodeId) -> Option<NodeId> {
+        (!self.remaining_nodes.is_empty()).then(|| {
+            self.return_route.insert(0, receiver);
+            self.remaining_nodes.remove(0)
+        })
+    }
 }

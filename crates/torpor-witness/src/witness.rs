@@ -10,7 +10,7 @@ use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::{MonotonicTime, NodeId};
 
 use crate::history::History;
-use crate::message::{Body, Message, Relay};
+use crate::message::{Body, Message, Relay, Route};
 use crate::observation::Observation;
 use crate::peers::Peers;
 use crate::record::{Record, Verdict};
@@ -28,6 +28,8 @@ pub struct Witness {
     history: History,
     verdict: Verdict,
     peers: Peers,
+    /// The stores of this node's topology.
+    stores: Vec<NodeId>,
     /// `None` once the node serves or is stale.
     startup: Option<Startup>,
     synced_position: SyncPosition,
@@ -56,6 +58,7 @@ impl Witness {
             history,
             verdict,
             peers,
+            stores: Vec::new(),
             startup: verdict.stale_reason.is_none().then_some(startup),
             synced_position: SyncPosition(0),
             record_position: SyncPosition(0),
@@ -104,6 +107,12 @@ impl Witness {
         }
     }
 
+    /// Follows the cluster's stores, whose answers a starting store needs without two members.
+    pub fn set_stores(&mut self, stores: Vec<NodeId>) {
+        self.startup.iter_mut().for_each(|startup| startup.stores.extend(&stores));
+        self.stores = stores;
+    }
+
     /// Names the zones of the nodes, which a starting placement member needs for its required answer.
     pub fn set_zones(&mut self, zones: impl IntoIterator<Item = (NodeId, String)>) {
         if let Some(startup) = &mut self.startup {
@@ -125,7 +134,7 @@ impl Witness {
         let peer = self.peers.get_or_insert(from);
         let is_verified = peer.admit_stamp(now, stamp);
         if !is_verified && peer.try_start_request(now) {
-            self.send_request(None, from, Body::Empty);
+            self.send_request(&[], from, Body::Empty);
         }
         is_verified
     }
@@ -138,20 +147,17 @@ impl Witness {
         stamp: Stamp,
         payload: &[u8],
     ) -> Result<(), DecodeError> {
-        let message: Message = codec::decode(payload)?;
+        let mut message: Message = codec::decode(payload)?;
         if self.verdict.stale_reason.is_some() {
             return Ok(());
         }
-        let (from, stamp, relay) = match message.relay {
-            None => (from, stamp, None),
-            Some(Relay::From(origin, origin_stamp)) => (origin, origin_stamp, Some(from)),
-            Some(Relay::To(to)) => {
-                self.send_message(
-                    to,
-                    &Message { relay: Some(Relay::From(from, stamp)), ..message },
-                );
-                return Ok(());
-            }
+        if let Some(to) = message.relay.as_mut().and_then(|it| it.take_next_hop(self.config.node)) {
+            self.send_message(to, &message);
+            return Ok(());
+        }
+        let (from, stamp, route) = match message.relay {
+            None => (from, stamp, Route::new()),
+            Some(relay) => (relay.origin, relay.origin_stamp, relay.return_route),
         };
         if let Some(remembered) = message.remembered
             && let Err(reason) = self.history.check_stamp(from, remembered)
@@ -159,7 +165,7 @@ impl Witness {
             // If this node has served, the witness may have diverged from the other replicas.
             let (node, ends) = (self.config.node, self.history.get_recent_ends().to_vec());
             let own_observation = Observation { node, stamp: self.get_stamp(), ends };
-            self.send_body(relay, from, Body::Observations(vec![own_observation]));
+            self.send_body(&route, from, Body::Observations(vec![own_observation]));
             // A later incarnation only shows that a copy has continued from this disk.
             let has_served = self.get_status() == Status::Serving
                 && remembered.incarnation.counter <= self.history.current.counter;
@@ -170,8 +176,8 @@ impl Witness {
             return Ok(());
         }
         self.check_divergence(&Observation { node: from, stamp, ends: message.ends.clone() });
-        // A member vouches for a store only once it has inherited what the others remember.
-        let is_informed = self.config.is_member(from)
+        // Members that were all copied must be able to start each other.
+        let is_informed = (self.is_member() && self.config.is_member(from))
             || !self.startup.as_ref().is_some_and(|startup| startup.is_uninformed(&self.config));
         let peer = self.peers.get_or_insert(from);
         peer.record_ends(stamp.incarnation, &message.ends);
@@ -180,7 +186,7 @@ impl Witness {
         let is_granted =
             message.is_request && is_informed && peer.try_grant_start(now, stamp, &message.ends);
         // A contradiction precedes the answer, so that a diverged node does not start.
-        self.handle_body(now, from, relay, message.body);
+        self.handle_body(now, from, &route, message.body);
         if message.is_request || needs_proof {
             let end = message.remembered.and_then(|old| self.history.find_end(old.incarnation));
             let answer = Message {
@@ -190,11 +196,11 @@ impl Witness {
                 body: self.create_answer_body(now, from),
                 ..self.create_heartbeat(from)
             };
-            self.send_through(relay, from, answer);
+            self.send_through(&route, from, answer);
         }
         if let Some(startup) = &mut self.startup {
             if message.answered_incarnation == Some(self.history.current) {
-                startup.record_answer(from);
+                startup.record_answer(&self.config, from, stamp, route);
             } else if self.config.is_member(self.config.node) {
                 startup.add_witness(from);
             }
@@ -203,10 +209,11 @@ impl Witness {
         Ok(())
     }
 
-    /// Returns whether [`Witness::handle_message`] would find this node's disk old in `payload`.
-    pub fn is_objection(&self, from: NodeId, payload: &[u8]) -> bool {
-        let remembered = codec::decode::<Message>(payload).ok().and_then(|it| it.remembered);
-        remembered.is_some_and(|stamp| self.history.check_stamp(from, stamp).is_err())
+    /// Returns the origin of `payload`, if [`Witness::handle_message`] would stop this node for it.
+    pub fn find_objector(&self, from: NodeId, payload: &[u8]) -> Option<NodeId> {
+        let message: Message = codec::decode(payload).ok()?;
+        let origin = message.relay.map_or(from, |relay| relay.origin);
+        self.history.check_stamp(origin, message.remembered?).is_err().then_some(origin)
     }
 
     /// Returns a `NodeMessage::Witness` payload to send first on a new connection. It lets `to`
@@ -247,10 +254,12 @@ impl Witness {
     /// Runs the timers that are due.
     pub fn flush(&mut self, now: MonotonicTime) {
         if let Some(startup) = &mut self.startup {
-            for (witness, relay) in startup.poll_requests(now, &self.config) {
-                let is_member = self.config.is_member(witness);
-                let body = if is_member { self.create_query(now) } else { Body::Empty };
-                self.send_request(relay, witness, body);
+            for (witness, route) in startup.poll_requests(now, &self.config) {
+                // A member's query is large, and another member's answer has every observation anyway.
+                let has_query =
+                    self.config.is_member(witness) && (route.is_empty() || !self.is_member());
+                let body = if has_query { self.create_query(now) } else { Body::Empty };
+                self.send_request(&route, witness, body);
             }
             self.try_finish_startup();
         }
@@ -327,13 +336,21 @@ impl Witness {
         Message { ends: self.history.get_recent_ends().to_vec(), ..self.create_heartbeat(to) }
     }
 
-    fn send_request(&mut self, relay: Option<NodeId>, to: NodeId, body: Body) {
-        self.send_through(relay, to, Message { is_request: true, body, ..self.create_proof(to) });
+    fn send_request(&mut self, route: &[NodeId], to: NodeId, body: Body) {
+        self.send_through(route, to, Message { is_request: true, body, ..self.create_proof(to) });
     }
 
-    fn send_through(&mut self, relay: Option<NodeId>, to: NodeId, message: Message) {
-        let message = Message { relay: relay.and(Some(Relay::To(to))), ..message };
-        self.send_message(relay.unwrap_or(to), &message);
+    fn send_through(&mut self, route: &[NodeId], to: NodeId, message: Message) {
+        let Some((first_relay, later_relays)) = route.split_first() else {
+            return self.send_message(to, &message);
+        };
+        let relay = Some(Relay {
+            origin: self.config.node,
+            origin_stamp: self.get_stamp(),
+            return_route: Route::new(),
+            remaining_nodes: [later_relays, &[to]].concat(),
+        });
+        self.send_message(*first_relay, &Message { relay, ..message });
     }
 
     fn send_message(&mut self, to: NodeId, message: &Message) {

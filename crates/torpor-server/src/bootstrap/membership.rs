@@ -72,6 +72,7 @@ pub async fn start_confirmed_node(
         let node = Node::start(process, log, config, peer_listener)?;
         confirm_membership(process, endpoints, &node).await;
         process.data_directory.advance_seals(membership)?;
+        process.data_directory.record_log_origin()?;
         return Ok(node);
     }
     drop(peer_listener);

@@ -1,11 +1,12 @@
 //! Spreads log positions beyond the nodes that saw them, and compares what two witnesses remember.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::Witness;
-use crate::message::{Body, Message};
+use crate::message::{Body, Message, Route};
 use crate::observation::Observation;
 use crate::reporter::Report;
 use crate::{StaleReason, Status};
@@ -33,7 +34,11 @@ impl Witness {
 
     /// Sends this node's report, and logs those of others, as far as the rate limits allow.
     pub(super) fn flush_reports(&mut self, now: MonotonicTime) {
-        self.reporter.check_probe(now, self.peers.get_recent_nodes(now, MAX_RELAY_SILENCE));
+        self.reporter.check_probe(
+            now,
+            &self.config,
+            self.peers.get_recent_nodes(now, MAX_RELAY_SILENCE),
+        );
         if let Some(report) = self.reporter.poll_report(now, self.peers.count_nodes()) {
             self.send_report(now, report);
         }
@@ -49,17 +54,14 @@ impl Witness {
     }
 
     fn send_report(&mut self, now: MonotonicTime, report: Report) {
-        let witnesses: Vec<_> = if self.is_member() {
-            self.get_recent_stores(now).take(MEMBER_WITNESS_COUNT).collect()
+        let targets = if self.is_member() {
+            let stores = self.get_recent_stores(now).take(MEMBER_WITNESS_COUNT);
+            stores.map(|store| (store, Route::new())).collect()
         } else {
-            self.reporter.expect_confirmations(now);
-            self.config.get_other_members().collect()
+            self.reporter.start_probe(now, &self.config, report)
         };
-        for witness in witnesses {
-            self.send_body(None, witness, Body::Report(report));
-            if let Some(relay) = self.reporter.get_relay().filter(|relay| *relay != witness) {
-                self.send_body(Some(relay), witness, Body::Report(report));
-            }
+        for (witness, route) in targets {
+            self.send_body(&route, witness, Body::Report(report));
         }
     }
 
@@ -67,39 +69,35 @@ impl Witness {
         &mut self,
         now: MonotonicTime,
         from: NodeId,
-        relay: Option<NodeId>,
+        route: &[NodeId],
         body: Body,
     ) {
         match body {
             Body::Report(report) if self.is_member() => {
-                self.handle_store_report(now, from, report);
-                self.send_body(relay, from, Body::Confirmation);
+                self.needs_urgent_record |= report.has_data;
+                self.flush_reports(now);
+                self.send_body(route, from, Body::Confirmation);
             }
             Body::Empty | Body::Report(_) => {}
-            Body::Confirmation => self.reporter.record_confirmation(from, relay),
+            Body::Confirmation => self.reporter.record_confirmation(&self.config, from, route),
+            Body::Stores(stores) => {
+                if let Some(startup) = &mut self.startup {
+                    startup.is_listed |= stores.contains(&self.config.node);
+                    startup.stores.extend(stores);
+                }
+            }
             Body::Query(observations) => {
                 let contradictions = Vec::from_iter(observations.iter().filter_map(|queried| {
                     let own = self.peers.find_observation(queried.node)?;
                     own.contradicts_stamp(queried.stamp).then_some(own)
                 }));
                 if !contradictions.is_empty() {
-                    self.send_body(relay, from, Body::Observations(contradictions));
+                    self.send_body(route, from, Body::Observations(contradictions));
                 }
                 self.handle_observations(observations);
             }
             Body::Observations(observations) => self.handle_observations(observations),
         }
-    }
-
-    fn handle_store_report(&mut self, now: MonotonicTime, store: NodeId, report: Report) {
-        if report.needs_forwarding {
-            let body = Body::Observations(Vec::from_iter(self.peers.find_observation(store)));
-            for member in Vec::from_iter(self.config.get_other_members()) {
-                self.send_body(None, member, body.clone());
-            }
-        }
-        self.needs_urgent_record |= report.has_data;
-        self.flush_reports(now);
     }
 
     fn handle_observations(&mut self, observations: Vec<Observation>) {
@@ -146,14 +144,18 @@ impl Witness {
     /// Returns the body of an answer to `requester`. A member inherits all that another remembers, so
     /// a stamp that two members knew is still known to two after a replacement.
     pub(super) fn create_answer_body(&self, now: MonotonicTime, requester: NodeId) -> Body {
-        if self.is_member() && self.config.is_member(requester) {
+        if !self.config.is_member(requester) {
+            let start_neighbors = self.config.neighbors.iter().filter(|_| self.startup.is_some());
+            let stores = BTreeSet::from_iter(self.stores.iter().chain(start_neighbors).copied());
+            Body::Stores(Vec::from_iter(stores))
+        } else if self.is_member() {
             Body::Observations(self.peers.get_observations(now, Duration::ZERO).collect())
         } else {
             Body::Empty
         }
     }
 
-    pub(super) fn send_body(&mut self, relay: Option<NodeId>, to: NodeId, body: Body) {
-        self.send_through(relay, to, Message { body, ..Message::default() });
+    pub(super) fn send_body(&mut self, route: &[NodeId], to: NodeId, body: Body) {
+        self.send_through(route, to, Message { body, ..Message::default() });
     }
 }

@@ -60,6 +60,8 @@ pub struct Cluster {
     pub admitted_counts: BTreeMap<(NodeId, NodeId), usize>,
     /// The nodes that find their files copied when they start.
     pub copied_nodes: BTreeSet<NodeId>,
+    /// The topology of the nodes that start from now on.
+    pub known_stores: Vec<NodeId>,
     members: Vec<NodeId>,
     processes: BTreeMap<NodeId, Process>,
     frames: Vec<Frame>,
@@ -77,6 +79,7 @@ impl Cluster {
             max_extra_delay_ms: 0,
             admitted_counts: BTreeMap::new(),
             copied_nodes: BTreeSet::new(),
+            known_stores: STORES.into_iter().chain([COORDINATOR]).collect(),
             members: MEMBERS.to_vec(),
             processes: BTreeMap::new(),
             frames: Vec::new(),
@@ -109,6 +112,7 @@ impl Cluster {
             ..create_config(node, self.random.random())
         };
         let (mut witness, record) = recovery.finish(config, log.get_synced_position(), self.now);
+        witness.set_stores(self.known_stores.clone());
         log.append(Stream::Witness, &record);
         witness.handle_log_synced(log.sync().unwrap());
         self.processes.insert(node, Process { witness, log, has_served: false });
@@ -142,6 +146,14 @@ impl Cluster {
 
     pub fn cut_links(&mut self, node: NodeId, peers: impl IntoIterator<Item = NodeId>) {
         self.cut_links.extend(peers.into_iter().flat_map(|peer| [(node, peer), (peer, node)]));
+    }
+
+    /// Cuts every link except those between consecutive `nodes`.
+    pub fn connect_in_line(&mut self, nodes: &[NodeId]) {
+        get_all_nodes().for_each(|node| self.cut_links(node, get_all_nodes()));
+        for pair in nodes.windows(2) {
+            self.cut_links.retain(|(from, to)| !(pair.contains(from) && pair.contains(to)));
+        }
     }
 
     pub fn count_frames(&self) -> usize {

@@ -5,4 +5,5 @@ mod current_disk;
 mod dissemination;
 mod divergence;
 mod old_disk;
+mod quorums;
 mod single_node;

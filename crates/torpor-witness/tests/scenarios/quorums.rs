@@ -1,0 +1,207 @@
+//! The sets of witnesses that confirm a start: each admits a current disk, and exposes an old one.
+
+use torpor_proto::NodeId;
+use torpor_witness::Status;
+
+use crate::cluster::{COORDINATOR, Cluster, MEMBERS, STORES, SUCCESSOR, get_all_nodes};
+
+/// The first node reaches the last one over four relays.
+const LINE: [NodeId; 6] = [STORES[0], STORES[1], STORES[2], COORDINATOR, MEMBERS[1], MEMBERS[0]];
+
+/// Returns a cluster in which `node` has written data after `before_write`, and then starts after
+/// `before_start`, with or without that data.
+fn restart_after_write(
+    node: NodeId,
+    is_disk_old: bool,
+    before_write: impl Fn(&mut Cluster),
+    before_start: impl Fn(&mut Cluster),
+) -> Cluster {
+    let mut cluster = Cluster::create_serving(0);
+    before_write(&mut cluster);
+    cluster.run_for(2500);
+    let old_disk = cluster.copy_disk(node);
+    cluster.write_data(node);
+    cluster.send_frame(node, COORDINATOR, None);
+    cluster.crash_node(node);
+    cluster.run_for(90);
+    cluster.discard_frames();
+    before_start(&mut cluster);
+    let disk = if is_disk_old { old_disk } else { cluster.copy_disk(node) };
+    cluster.start_with_disk(node, disk);
+    cluster.run_for(1500);
+    cluster
+}
+
+#[track_caller]
+fn assert_only_current_disk_serves(
+    node: NodeId,
+    before_write: impl Fn(&mut Cluster),
+    before_start: impl Fn(&mut Cluster),
+) {
+    restart_after_write(node, false, &before_write, &before_start).assert_all_serving();
+    restart_after_write(node, true, before_write, before_start).assert_stale_without_serving(node);
+}
+
+fn crash_nodes(cluster: &mut Cluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|node| cluster.crash_node(*node));
+}
+
+#[test]
+fn requests_and_reports_cross_any_number_of_relays() {
+    let connect = |cluster: &mut Cluster| cluster.connect_in_line(&LINE);
+    for node in [STORES[0], MEMBERS[0]] {
+        // The list has a store that is down, so only the members can confirm a store.
+        let add_store = |cluster: &mut Cluster| cluster.known_stores.push(NodeId(21));
+        restart_after_write(node, false, connect, add_store).assert_all_serving();
+    }
+    let line = [STORES[0], STORES[1], MEMBERS[1], MEMBERS[0]];
+    assert_only_current_disk_serves(
+        STORES[0],
+        |cluster| cluster.connect_in_line(&line),
+        |cluster| {
+            crash_nodes(cluster, &line[1..3]);
+            cluster.heal_links();
+        },
+    );
+}
+
+#[test]
+fn store_searches_on_while_its_relay_reaches_only_an_isolated_member() {
+    for [useless_relay, relay] in [[STORES[1], STORES[2]], [STORES[2], STORES[1]]] {
+        let line = [MEMBERS[0], useless_relay, STORES[0], relay, MEMBERS[1], MEMBERS[2]];
+        assert_only_current_disk_serves(
+            STORES[0],
+            |cluster| cluster.connect_in_line(&line),
+            |cluster| {
+                crash_nodes(cluster, &line[..4]);
+                cluster.heal_links();
+            },
+        );
+    }
+}
+
+#[test]
+fn all_stores_confirm_a_store_without_a_placement_majority() {
+    for down_members in [&MEMBERS[..], &MEMBERS[1..]] {
+        // Only the coordinator sees the write, and the starting store does not know of it.
+        assert_only_current_disk_serves(
+            STORES[0],
+            |cluster| crash_nodes(cluster, &MEMBERS),
+            |cluster| {
+                cluster.start_node(MEMBERS[0]);
+                crash_nodes(cluster, down_members);
+                cluster.known_stores = STORES.to_vec();
+            },
+        );
+    }
+}
+
+#[test]
+fn store_without_a_placement_majority_waits_for_a_store_that_only_others_know_of() {
+    let cluster = restart_after_write(
+        STORES[0],
+        true,
+        |_| {},
+        |cluster| {
+            crash_nodes(cluster, &[MEMBERS[0], MEMBERS[1], MEMBERS[2], COORDINATOR]);
+            cluster.known_stores = STORES.to_vec();
+        },
+    );
+    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+}
+
+#[test]
+fn stores_that_all_start_on_old_disks_do_not_confirm_each_other() {
+    let mut cluster = Cluster::create_serving(0);
+    let stores = cluster.known_stores.clone();
+    let old_disks = Vec::from_iter(stores.iter().map(|store| (*store, cluster.copy_disk(*store))));
+    cluster.run_for(3000);
+    get_all_nodes().for_each(|node| cluster.crash_node(node));
+    cluster.discard_frames();
+    for (store, disk) in old_disks {
+        cluster.start_with_disk(store, disk);
+    }
+    cluster.run_for(5000);
+    cluster.start_node(MEMBERS[0]);
+    cluster.run_for(200);
+    stores.into_iter().for_each(|store| cluster.assert_stale_without_serving(store));
+}
+
+#[test]
+fn stores_do_not_confirm_a_store_that_none_of_them_lists() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.known_stores = STORES.to_vec();
+    STORES.into_iter().for_each(|store| cluster.start_node(store));
+    cluster.run_for(1000);
+    crash_nodes(&mut cluster, &MEMBERS);
+    cluster.known_stores.push(COORDINATOR);
+    cluster.start_node(COORDINATOR);
+    cluster.run_for(3000);
+    assert_eq!(cluster.get_status(COORDINATOR), Status::Starting);
+}
+
+#[test]
+fn stores_of_two_zones_confirm_a_copied_member() {
+    assert_only_current_disk_serves(
+        MEMBERS[0],
+        |_| {},
+        |cluster| {
+            crash_nodes(cluster, &[MEMBERS[2], STORES[2], COORDINATOR]);
+            cluster.copied_nodes.insert(MEMBERS[0]);
+            // This store needs the copied member in turn.
+            cluster.start_node(STORES[0]);
+        },
+    );
+}
+
+/// Lists a fourth member, and then cuts it off together with `other_nodes`.
+fn isolate_successor(cluster: &mut Cluster, other_nodes: &[NodeId]) {
+    cluster.add_successor();
+    cluster.run_for(2000);
+    for node in other_nodes.iter().chain([&SUCCESSOR]) {
+        cluster.cut_links(*node, get_all_nodes());
+    }
+}
+
+#[test]
+fn two_of_four_members_do_not_confirm_a_store() {
+    let cluster = restart_after_write(
+        STORES[0],
+        true,
+        |cluster| isolate_successor(cluster, &[MEMBERS[2], STORES[2]]),
+        |cluster| {
+            crash_nodes(cluster, &[MEMBERS[0], MEMBERS[1], STORES[1], COORDINATOR]);
+            cluster.heal_links();
+        },
+    );
+    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+}
+
+#[test]
+fn report_to_a_member_and_its_successor_is_not_enough() {
+    assert_only_current_disk_serves(
+        STORES[0],
+        |cluster| {
+            cluster.add_successor();
+            cluster.cut_links(STORES[0], [MEMBERS[1], MEMBERS[2]]);
+        },
+        |cluster| {
+            crash_nodes(cluster, &[MEMBERS[0], SUCCESSOR, STORES[1], STORES[2], COORDINATOR]);
+            cluster.heal_links();
+        },
+    );
+}
+
+#[test]
+fn zone_with_two_members_does_not_confirm_a_member() {
+    let cluster = restart_after_write(
+        MEMBERS[1],
+        true,
+        |cluster| isolate_successor(cluster, &[MEMBERS[0], STORES[0]]),
+        |cluster| {
+            crash_nodes(cluster, &[MEMBERS[2], STORES[1], STORES[2], COORDINATOR]);
+            cluster.heal_links();
+        },
+    );
+    assert_eq!(cluster.get_status(MEMBERS[1]), Status::Starting);
+}
