@@ -88,6 +88,15 @@ pub struct Survivor {
     pub log_end: Option<LogPosition>,
     /// The source of the merge that this replica has prepared, and the range after that merge.
     pub prepared_merge: Option<(RegionId, KeyRange)>,
+    /// Only rows remain of the replica, and `descriptor` has their range.
+    pub is_retained: bool,
+}
+
+impl Survivor {
+    /// Returns whether the recovery of `range` replaces this replica, and keeps its region ID.
+    pub fn is_replaced_by(&self, range: &KeyRange) -> bool {
+        !self.is_retained && range.start == self.descriptor.range.start
+    }
 }
 
 /// The peers that the directory lists, but that their stores have removed, by the region's start key.

@@ -33,6 +33,8 @@ pub enum Inspection {
     /// Gives `PlacementResponse::Regions` with the descriptors of the local replicas that hold this
     /// key. Its cost follows the store's replica count.
     LocateKey(Key),
+    /// Gives `Response::Survivors` with the local copies of this key, at the same cost.
+    ListSurvivors(Key),
     /// Gives `Response::ContendedKeys`.
     GetContendedKeys,
 }

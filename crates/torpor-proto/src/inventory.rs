@@ -12,7 +12,8 @@ use crate::span_points::SpanPoints;
 use crate::txn::AttemptId;
 use crate::{KeyRange, RegionId, ReplicaId, Timestamp, TxnId};
 
-/// The replicas of one store that survive a rollback, each with the regions that it becomes.
+/// The replicas of one store that survive a rollback, each with the regions that it becomes. A region
+/// that continues a retained copy is listed under its own, new ID.
 pub type KeptReplicas = BTreeMap<RegionId, Vec<RegionDescriptor>>;
 
 /// What the recoveries of the placement service have lost. Every store keeps it, so that it outlasts
@@ -37,6 +38,8 @@ impl LossRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     pub replicas: Vec<ReplicaInventory>,
+    /// The rows that former replicas have left, each with its descriptor narrowed to their range.
+    pub retained_copies: Vec<ReplicaInventory>,
     /// The commit decisions in the log entries that have not been applied.
     pub commits: Vec<(AttemptId, Timestamp)>,
     /// The highest timestamp that the store has received or stored.
@@ -79,6 +82,7 @@ pub struct LockInventory {
 impl Inventory {
     pub fn merge(&mut self, other: Self) {
         self.replicas.extend(other.replicas);
+        self.retained_copies.extend(other.retained_copies);
         self.commits.extend(other.commits);
         self.newest_ts = self.newest_ts.max(other.newest_ts);
         self.last_region_id = self.last_region_id.max(other.last_region_id);

@@ -73,6 +73,14 @@ impl KeyRange {
         };
         self.overlaps(other).then(|| Self::new(start.clone(), end.clone()))
     }
+
+    /// Returns the parts of this range that are not in `other`.
+    pub fn subtract(&self, other: &Self) -> Vec<Self> {
+        let Some(Self { start, end }) = self.intersect(other) else { return vec![self.clone()] };
+        let head = (start != self.start).then(|| Self::new(self.start.clone(), start));
+        let tail = (end != self.end).then(|| Self::new(end, self.end.clone()));
+        head.into_iter().chain(tail).collect()
+    }
 }
 
 impl fmt::Debug for KeyRange {

@@ -42,9 +42,17 @@ pub struct RegionReport {
     pub replica: ReplicaId,
     /// Only from a leader.
     pub statistics: Option<RegionStatistics>,
+    /// The replica has lost the keys in the range of `descriptor`, and its store asks whether it may
+    /// delete their rows. Such a report changes no route.
+    pub is_retained: bool,
 }
 
 impl RegionReport {
+    /// One region can have several retained copies on a store, which this key distinguishes.
+    pub fn find_retained_start(&self) -> Option<Key> {
+        self.is_retained.then(|| self.descriptor.range.start.clone())
+    }
+
     /// Returns whether no route, replica or split waits for this report. Its descriptor also has a
     /// report without statistics.
     pub fn is_statistics_only(&self) -> bool {

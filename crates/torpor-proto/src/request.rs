@@ -188,6 +188,7 @@ pub enum Response {
     Checksum(Box<Checksum>),
     /// The last replica of the region that the store has held.
     RemovedReplica(ReplicaId),
+    Survivors(Vec<Survivor>),
 }
 
 pub type Reply = Result<Response, Error>;

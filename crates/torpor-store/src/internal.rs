@@ -14,7 +14,7 @@ use torpor_proto::placement::{
 use torpor_proto::region::{RegionCommand, RegionDescriptor};
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::txn::AttemptId;
-use torpor_proto::{Epoch, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Epoch, Key, NodeId, RegionId, ReplicaId, Timestamp};
 
 use crate::admin::MergeQuery;
 use crate::lifecycle::{Handoff, VacancyRequest};
@@ -76,11 +76,13 @@ pub(crate) enum LocalMessage {
     Absorbed,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct ReportAnswer {
     pub region: RegionId,
     pub replica: ReplicaId,
     pub epoch: Epoch,
+    /// Set if the report was of a retained copy.
+    pub retained_start: Option<Key>,
     pub is_removed: bool,
 }
 

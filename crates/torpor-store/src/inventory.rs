@@ -10,7 +10,7 @@ use torpor_proto::{Epoch, KeyRange, LogIndex, Timestamp, TxnId, codec};
 
 use crate::Worker;
 use crate::engine::Engine;
-use crate::region::{Command, Lock, RegionState};
+use crate::region::{Command, Lock, RegionState, RetainedCopy};
 
 const CHANGE_PAGE_BYTES: usize = 4 << 20;
 
@@ -27,7 +27,22 @@ impl Worker {
                 replica.is_log_only(),
             );
         }
+        inventory.retained_copies =
+            self.context.retained_copies.list_copies().map(describe_retained_copy).collect();
         inventory
+    }
+}
+
+pub(crate) fn describe_retained_copy(copy: &RetainedCopy) -> ReplicaInventory {
+    ReplicaInventory {
+        descriptor: copy.state.descriptor.clone(),
+        // It has no log, so a replica of the same epoch is more recent.
+        log_end: LogPosition::default(),
+        complete_ts: copy.complete_ts,
+        has_unlogged_versions: true,
+        is_log_only: false,
+        size_bytes: 0,
+        locks: Vec::new(),
     }
 }
 

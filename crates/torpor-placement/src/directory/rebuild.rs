@@ -23,8 +23,8 @@ impl Directory {
         if is_blank {
             self.create_placeholder();
         }
-        let descriptors = inventory.replicas.iter().map(|replica| &replica.descriptor);
-        let unrecorded_gaps = descriptors.filter(|descriptor| {
+        let copies = inventory.replicas.iter().chain(&inventory.retained_copies);
+        let unrecorded_gaps = copies.map(|copy| &copy.descriptor).filter(|descriptor| {
             // A gap is recorded before any descriptor of its recovery exists.
             self.regions.list_overlapping(&descriptor.range).any(|known| {
                 known.record.epoch.count_recoveries() < descriptor.epoch.count_recoveries()
@@ -36,12 +36,28 @@ impl Directory {
             let descriptor = replica.descriptor.clone();
             self.regions.apply_update(&RegionUpdate { descriptor, size_bytes });
         }
+        for copy in &inventory.retained_copies {
+            self.adopt_retained_copy(&copy.descriptor);
+        }
         let last_id = self.last_region_id.max(inventory.last_region_id);
         self.last_region_id = RegionId(last_id.0 + REGION_ID_STEP);
         if is_blank {
             self.fix_every_boundary()?;
         }
         Ok(unrecorded_gaps)
+    }
+
+    /// The keys have left the region of `descriptor`, so its records are fragments.
+    fn adopt_retained_copy(&mut self, descriptor: &RegionDescriptor) {
+        let regions = self.regions.list_overlapping(&descriptor.range);
+        let older = regions.filter(|known| known.record.epoch < descriptor.epoch);
+        for range in Vec::from_iter(older.filter_map(|it| it.range.intersect(&descriptor.range))) {
+            let (start, descriptor) =
+                (range.start.clone(), RegionDescriptor { range, ..descriptor.clone() });
+            self.regions.apply_update(&RegionUpdate { descriptor, size_bytes: None });
+            let record = self.regions.get_region(&start).record;
+            self.regions.put_record(&start, RegionRecord { is_fragment: true, ..record });
+        }
     }
 
     fn create_placeholder(&mut self) {

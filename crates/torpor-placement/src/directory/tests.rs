@@ -133,6 +133,7 @@ fn reports_in_any_order_converge_and_never_remove_a_live_replica() {
             regions.iter().any(|it| it.id == report.descriptor.id && it.has_voter(report.replica))
         };
         let make_report = |descriptor: &RegionDescriptor| RegionReport {
+            is_retained: false,
             descriptor: descriptor.clone(),
             replica: descriptor.voters[0].replica,
             statistics: None,

@@ -60,9 +60,9 @@ impl ReportPipeline {
         if !self.can_run(raft.get_applied().index) {
             return;
         }
-        let Ok(table) = context.directory.get_created_regions() else {
+        if context.directory.get_created_regions().is_err() {
             return self.queues.iter_mut().for_each(|queue| queue.0.clear());
-        };
+        }
         if self.round.is_empty() {
             if !self.queues[1 - self.queue_index].0.is_empty() {
                 self.queue_index = 1 - self.queue_index;
@@ -83,11 +83,10 @@ impl ReportPipeline {
             for (report, is_split) in
                 batch.reports[batch.is_removed.len()..].iter().zip(&mut split_flags)
             {
-                batch.is_removed.push(
-                    table.is_replica_removed(report)
-                        && !context.may_need_removed_replica(&report.descriptor.range),
-                );
-                scheduler.handle_report(report, is_split, context);
+                batch.is_removed.push(context.is_copy_unneeded(report));
+                if !report.is_retained {
+                    scheduler.handle_report(report, is_split, context);
+                }
             }
             if batch.is_removed.len() < batch.reports.len() {
                 break;
@@ -109,7 +108,8 @@ impl ReportPipeline {
             }
             cost += 1;
             let descriptor = &report.descriptor;
-            let is_first = descriptors.insert((descriptor.id, descriptor.epoch));
+            let is_first =
+                !report.is_retained && descriptors.insert((descriptor.id, descriptor.epoch));
             let may_be_news = (is_first || report.statistics.is_some())
                 && descriptor.list_peers().all(|peer| directory.find_node(peer.store).is_some());
             let Some(update) = may_be_news.then(|| table.plan_update(report)).flatten() else {

@@ -29,6 +29,7 @@ struct Part<'a> {
     range: KeyRange,
     store: NodeId,
     replica: &'a ReplicaInventory,
+    is_retained: bool,
 }
 
 /// Two replicas for which this is equal have the same range and the same log.
@@ -59,7 +60,9 @@ pub fn plan_rollback(
         kept_replicas: inventories.keys().map(|store| (*store, KeptReplicas::new())).collect(),
         complete_ts: Timestamp::MAX,
     };
-    for (part, new_id) in choose_parts(&replicas)?.iter().zip((first_id..).map(RegionId)) {
+    for (part, new_id) in
+        choose_parts(&replicas, inventories)?.iter().zip((first_id..).map(RegionId))
+    {
         let (source, descriptor) =
             (part.replica.descriptor.id, part.describe_region(new_id, epoch));
         for Peer { store, .. } in &descriptor.voters {
@@ -68,6 +71,10 @@ pub fn plan_rollback(
                 let kept = plan.kept_replicas.entry(*store).or_default();
                 kept.entry(source).or_default().push(descriptor.clone());
             }
+        }
+        if part.is_retained {
+            let kept = plan.kept_replicas.entry(part.store).or_default();
+            kept.insert(descriptor.id, vec![descriptor]);
         }
         plan.complete_ts = plan.complete_ts.min(part.replica.complete_ts);
     }
@@ -96,20 +103,25 @@ fn choose_epoch(
 /// the keys for which no copy has a child.
 fn choose_parts<'a>(
     replicas: &BTreeMap<(NodeId, RegionId), &'a ReplicaInventory>,
+    inventories: &'a BTreeMap<NodeId, Inventory>,
 ) -> Result<Vec<Part<'a>>, Error> {
-    let mut candidates = Vec::from_iter(replicas.iter().map(|((store, _), it)| (*store, *it)));
-    candidates.sort_by_key(|(store, replica)| {
+    let mut candidates =
+        Vec::from_iter(replicas.iter().map(|((store, _), it)| (*store, *it, false)));
+    for (store, inventory) in inventories {
+        candidates.extend(inventory.retained_copies.iter().map(|copy| (*store, copy, true)));
+    }
+    candidates.sort_by_key(|(store, replica, _)| {
         let is_learner = replica.descriptor.voters.iter().all(|voter| voter.store != *store);
         (Reverse(get_recency(replica)), replica.has_unlogged_versions, is_learner)
     });
     let mut parts = BTreeMap::new();
-    for (store, replica) in candidates {
+    for (store, replica, is_retained) in candidates {
         // It has applied its own removal, so the descriptor does not say which voter it could replace.
         if replica.descriptor.find_peer(store).is_none() {
             continue;
         }
         for range in list_uncovered_ranges(&parts, &replica.descriptor.range) {
-            parts.insert(range.start.clone(), Part { range, store, replica });
+            parts.insert(range.start.clone(), Part { range, store, replica, is_retained });
         }
     }
     match list_uncovered_ranges(&parts, &KeyRange::default()).first() {
@@ -152,7 +164,8 @@ impl Part<'_> {
             let is_moved = moved_stores.is_some_and(|stores| stores.contains(&voter.store));
             Peer { replica, store: if is_moved { self.store } else { voter.store } }
         });
-        let id = if self.range.start == previous.range.start { previous.id } else { new_id };
+        let has_id = !self.is_retained && self.range.start == previous.range.start;
+        let id = if has_id { previous.id } else { new_id };
         let (range, voters) = (self.range.clone(), voters.collect());
         RegionDescriptor { id, epoch, range, voters, replica_move: None }
     }
@@ -244,6 +257,17 @@ mod tests {
         assert_eq!(tail.range, KeyRange::new("m", ""));
         assert!(tail.id > RegionId(2));
         assert_eq!(plan.complete_ts, Timestamp(4));
+    }
+
+    #[test]
+    fn retained_copy_supplies_the_keys_that_no_replica_has() {
+        let mut inventories = create_inventories(&[&[(1, "", "m", 2, 9), (1, "m", "", 1, 0)]]);
+        let inventory = inventories.get_mut(&NodeId(4)).unwrap();
+        inventory.retained_copies = inventory.replicas.split_off(1);
+        let kept = &plan_rollback(&[], &inventories).unwrap().kept_replicas[&NodeId(4)];
+        let (id, regions) = kept.last_key_value().unwrap();
+        assert_eq!((kept.len(), regions[0].id), (2, *id));
+        assert_eq!(regions[0].range, KeyRange::new("m", ""));
     }
 
     #[test]

@@ -7,8 +7,9 @@ use torpor_proto::disaster::{
     Survivor,
 };
 use torpor_proto::operator::{OperatorResponse, Progress};
+use torpor_proto::placement::RegionReport;
 use torpor_proto::region::{Peer, RegionAction, RegionCommand, RegionDescriptor};
-use torpor_proto::{Epoch, Error, Key, KeyRange, NodeId, RegionId, ReplicaId, Timestamp};
+use torpor_proto::{Epoch, Error, Key, NodeId, RegionId, ReplicaId, Timestamp};
 
 use super::node_requests::find_store;
 use super::{Context, Scheduler, make_response};
@@ -77,20 +78,19 @@ impl Scheduler {
                     let region = table.get_region(&range.start);
                     let (is_fragment, known) =
                         (region.record.is_fragment, region.into_descriptor());
-                    // Replicas that were moved away before a merge each continue their own keys.
-                    let is_unmerged_part = known.range.contains_range(range)
-                        && known.find_peer(survivor.peer.store) != Some(survivor.peer);
-                    if !(known.range == *range || is_unmerged_part)
-                        || !is_region_lost(&known, &lost, removed_peers)
+                    // Copies from before a merge each continue their own part of the region.
+                    let part = RegionDescriptor { range: range.clone(), ..known.clone() };
+                    if !known.range.contains_range(range)
+                        || !is_region_lost(&part, &lost, removed_peers)
                     {
                         continue;
                     }
-                    let known = RegionDescriptor { range: range.clone(), ..known };
-                    check_coverage(gap, &known)?;
-                    if is_fragment && range.start != survivor.descriptor.range.start {
-                        return self.assign_region_id(known);
+                    check_coverage(gap, &part)?;
+                    if !survivor.is_replaced_by(range) && (is_fragment || known.range != *range) {
+                        let has_id = !is_fragment && known.range.start == range.start;
+                        return self.record_part(part, has_id);
                     }
-                    self.order_recovery(&lost, removed_peers, gap.to_ts, known, survivor, context)?;
+                    self.order_recovery(&lost, removed_peers, gap.to_ts, part, survivor, context)?;
                     remaining_count += 1;
                 }
                 Ok(make_progress(remaining_count))
@@ -98,12 +98,13 @@ impl Scheduler {
         }
     }
 
-    /// Only the lost replicas knew the ID of the split's child that has the keys of `fragment`. The
-    /// directory records a new one first, so that repeated orders create a single region.
-    fn assign_region_id(&mut self, fragment: RegionDescriptor) -> Result<Step, Error> {
-        let id = (self.region_ids.next().map(RegionId))
-            .ok_or_else(|| Error::Unavailable("no region ID has been reserved yet".into()))?;
-        let descriptor = RegionDescriptor { id, epoch: Epoch(fragment.epoch.0 + 1), ..fragment };
+    /// The directory records the range and the ID of a new region first, so that repeated orders
+    /// create a single one. Without `has_id`, the keys had none, or only the lost replicas knew it.
+    fn record_part(&mut self, part: RegionDescriptor, has_id: bool) -> Result<Step, Error> {
+        let id = if has_id { Some(part.id) } else { self.region_ids.next().map(RegionId) };
+        let id =
+            id.ok_or_else(|| Error::Unavailable("no region ID has been reserved yet".into()))?;
+        let descriptor = RegionDescriptor { id, epoch: Epoch(part.epoch.0 + 1), ..part };
         let update = RegionUpdate { descriptor, size_bytes: None };
         Ok(Step::Propose(DirectoryCommand::UpdateRegions(vec![update])))
     }
@@ -123,13 +124,14 @@ impl Scheduler {
         let epoch = epoch.ok_or_else(|| {
             Error::InvalidArgument(format!("region {} has no epoch left; restore it", known.id))
         })?;
-        let (id, kept) = if source.range.start == known.range.start {
+        let (id, kept) = if survivor.is_replaced_by(&known.range) {
             (source.id, *peer)
         } else {
             // The order commits the survivor's log, which a live majority may still replace.
             let parent =
                 context.directory.regions.get_region(&source.range.start).into_descriptor();
-            if parent.find_peer(peer.store) == Some(*peer)
+            if !survivor.is_retained
+                && parent.find_peer(peer.store) == Some(*peer)
                 && !is_region_lost(&parent, lost, removed_peers)
             {
                 return Ok(());
@@ -257,10 +259,19 @@ fn list_lost_regions(lost: &[NodeId], start: &Key, context: &Context) -> Result<
 }
 
 impl Context<'_> {
-    /// Returns whether a region in `range` has no live majority. A removed replica with that range
-    /// may then be the last copy of some keys, and stays for a recovery.
-    pub fn may_need_removed_replica(&self, range: &KeyRange) -> bool {
-        let mut regions = self.directory.regions.list_overlapping(range);
-        regions.any(|it| !it.into_descriptor().has_majority(|store| self.liveness.is_up(store)))
+    /// Returns whether the sender of `report` may drop its replica or its retained copy.
+    ///
+    /// Either may be the last copy while a region of its keys has no live majority. A store that
+    /// such a region names counts toward that majority without the data, so its copy awaits a snapshot.
+    pub fn is_copy_unneeded(&self, report: &RegionReport) -> bool {
+        let table = &self.directory.regions;
+        let copy_store =
+            report.descriptor.find_store(report.replica).filter(|_| report.is_retained);
+        (report.is_retained || table.is_replica_removed(report))
+            && table.list_overlapping(&report.descriptor.range).all(|region| {
+                let region = region.into_descriptor();
+                region.has_majority(|store| self.liveness.is_up(store))
+                    && copy_store.is_none_or(|store| region.find_peer(store).is_none())
+            })
     }
 }

@@ -463,7 +463,8 @@ impl MockCluster {
     ) {
         let delay =
             Duration::from_millis(self.cluster.rng.random_range(0..=self.max_report_delay_ms));
-        let report = RegionReport { descriptor, replica: peer.replica, statistics };
+        let report =
+            RegionReport { descriptor, replica: peer.replica, statistics, is_retained: false };
         self.stores.get_mut(&peer.store).unwrap().queue.push((self.cluster.now + delay, report));
     }
 

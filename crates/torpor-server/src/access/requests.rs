@@ -34,7 +34,9 @@ impl Caller {
                 // The reply holds only the keys that the caller may read.
                 Inspection::GetContendedKeys => self.check_role(Role::ReadOnly),
                 Inspection::LocateKey(key) => self.check_key(Role::ReadOnly, key),
-                Inspection::GetActivity => self.check_role(Role::Admin),
+                Inspection::GetActivity | Inspection::ListSurvivors(_) => {
+                    self.check_role(Role::Admin)
+                }
             },
             Request::GetTimestamp => self.check_role(Role::ReadOnly),
             Request::Placement(request) => self.authorize_placement(request),

@@ -99,6 +99,9 @@ impl Store {
                 let keys = self.query_workers(Worker::list_contended_keys).await?;
                 Response::ContendedKeys(rank_contended_keys(keys))
             }
+            Inspection::ListSurvivors(key) => Response::Survivors(
+                self.query_workers(move |worker| worker.list_survivors(&key)).await?,
+            ),
             Inspection::LocateKey(key) => {
                 let descriptors = self.query_workers(move |worker| {
                     worker

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, LocalBoxFuture};
 use parking_lot::Mutex;
+use torpor_proto::disaster::Survivor;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::inspection::Inspection;
 use torpor_proto::message::NodeMessage;
@@ -68,6 +69,7 @@ pub(super) enum StoreCommand {
     CallWorker { worker_index: usize, request: RegionRequest, sender: oneshot::Sender<Reply> },
     PollWorker { worker_index: usize, poll: Box<FeedPoll>, sender: oneshot::Sender<Reply> },
     LocateKey(Key, oneshot::Sender<Vec<RegionDescriptor>>),
+    ListSurvivors(Key, oneshot::Sender<Vec<Survivor>>),
     GetTimestamp(oneshot::Sender<Option<Timestamp>>),
     Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
     Finalize(AttemptId),
@@ -154,13 +156,20 @@ impl Host for Runtime {
     }
 
     async fn inspect_store(&self, inspection: Inspection) -> Reply {
-        let Inspection::LocateKey(key) = inspection else {
-            return Err(Error::Unavailable(format!(
-                "a simulated store does not answer {inspection:?}"
-            )));
-        };
-        let create = |sender| Command::Store(StoreCommand::LocateKey(key, sender));
-        Ok(Response::Placement(PlacementResponse::Regions(self.await_command(create).await).into()))
+        match inspection {
+            Inspection::LocateKey(key) => {
+                let create = |sender| Command::Store(StoreCommand::LocateKey(key, sender));
+                let descriptors = self.await_command(create).await;
+                Ok(Response::Placement(PlacementResponse::Regions(descriptors).into()))
+            }
+            Inspection::ListSurvivors(key) => {
+                let create = |sender| Command::Store(StoreCommand::ListSurvivors(key, sender));
+                Ok(Response::Survivors(self.await_command(create).await))
+            }
+            _ => {
+                Err(Error::Unavailable(format!("a simulated store does not answer {inspection:?}")))
+            }
+        }
     }
 
     async fn get_timestamp(&self) -> Option<Timestamp> {

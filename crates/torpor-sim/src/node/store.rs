@@ -442,6 +442,11 @@ impl StoreDriver {
                         .send(descriptors.filter(|it| it.range.contains(&key)).cloned().collect());
                     context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
                 }
+                StoreCommand::ListSurvivors(key, sender) => {
+                    let survivors = self.workers.iter().flat_map(|it| it.list_survivors(&key));
+                    _ = sender.send(survivors.collect());
+                    context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
+                }
                 StoreCommand::PollWorker { worker_index, poll, sender } => {
                     let token = self.callers.insert(Caller::Worker(None, sender));
                     let thread = &mut self.worker_threads[worker_index];

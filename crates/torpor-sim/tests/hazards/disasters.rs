@@ -3,10 +3,15 @@
 
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use torpor_proto::inspection::Inspection;
 use torpor_proto::region::{RegionAction, RegionDescriptor};
+use torpor_proto::request::{Request, Response};
 use torpor_proto::{Key, NodeId, RegionId, Timestamp};
-use torpor_routing::{LostRegion, RecoveryReport};
-use torpor_sim::{Fault, get_key};
+use torpor_routing::{LostRegion, Network, RecoveryReport};
+use torpor_sim::{Fault, FaultId, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -14,6 +19,7 @@ use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
 /// Longer than a lost store must have been down.
 const LOSS_DURATION: Duration = Duration::from_secs(17);
 const STEP_COUNT: u32 = 32;
+const SEED_COUNT: u64 = 48;
 
 /// One key in each half of both regions.
 fn list_keys() -> Vec<Key> {
@@ -225,21 +231,38 @@ fn survivor_that_missed_splits_continues_every_part_that_has_no_majority() {
 /// The survivor misses a split, after which `moved_region` leaves one of the lost stores. That half needs
 /// the survivor's store for its majority, and the other half has no other copy.
 fn lose_one_half_of_a_missed_split(moved_region: RegionId) {
-    let script = &mut create_script();
-    let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
-    let absence = script.cut_power(survivor);
-    script.advance(SECOND);
-    script.start_split();
-    script.advance(SECOND);
-    let to = script.start_move(moved_region, lost[1]);
-    script.wait_for_move(moved_region, to);
-    script.advance(SECOND);
-    lost.into_iter().for_each(|store| _ = script.cut_power(store));
-    script.advance(MAX_LAG);
-    script.repair(absence);
+    // The survivor returns before or after the directory has found the lost stores down.
+    for (return_delay, is_restarted) in [(MAX_LAG, false), (Duration::ZERO, false), (MAX_LAG, true)]
+    {
+        let script = &mut create_script();
+        let (survivor, lost) = (script.followers[0], choose_lost_stores(script, true));
+        let absence = script.cut_power(survivor);
+        script.advance(SECOND);
+        script.start_split();
+        script.advance(SECOND);
+        move_replica(script, moved_region, lost[1]);
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        script.advance(return_delay);
+        script.repair(absence);
+        script.advance(MAX_LAG);
+        let key_index = if moved_region == CHILD { SPLIT_KEY_INDEX } else { 0 };
+        script.put(&get_key(REGION, key_index), "old").unwrap();
+        if is_restarted {
+            script.advance(LOSS_DURATION);
+            script.restart_node(survivor);
+        }
 
-    recover_regions(script, &lost);
-    assert_keys_are_served(script);
+        recover_regions(script, &lost);
+        assert_keys_are_served(script);
+    }
+}
+
+/// Returns the store that has replaced `from`.
+fn move_replica(script: &mut Script, region: RegionId, from: NodeId) -> NodeId {
+    let to = script.start_move(region, from);
+    script.wait_for_move(region, to);
+    script.advance(SECOND);
+    to
 }
 
 #[test]
@@ -247,11 +270,29 @@ fn snapshot_of_the_child_does_not_displace_the_last_copy_of_the_parent() {
     lose_one_half_of_a_missed_split(CHILD);
 }
 
-/// An open bug: the store never had a replica of the child, so nothing holds its keys.
 #[test]
-#[should_panic = "has no replica of it"]
 fn snapshot_of_the_parent_does_not_release_the_last_copy_of_the_child() {
     lose_one_half_of_a_missed_split(REGION);
+}
+
+/// A store of the survivor's old descriptor still answers, but no longer has the lost half.
+#[test]
+fn half_of_a_missed_split_is_kept_if_it_has_moved_to_a_lost_store() {
+    for moved_region in [REGION, CHILD] {
+        let script = &mut create_script();
+        let (leader, [survivor, follower]) = script.get_roles();
+        let absence = script.cut_power(survivor);
+        script.advance(SECOND);
+        script.start_split();
+        script.advance(SECOND);
+        let lost = [leader, move_replica(script, moved_region, follower)];
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        script.repair(absence);
+
+        let (plan, _) = recover_regions(script, &lost);
+        assert_eq!(Vec::from_iter(plan.iter().map(|region| region.id)), [moved_region]);
+        assert_keys_are_served(script);
+    }
 }
 
 #[test]
@@ -283,48 +324,155 @@ fn survivor_that_missed_a_merge_and_a_later_split_continues_the_regions() {
 
 #[test]
 fn replica_that_was_moved_away_stays_and_continues_if_it_is_the_last() {
-    let script = &mut create_script();
-    let (leader, [survivor, follower]) = script.get_roles();
-    let absence = script.cut_power(survivor);
-    script.advance(SECOND);
-    let to = script.start_move(REGION, survivor);
-    script.wait_for_move(REGION, to);
-    let missed_ts = script.put_value("missed");
-    script.advance(SECOND);
-    let lost = [leader, follower, to];
-    lost.into_iter().for_each(|store| _ = script.cut_power(store));
-    script.advance(MAX_LAG);
-    script.repair(absence);
+    for return_delay in [MAX_LAG, Duration::ZERO] {
+        let script = &mut create_script();
+        let (leader, [survivor, follower]) = script.get_roles();
+        let absence = script.cut_power(survivor);
+        script.advance(SECOND);
+        let lost = [leader, follower, move_replica(script, REGION, survivor)];
+        let missed_ts = script.put_value("missed");
+        script.advance(SECOND);
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        script.advance(return_delay);
+        script.repair(absence);
 
-    let (_, report) = recover_regions(script, &lost);
-    assert_in_gap(&report, &script.key, missed_ts);
-    assert_keys_are_served(script);
+        let (_, report) = recover_regions(script, &lost);
+        assert_in_gap(&report, &script.key, missed_ts);
+        assert_keys_are_served(script);
+    }
 }
 
 #[test]
 fn replicas_that_were_moved_away_before_a_merge_continue_their_own_keys() {
-    let script = &mut create_script();
-    let (leader, [survivor, follower]) = script.get_roles();
-    let absence = script.cut_power(survivor);
-    script.advance(SECOND);
-    for region in [REGION, NEXT_REGION] {
-        let to = script.start_move(region, survivor);
-        script.wait_for_move(region, to);
+    let boundary = create_script().get_descriptor(NEXT_REGION).range.start;
+    for (split_key, expected_ids) in [
+        (None, &[REGION; 2][..]),
+        (Some(get_key(REGION, 2)), &[REGION, CHILD, CHILD]),
+        (Some(boundary), &[REGION, CHILD]),
+        (Some(get_key(NEXT_REGION, 2)), &[REGION, REGION, CHILD]),
+    ] {
+        let script = &mut create_script();
+        let (leader, [survivor, follower]) = script.get_roles();
+        let absence = script.cut_power(survivor);
         script.advance(SECOND);
-    }
-    script.merge_regions();
-    let missed_key = get_key(NEXT_REGION, SPLIT_KEY_INDEX);
-    let missed_ts = script.put(&missed_key, "missed").unwrap();
-    script.advance(SECOND);
-    let lost = [leader, follower, script.find_spare_store(survivor)];
-    lost.into_iter().for_each(|store| _ = script.cut_power(store));
-    script.advance(MAX_LAG);
-    script.repair(absence);
+        let [to, _] = [REGION, NEXT_REGION].map(|region| move_replica(script, region, survivor));
+        script.merge_regions();
+        if let Some(key) = split_key {
+            script.advance(SECOND);
+            script.send_action(REGION, RegionAction::Split { key, child: CHILD });
+        }
+        let missed_key = get_key(NEXT_REGION, SPLIT_KEY_INDEX);
+        let missed_ts = script.put(&missed_key, "missed").unwrap();
+        script.advance(SECOND);
+        let lost = [leader, follower, to];
+        lost.into_iter().for_each(|store| _ = script.cut_power(store));
+        script.advance(MAX_LAG);
+        script.repair(absence);
 
-    let (plan, report) = recover_regions(script, &lost);
-    assert_eq!(Vec::from_iter(plan.iter().map(|region| region.id)), [REGION; 2]);
-    assert_in_gap(&report, &missed_key, missed_ts);
-    assert_keys_are_served(script);
+        let (plan, report) = recover_regions(script, &lost);
+        assert_eq!(Vec::from_iter(plan.iter().map(|region| region.id)), expected_ids);
+        assert_in_gap(&report, &missed_key, missed_ts);
+        assert_keys_are_served(script);
+    }
+}
+
+/// Splits, merges or moves the region of a random key. No replica moves to `absent_store`.
+fn change_random_region(
+    script: &mut Script,
+    random: &mut SmallRng,
+    absent_store: NodeId,
+    child: RegionId,
+) {
+    let key_index = random.random_range(0..=SPLIT_KEY_INDEX);
+    let key = get_key(*[REGION, NEXT_REGION].choose(random).unwrap(), key_index);
+    let region = script.find_region(&key);
+    let from = region.voters.choose(random).unwrap().store;
+    match random.random_range(0..3) {
+        0 => script.send_action(region.id, RegionAction::Split { key, child }),
+        1 if script.find_spare_store(from) != absent_store => {
+            _ = move_replica(script, region.id, from)
+        }
+        2 if !region.range.end.is_empty() => {
+            let source = script.find_region(&region.range.end).id;
+            // A merge needs every voter.
+            for id in [region.id, source] {
+                if script.get_replica_stores(id).contains(absent_store) {
+                    move_replica(script, id, absent_store);
+                }
+            }
+            for store in
+                (script.get_replica_stores(source) - script.get_replica_stores(region.id)).iter()
+            {
+                move_replica(script, source, store);
+            }
+            let source = Box::new(script.get_descriptor(source));
+            script.send_action(region.id, RegionAction::Merge { source });
+        }
+        _ => {}
+    }
+    script.advance(SECOND);
+}
+
+/// Returns the store that was down during the changes, and its fault.
+fn miss_random_changes(script: &mut Script, random: &mut SmallRng) -> (NodeId, FaultId) {
+    let store = script.followers[0];
+    let absence = script.cut_power(store);
+    script.advance(MAX_LAG);
+    for offset in 0..8 {
+        change_random_region(script, random, store, RegionId(CHILD.0 + offset));
+        script.put(list_keys().choose(random).unwrap(), "old").unwrap();
+    }
+    (store, absence)
+}
+
+#[test]
+fn store_that_missed_random_changes_continues_every_key() {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let (script, random) = (&mut create_script(), &mut SmallRng::seed_from_u64(seed));
+        let mut lost = Vec::from(
+            choose_lost_stores(script, true)
+                .map(|store| *[store, script.find_spare_store(store)].choose(random).unwrap()),
+        );
+        let (survivor, absence) = miss_random_changes(script, random);
+        lost.extend(random.random_bool(0.5).then(|| script.find_spare_store(survivor)));
+        lost.iter().for_each(|store| _ = script.cut_power(*store));
+        script.advance(*[Duration::ZERO, MAX_LAG].choose(random).unwrap());
+        script.repair(absence);
+
+        recover_regions(script, &lost);
+        assert_keys_are_served(script);
+    }
+}
+
+fn count_retained_keys(script: &mut Script, store: NodeId) -> usize {
+    let client = script.get_clients()[0];
+    script.execute(client, async move |session| {
+        let (network, mut key_count) = (session.get_router().get_network(), 0);
+        for key in list_keys() {
+            let request = Request::Inspect(Inspection::ListSurvivors(key));
+            let reply = network.call(store, request, network.now() + SECOND).await;
+            let Ok(Ok(Response::Survivors(copies))) = reply else { panic!("{reply:?}") };
+            key_count += copies.iter().filter(|copy| copy.is_retained).count();
+        }
+        key_count
+    })
+}
+
+#[test]
+fn retained_copies_are_released_if_no_store_is_lost() {
+    let mut retained_key_count = 0;
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let script = &mut create_script();
+        let (store, absence) = miss_random_changes(script, &mut SmallRng::seed_from_u64(seed));
+        script.repair(absence);
+        script.advance(4 * SECOND);
+        retained_key_count += count_retained_keys(script, store);
+        script.advance(10 * SECOND);
+        assert_eq!(count_retained_keys(script, store), 0);
+    }
+    assert!(retained_key_count > 0);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::{BatchId, RegionReport, ToPlacement};
-use torpor_proto::{MonotonicTime, RegionId};
+use torpor_proto::{Key, MonotonicTime, RegionId};
 
 use super::Output;
 use super::placement_client::PlacementClient;
@@ -52,19 +52,20 @@ struct Batch {
 
 #[derive(Default)]
 struct ReportQueue {
-    /// The newest report of each region, so there are no more than replicas.
-    reports: BTreeMap<RegionId, RegionReport>,
+    /// The newest report of each replica and each retained copy.
+    reports: BTreeMap<(RegionId, Option<Key>), RegionReport>,
     batches: Vec<Batch>,
 }
 
 impl ReportQueue {
     fn add_report(&mut self, mut report: RegionReport) {
-        if let Some(older) = self.reports.remove(&report.descriptor.id)
+        let id = (report.descriptor.id, report.find_retained_start());
+        if let Some(older) = self.reports.remove(&id)
             && older.descriptor.epoch == report.descriptor.epoch
         {
             report.statistics = report.statistics.or(older.statistics);
         }
-        self.reports.insert(report.descriptor.id, report);
+        self.reports.insert(id, report);
     }
 
     fn flush(
@@ -116,7 +117,7 @@ impl Reporter {
         }
         if report.statistics.is_some() {
             // The queued size is older, and would arrive later.
-            self.statistics.reports.remove(&report.descriptor.id);
+            self.statistics.reports.remove(&(report.descriptor.id, None));
         }
         self.descriptors.add_report(report);
     }
@@ -144,7 +145,8 @@ impl Reporter {
         let mut answers = BTreeMap::<usize, Vec<_>>::new();
         for (report, is_removed) in batch.reports.into_iter().zip(is_removed) {
             let (region, epoch) = (report.descriptor.id, report.descriptor.epoch);
-            let answer = ReportAnswer { region, replica: report.replica, epoch, is_removed };
+            let (replica, retained_start) = (report.replica, report.find_retained_start());
+            let answer = ReportAnswer { region, replica, epoch, retained_start, is_removed };
             answers.entry(config.get_worker_index(region)).or_default().push(answer);
         }
         for (worker_index, answers) in answers {
@@ -158,7 +160,7 @@ mod tests {
     use torpor_proto::message::Lane;
     use torpor_proto::placement::RegionStatistics;
     use torpor_proto::region::RegionDescriptor;
-    use torpor_proto::{Epoch, Key, NodeId, ReplicaId};
+    use torpor_proto::{Epoch, NodeId, ReplicaId};
 
     use super::*;
     use crate::io::ControlAction;
@@ -171,7 +173,7 @@ mod tests {
             voters: Default::default(),
             replica_move: None,
         };
-        RegionReport { descriptor, replica: ReplicaId(1), statistics }
+        RegionReport { descriptor, replica: ReplicaId(1), statistics, is_retained: false }
     }
 
     fn create_statistics(split_key: Option<Key>) -> Option<RegionStatistics> {

@@ -92,6 +92,7 @@ impl Worker {
         let context = &mut self.context;
         self.import_bounds.log_bounds(&self.replicas, &context.pulls, &mut context.output);
         context.log_only_followers.log_followers(&self.replicas, &mut context.output);
+        context.log_retained_copies();
         let regions = mem::replace(&mut context.regions.dirty, context.regions.awake.clone());
         let encode_record = |region| {
             let stored = match self.replicas.get(&region) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use torpor_proto::{Key, KeyRange};
 
-/// Counts, for every key, its holders: replicas, snapshots in transfer, and pending deletions.
+/// Counts, for every key, its holders: replicas, retained copies, snapshots in transfer, and pending deletions.
 #[derive(Clone, Default)]
 pub(crate) struct Coverage(Arc<Mutex<Counts>>);
 
@@ -74,6 +74,11 @@ impl Coverage {
 
     pub fn list_vacant_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
         self.0.lock().update(range, 0, |count| count)
+    }
+
+    /// Lists the parts of `range` that have a single holder.
+    pub fn list_unshared_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
+        self.0.lock().update(range, 1, |count| count)
     }
 
     /// Becomes the holder of the parts of `range` that have none, and returns them.

@@ -50,7 +50,7 @@ impl Replica {
 
     pub(crate) fn send_report(&self, statistics: Option<RegionStatistics>, context: &mut Context) {
         let descriptor = self.state.descriptor.clone();
-        let report = RegionReport { descriptor, replica: self.id, statistics };
+        let report = RegionReport { descriptor, replica: self.id, statistics, is_retained: false };
         match self.has_unconfirmed_recovery() {
             true => context.output.send_to_control_after_sync(ControlEvent::Report(vec![report])),
             false => context.output.region_reports.push(report),
@@ -92,7 +92,13 @@ impl Worker {
     }
 
     pub(crate) fn handle_report_answer(&mut self, answer: ReportAnswer) {
-        let ReportAnswer { region, replica: id, epoch, is_removed } = answer;
+        let ReportAnswer { region, replica: id, epoch, retained_start, is_removed } = answer;
+        if let Some(start) = retained_start {
+            if is_removed {
+                self.context.release_unneeded_copy((region, start), epoch);
+            }
+            return;
+        }
         let Some(replica) = self.replicas.get_mut(&region).filter(|replica| replica.id == id)
         else {
             return;

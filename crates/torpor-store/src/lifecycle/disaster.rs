@@ -68,6 +68,7 @@ impl Replica {
             peer: Peer { replica: self.id, store: context.env.config.store },
             log_end: (!self.is_log_only()).then_some(log_end),
             prepared_merge,
+            is_retained: false,
         })
     }
 
@@ -105,25 +106,46 @@ impl Replica {
             group.get_applied().index == group.get_commit().index
         })
     }
+}
 
+impl Context {
     /// As in a split, `record` leaves once a restart would apply the entries that hold its data.
-    fn hand_off_recovered_region(&self, record: RegionRecord, context: &mut Context) {
-        let (parent, resolved_ts) = (self.get_region_id(), self.resolved_ts);
-        context.abandon_pull(parent);
-        let index = self.get_applied().index;
-        context.output.log.items.push(LogItem::Applied { region: parent, index });
+    fn hand_off_recovered_region(
+        &mut self,
+        parent: RegionId,
+        record: RegionRecord,
+        resolved_ts: Timestamp,
+    ) {
         let child = record.state.descriptor.id;
-        context.regions.pending_children.insert(child);
+        self.regions.pending_children.insert(child);
         let handoff = Handoff { parent, record, resolved_ts, is_leader: false, leader: None };
-        context.output.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
+        self.output.send_local_after_sync(child, LocalMessage::Handoff(Box::new(handoff)));
     }
 }
 
 impl Worker {
-    /// Continues the keys of `descriptor` from the replica of `region`, if that is in `epoch`. The
-    /// command is repeated, so it waits here for nothing.
+    /// Lists the replicas and the retained copies that have the data of `key`.
+    pub fn list_survivors(&self, key: &[u8]) -> Vec<Survivor> {
+        let context = &self.context;
+        let replicas = self.replicas.values().filter(|it| it.state.descriptor.range.contains(key));
+        let copies =
+            context.retained_copies.list_copies().filter(|it| it.get_range().contains(key));
+        let copies = copies.map(|copy| Survivor {
+            descriptor: copy.state.descriptor.clone(),
+            complete_ts: copy.complete_ts,
+            peer: Peer { replica: copy.replica, store: context.env.config.store },
+            // It has no log, so a replica of the same epoch is more recent.
+            log_end: Some(LogPosition::default()),
+            prepared_merge: None,
+            is_retained: true,
+        });
+        replicas.filter_map(|it| it.describe_survivor(context)).chain(copies).collect()
+    }
+
+    /// Continues the keys of `descriptor` from the replica or the retained copy of `region` in `epoch`.
+    /// The command is repeated, so it waits here for nothing.
     ///
-    /// If `descriptor` is of that region, it replaces the replica, which releases its other keys.
+    /// If `descriptor` is of that region, it replaces the replica, whose other keys are retained.
     /// Otherwise the replica has missed a split. It then stays, and hands the keys to a new one.
     pub(crate) fn replace_lost_voters(
         &mut self,
@@ -133,8 +155,20 @@ impl Worker {
         gap_ts: Timestamp,
     ) {
         let context = &mut self.context;
-        let Some(replica) = self.replicas.get_mut(&region) else { return };
         let Some(peer) = descriptor.find_peer(context.env.config.store) else { return };
+        if let Some(copy) = context.retained_copies.find_copy(region, epoch, &descriptor.range) {
+            context.ranges.coverage.add(&descriptor.range);
+            let (state, log_end) = (&copy.state, copy.log_end);
+            let record = RegionRecord::for_recovered_region(
+                peer.replica,
+                descriptor,
+                state,
+                log_end,
+                gap_ts,
+            );
+            return context.hand_off_recovered_region(region, record, Timestamp::ZERO);
+        }
+        let Some(replica) = self.replicas.get_mut(&region) else { return };
         let Some(held_range) = replica.find_held_range() else { return };
         if replica.state.descriptor.epoch != epoch
             || !held_range.contains_range(&descriptor.range)
@@ -155,8 +189,12 @@ impl Worker {
             gap_ts,
         );
         if record.state.descriptor.id != region {
-            return replica.hand_off_recovered_region(record, context);
+            context.abandon_pull(region);
+            let index = replica.get_applied().index;
+            context.output.log.items.push(LogItem::Applied { region, index });
+            return context.hand_off_recovered_region(region, record, resolved_ts);
         }
+        replica.retain_keys(Some(&record.state.descriptor.range), context);
         self.unload_replica(region);
         self.create_replica(record, None, false);
         self.with_replica(region, |replica, _| replica.resolved_ts = resolved_ts);

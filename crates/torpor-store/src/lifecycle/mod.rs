@@ -10,6 +10,7 @@ mod disaster;
 mod log_only;
 mod log_only_followers;
 mod ranges;
+mod retained_copies;
 mod snapshot;
 mod unowned_data;
 mod vacancy;
@@ -26,6 +27,7 @@ pub(crate) use self::directory::Doubts;
 pub(crate) use self::log_only::LogOnly;
 pub(crate) use self::log_only_followers::LogOnlyFollowers;
 pub(crate) use self::ranges::Ranges;
+pub(crate) use self::retained_copies::RetainedCopies;
 pub(crate) use self::snapshot::{
     BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls, RateLimit,
     build_offer, is_offer_urgent,
@@ -151,6 +153,10 @@ impl Worker {
     pub(crate) fn accept_handoff(&mut self, handoff: Handoff) {
         let Handoff { parent, record, resolved_ts, is_leader, leader } = handoff;
         let region = record.state.descriptor.id;
+        // Only a recovery from a retained copy follows an earlier replica of the region.
+        if self.tombstones.get(&region).is_some_and(|it| it.get_replica() < record.replica) {
+            self.tombstones.remove(&region);
+        }
         if self.replicas.contains_key(&region) || self.tombstones.contains_key(&region) {
             self.context.release_range(&record.state.descriptor.range);
         } else {
@@ -178,6 +184,7 @@ impl Worker {
             context.doubts.expedite(context.env.now);
             return false;
         }
+        self.with_replica(region, |replica, context| replica.retain_keys(None, context));
         self.remove_replica(region);
         true
     }

@@ -1,11 +1,11 @@
 //! Frees a range for a snapshot that waits for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_proto::check::Probation;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId};
+use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId};
 
 use crate::region::{AdminCommand, Tombstone};
 use crate::replica::Replica;
@@ -20,15 +20,23 @@ pub(crate) struct VacancyRequest {
     pub is_needed: bool,
     /// The blocked regions that no longer wait for the holder of their range.
     urgent_regions: Vec<(RegionId, Epoch, KeyRange)>,
+    /// The epoch and the range of every blocked offer, by start key.
+    offers: BTreeMap<Key, (Epoch, KeyRange)>,
 }
 
 impl VacancyRequest {
+    pub fn add_offer(&mut self, epoch: Epoch, range: KeyRange) {
+        self.is_needed = true;
+        self.offers.insert(range.start.clone(), (epoch, range));
+    }
+
     pub fn add_urgent_region(&mut self, region: RegionId, epoch: Epoch, range: KeyRange) {
         self.urgent_regions.push((region, epoch, range));
     }
 
     pub fn merge(&mut self, other: Self) {
         self.is_needed |= other.is_needed;
+        self.offers.extend(other.offers);
         self.urgent_regions.extend(other.urgent_regions);
         self.urgent_regions.truncate(MAX_URGENT_RANGES);
     }
@@ -84,9 +92,11 @@ impl Worker {
                 let (hard_state, epoch) =
                     (replica.get_hard_state(), replica.state.descriptor.epoch);
                 let tombstone = Tombstone::Outdated { replica: replica.id, hard_state, epoch };
+                replica.retain_keys(None, &mut self.context);
                 self.discard_replica(holder, tombstone);
             }
         }
+        self.context.release_offered_keys(&request.offers);
         self.context.ranges.expedite_deletion(self.context.env.now);
         self.context.doubts.expedite(self.context.env.now);
     }
@@ -120,8 +130,7 @@ impl Worker {
     /// Another region owns those keys in a later epoch, so the holder's next change has committed. If
     /// its log lacks that entry, the two other voters committed it, and both have everything before
     /// it. So dropping the holder leaves every acknowledged write on a majority. A holder with an unapplied
-    /// change is never dropped. It applies that change, if it is a confirmed split. Nor is one that
-    /// reaches no other replica of its region: if those are lost, it is the last copy of its other keys.
+    /// change is never dropped. It applies that change, if it is a confirmed split.
     fn list_outdated_holders(
         &self,
         candidates: &BTreeSet<RegionId>,
@@ -132,9 +141,7 @@ impl Worker {
         let is_outdated = |holder: &RegionId| {
             self.replicas.get(holder).is_some_and(|replica| {
                 let descriptor = &replica.state.descriptor;
-                let mut others = descriptor.list_peers().filter(|peer| peer.replica != replica.id);
                 descriptor.id != region
-                    && others.any(|peer| self.context.env.liveness.is_answering(peer.store))
                     && descriptor.epoch < epoch
                     && descriptor.range.intersect(range).is_some()
                     // A merge's target changes its epoch only after the decision. A source may never.

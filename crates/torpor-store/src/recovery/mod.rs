@@ -21,10 +21,11 @@ use torpor_raft::{AppliedEntries, DurableState, LogAppend, LogGap};
 use self::stored_prefix::StoredPrefix;
 use self::unrecorded_children::ChildSearch;
 use crate::engine::{Engine, WriteBatch};
-use crate::inventory::add_replica;
+use crate::inventory::{add_replica, describe_retained_copy};
 use crate::lifecycle::{Coverage, RateLimit};
 use crate::region::{
-    HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, StoredRegion, Tombstone,
+    HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, RetainedCopy, StoredRegion,
+    Tombstone,
 };
 use crate::worker::{Context, Environment};
 use crate::{Control, StoreConfig, Worker};
@@ -96,6 +97,7 @@ pub struct Recovery {
     /// gap can precede that write, but none may remain at the end of the log.
     gaps: BTreeMap<RegionId, LogGap>,
     released_ranges: Vec<KeyRange>,
+    retained_copies: BTreeMap<(RegionId, Key), RetainedCopy>,
     import_bounds: BTreeMap<RegionId, Timestamp>,
     log_only_replicas: BTreeMap<RegionId, HeldData>,
     log_only_followers: BTreeMap<RegionId, Option<LogOnlyFollower>>,
@@ -132,6 +134,7 @@ impl Recovery {
             logged_tombstones: BTreeSet::new(),
             gaps: BTreeMap::new(),
             released_ranges: Vec::new(),
+            retained_copies: BTreeMap::new(),
             import_bounds: BTreeMap::new(),
             log_only_replicas,
             log_only_followers: BTreeMap::new(),
@@ -154,7 +157,8 @@ impl Recovery {
     /// Describes the replicas after the whole log has been replayed.
     pub fn take_inventory(&self) -> Inventory {
         let last_region_id = self.tombstones.keys().copied().next_back().unwrap_or_default();
-        let mut inventory = Inventory { last_region_id, ..Inventory::default() };
+        let retained_copies = self.retained_copies.values().map(describe_retained_copy).collect();
+        let mut inventory = Inventory { last_region_id, retained_copies, ..Inventory::default() };
         for (region, record) in &self.records {
             let unapplied_entries = self.logs.get(region).map_or(&[][..], |log| &log.entries);
             let is_log_only = self.log_only_replicas.contains_key(region);
@@ -265,6 +269,10 @@ impl Recovery {
                     self.replay_tombstone(region, tombstone)
                 }
                 LogItem::Release(range) => self.released_ranges.push(range),
+                LogItem::RetainedCopy(copy) => {
+                    drop(self.retained_copies.insert(copy.get_id(), *copy))
+                }
+                LogItem::RetainedCopyRelease(id) => drop(self.retained_copies.remove(&id)),
                 LogItem::SpanPoints(points) => self.engine.raise_span_points(&points),
                 LogItem::ImportBound { region, max_commit_ts } => {
                     self.import_bounds
@@ -460,6 +468,9 @@ impl Recovery {
         }
         for (region, bound) in self.import_bounds {
             workers[config.get_worker_index(region)].import_bounds.load_bound(region, bound);
+        }
+        for ((region, _), copy) in self.retained_copies {
+            workers[config.get_worker_index(region)].context.load_retained_copy(copy, now);
         }
         coverage.compact();
         for worker in &mut workers {

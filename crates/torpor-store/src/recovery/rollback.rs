@@ -1,10 +1,12 @@
 //! A stopped store's part in the recovery of a cluster that was restored from old copies.
 
 use torpor_proto::inventory::KeptReplicas;
-use torpor_proto::{LogIndex, NodeId, RegionId, ReplicaId, codec};
+use torpor_proto::raft::LogPosition;
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::{KeyRange, LogIndex, NodeId, RegionId, ReplicaId, Timestamp, codec};
 
 use super::{Recovery, RecoveryError};
-use crate::region::{LogItem, RegionRecord, Tombstone};
+use crate::region::{LogItem, RegionRecord, RegionState, Tombstone};
 
 impl Recovery {
     /// Returns the log record that turns the `kept` replicas of `store` into their new regions, and
@@ -24,18 +26,8 @@ impl Recovery {
             }
             let RegionRecord { replica, applied, state, .. } = &*self.records[&region];
             for descriptor in descriptors {
-                let peer = (descriptor.find_peer(store))
-                    .ok_or(RecoveryError::ForeignRegion { region, store })?;
-                let record = RegionRecord::for_recovered_region(
-                    peer.replica,
-                    descriptor.clone(),
-                    state,
-                    *applied,
-                    self.get_import_bound(region),
-                );
-                // The rebuilt directory starts with this descriptor.
-                let reported_epoch = descriptor.epoch;
-                items.push(LogItem::Snapshot(Box::new(RegionRecord { reported_epoch, ..record })));
+                let newest_ts = self.get_import_bound(region);
+                items.push(build_snapshot(store, descriptor, state, *applied, newest_ts)?);
             }
             if descriptors.iter().all(|descriptor| descriptor.id != region) {
                 items.push(LogItem::Tombstone { region, tombstone: Tombstone::Removed(*replica) });
@@ -46,17 +38,30 @@ impl Recovery {
                 items.push(LogItem::Release(covered_range));
             }
         }
+        let new_regions = kept.iter().filter(|(region, _)| !self.records.contains_key(region));
+        for descriptor in new_regions.flat_map(|(_, descriptors)| descriptors) {
+            let copy = (self.retained_copies.values())
+                .filter(|copy| copy.get_range().contains_range(&descriptor.range))
+                .max_by_key(|copy| copy.state.descriptor.epoch)
+                .ok_or(RecoveryError::UnknownRegion(descriptor.id))?;
+            let newest_ts = self.find_newest_commit_ts(&descriptor.range);
+            items.push(build_snapshot(store, descriptor, &copy.state, copy.log_end, newest_ts)?);
+        }
         Ok(codec::encode(&items))
     }
 
-    pub fn get_last_dropped_replica(&self) -> ReplicaId {
-        let ids = self.tombstones.values().map(|tombstone| match *tombstone {
-            Tombstone::Removed(replica)
-            | Tombstone::Discarded { replica, .. }
-            | Tombstone::DiscardedAtCommit { replica, .. }
-            | Tombstone::Outdated { replica, .. } => replica,
+    /// An interrupted snapshot can have left versions that the state of a retained copy does not cover.
+    fn find_newest_commit_ts(&self, range: &KeyRange) -> Timestamp {
+        let mut newest_ts = Timestamp::ZERO;
+        self.engine.scan(range, Timestamp::MAX, false, &mut |_, version| {
+            newest_ts = newest_ts.max(version.commit_ts);
+            true
         });
-        ids.max().unwrap_or_default()
+        newest_ts
+    }
+
+    pub fn get_last_dropped_replica(&self) -> ReplicaId {
+        self.tombstones.values().map(Tombstone::get_replica).max().unwrap_or_default()
     }
 
     /// Any entry of the log may have been acknowledged, so it counts as committed. The end of the epoch
@@ -73,4 +78,25 @@ impl Recovery {
         }
         index
     }
+}
+
+/// Returns the item that creates the replica of `descriptor` on `store`.
+fn build_snapshot(
+    store: NodeId,
+    descriptor: &RegionDescriptor,
+    state: &RegionState,
+    log_end: LogPosition,
+    newest_ts: Timestamp,
+) -> Result<LogItem, RecoveryError> {
+    let region = descriptor.id;
+    let peer = descriptor.find_peer(store).ok_or(RecoveryError::ForeignRegion { region, store })?;
+    let record = RegionRecord::for_recovered_region(
+        peer.replica,
+        descriptor.clone(),
+        state,
+        log_end,
+        newest_ts,
+    );
+    // The rebuilt directory starts with this descriptor.
+    Ok(LogItem::Snapshot(Box::new(RegionRecord { reported_epoch: descriptor.epoch, ..record })))
 }

@@ -10,6 +10,6 @@ pub(crate) use self::lock::Lock;
 #[cfg(test)]
 pub(crate) use self::lock::LockContent;
 pub(crate) use self::record::{
-    HeldData, LogItem, LogOnlyFollower, RegionRecord, StoredRegion, Tombstone,
+    HeldData, LogItem, LogOnlyFollower, RegionRecord, RetainedCopy, StoredRegion, Tombstone,
 };
 pub(crate) use self::state::{Command, Effects, Measurement, RegionState};

@@ -5,7 +5,7 @@ use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::raft::LogPosition;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::{Epoch, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
+use torpor_proto::{Epoch, Key, KeyRange, LogIndex, RegionId, ReplicaId, Term, Timestamp};
 use torpor_raft::{AppliedEntries, HardState, LogAppend};
 
 use super::RegionState;
@@ -57,6 +57,35 @@ impl RegionRecord {
     }
 }
 
+/// Rows of a former replica that may be the last copy of their keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RetainedCopy {
+    pub replica: ReplicaId,
+    /// The replica's last state, narrowed to the retained keys.
+    pub state: RegionState,
+    /// The replica's last index and its term.
+    pub log_end: LogPosition,
+    /// The rows have every commit at or below this timestamp.
+    pub complete_ts: Timestamp,
+}
+
+impl RetainedCopy {
+    pub fn get_range(&self) -> &KeyRange {
+        &self.state.descriptor.range
+    }
+
+    pub fn get_id(&self) -> (RegionId, Key) {
+        (self.state.descriptor.id, self.get_range().start.clone())
+    }
+
+    pub fn narrow(&self, range: KeyRange) -> Self {
+        let mut copy = self.clone();
+        copy.state.locks = self.state.locks.iter().filter_map(|it| it.narrow(&range)).collect();
+        (copy.state.descriptor.range, copy.state.merge) = (range, None);
+        copy
+    }
+}
+
 /// What remains of a replica, so that a delayed snapshot cannot bring it back without its memory.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Tombstone {
@@ -72,6 +101,15 @@ pub(crate) enum Tombstone {
 }
 
 impl Tombstone {
+    pub fn get_replica(&self) -> ReplicaId {
+        match *self {
+            Self::Removed(replica)
+            | Self::Discarded { replica, .. }
+            | Self::DiscardedAtCommit { replica, .. }
+            | Self::Outdated { replica, .. } => replica,
+        }
+    }
+
     /// Returns the vote of replica `id`, if it is still a member.
     pub fn find_hard_state(&self, id: ReplicaId) -> Option<HardState> {
         match *self {
@@ -158,4 +196,7 @@ pub(crate) enum LogItem {
         region: RegionId,
         entries: AppliedEntries,
     },
+    RetainedCopy(Box<RetainedCopy>),
+    /// Ends the retained copy with this region and start key.
+    RetainedCopyRelease((RegionId, Key)),
 }

@@ -11,7 +11,9 @@ use super::{Environment, Output};
 use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
-use crate::lifecycle::{Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit};
+use crate::lifecycle::{
+    Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit, RetainedCopies,
+};
 use crate::liveness::Liveness;
 use crate::read::{Reader, Reads};
 use crate::txn::{ContentionCounts, ValidationBudget};
@@ -46,6 +48,7 @@ pub(crate) struct Context {
     pub log_only_followers: LogOnlyFollowers,
     pub ranges: Ranges,
     pub doubts: Doubts,
+    pub retained_copies: RetainedCopies,
     /// How many leaderships may move back to their preferred stores now.
     pub leader_return_budget: f64,
 
@@ -73,6 +76,7 @@ impl Context {
             log_only_followers: LogOnlyFollowers::default(),
             ranges: Ranges::new(coverage),
             doubts: Doubts::default(),
+            retained_copies: RetainedCopies::default(),
             leader_return_budget: 0.0,
             regions: RegionSets::default(),
         }

@@ -63,6 +63,7 @@ impl Worker {
         self.check_snapshots();
         self.check_log_only_replicas(log_only_regions);
         self.check_doubts();
+        self.context.check_retained_copies();
         self.check_hand_overs();
         self.send_feed_frames();
         self.update_feed_rate_limit();

@@ -150,9 +150,8 @@ impl<N: Network> Router<N> {
     }
 }
 
-/// Returns whether the recovery of this range replaces the survivor, which releases its other keys.
 fn is_replica_replaced((range, survivor): &(KeyRange, Survivor)) -> bool {
-    range.start == survivor.descriptor.range.start
+    survivor.is_replaced_by(range)
 }
 
 /// `regions` are in key order.

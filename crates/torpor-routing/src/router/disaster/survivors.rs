@@ -126,7 +126,8 @@ impl<N: Network> Router<N> {
         let is_unreported = replicas.iter().any(|Survivor { descriptor, .. }| {
             descriptor.epoch > region.epoch && descriptor.range.overlaps(&region.range)
         });
-        let survivor = choose_survivor(&region, replicas);
+        replicas.retain(|replica| has_all_keys(replica, &region));
+        let survivor = choose_most_recent(&region, replicas);
         let must_wait = is_unreported && region.has_lost_majority(lost, &removed_peers);
         Ok((!must_wait).then_some(Search { region, stores, removed_peers, survivor }))
     }
@@ -152,9 +153,8 @@ impl<N: Network> Router<N> {
             && self.list_replicas_of_key(key, peer.store, timeout).await?.is_empty())
     }
 
-    /// Unless `search` has a survivor, asks `stores` for any replica with its keys: one that has been
-    /// moved away, or that has missed a split. Replicas that were moved away before a merge divide
-    /// the region among them, if they have all of its keys.
+    /// Unless `search` has a survivor, asks `stores` for any copy of its keys. Copies from before a
+    /// merge divide the region among them, if they have all of its keys.
     async fn search_stores(
         &self,
         search: Search,
@@ -164,35 +164,28 @@ impl<N: Network> Router<N> {
         let (mut parts, mut remainder) = (Vec::new(), search.clone());
         while remainder.survivor.is_none() {
             let key = &remainder.region.range.start;
-            let calls =
-                stores.iter().map(|store| self.describe_replicas_of_key(key, *store, timeout));
-            let replicas = try_join_all(calls).await?.concat();
-            remainder.survivor = choose_survivor(&remainder.region, replicas.clone());
-            if remainder.survivor.is_none() {
-                let Some(part) = remainder.split_first_part(replicas) else {
-                    return Ok(vec![search]);
-                };
-                parts.push(part);
+            let calls = stores.iter().map(|store| self.list_survivors(key, *store, timeout));
+            let copies = try_join_all(calls).await?.concat();
+            match choose_most_recent(&remainder.region, copies) {
+                None => return Ok(vec![search]),
+                Some(copy) if has_all_keys(&copy, &remainder.region) => {
+                    remainder.survivor = Some(copy)
+                }
+                Some(copy) => parts.push(remainder.split_first_part(copy)),
             }
-        }
-        // A later part keeps the ID of its replica, and so its start key.
-        let has_own_id = |it: &Survivor| it.descriptor.range.start == remainder.region.range.start;
-        if !parts.is_empty() && !remainder.survivor.as_ref().is_some_and(has_own_id) {
-            return Ok(vec![search]);
         }
         parts.push(remainder);
         Ok(parts)
     }
 
-    async fn describe_replicas_of_key(
+    async fn list_survivors(
         &self,
         key: &Key,
         store: NodeId,
         timeout: Duration,
     ) -> Result<Vec<Survivor>, Error> {
-        let regions = self.list_replicas_of_key(key, store, timeout).await?;
-        let calls = regions.iter().map(|region| self.describe_survivor(region.id, store, timeout));
-        Ok(try_join_all(calls).await?.into_iter().filter_map(ReplicaState::into_survivor).collect())
+        let request = Request::Inspect(Inspection::ListSurvivors(key.clone()));
+        expect_response!(self.call_survivor(store, request, timeout).await?, Response::Survivors)
     }
 
     async fn list_replicas_of_key(
@@ -238,16 +231,12 @@ impl<N: Network> Router<N> {
 }
 
 impl Search {
-    /// Takes the keys of the most recent former replica that starts with the region and ends within it.
-    fn split_first_part(&mut self, mut replicas: Vec<Survivor>) -> Option<Self> {
-        replicas.retain(|Survivor { descriptor, peer, .. }| {
-            descriptor.range.start == self.region.range.start
-                && self.region.find_peer(peer.store) != Some(*peer)
-        });
-        let range = replicas.iter().max_by_key(|it| it.descriptor.epoch)?.descriptor.range.clone();
-        self.region.range.start = range.end.clone();
-        let region = RegionDescriptor { range, ..self.region.clone() };
-        Some(Self { survivor: choose_survivor(&region, replicas), region, ..self.clone() })
+    /// Takes the keys of `survivor`, which has the region's first key and ends within it.
+    fn split_first_part(&mut self, survivor: Survivor) -> Self {
+        let mut region = self.region.clone();
+        region.range.end = survivor.descriptor.range.end.clone();
+        self.region.range.start = region.range.end.clone();
+        Self { survivor: Some(survivor), region, ..self.clone() }
     }
 
     fn into_lost_region(self) -> LostRegion {
@@ -265,16 +254,19 @@ impl Search {
 }
 
 /// The most recent log has every committed entry of the others.
-fn choose_survivor(region: &RegionDescriptor, replicas: Vec<Survivor>) -> Option<Survivor> {
-    let copies = replicas.into_iter().filter(|replica| {
-        let range = &replica.descriptor.range;
-        range.contains_range(&region.range)
-            || (range.contains(&region.range.start) && has_merged_keys(replica, region))
-    });
-    copies.max_by_key(|Survivor { descriptor, log_end, peer, .. }| {
-        let log_end = log_end.map(|end| (descriptor.epoch, end.term, end.index));
-        (log_end, region.has_voter(peer.replica), peer.store)
+fn choose_most_recent(region: &RegionDescriptor, copies: Vec<Survivor>) -> Option<Survivor> {
+    copies.into_iter().max_by_key(|copy| {
+        let log_end = copy.log_end.map(|end| (copy.descriptor.epoch, end.term, end.index));
+        // That of a replica can change, and each run must choose the same one.
+        let complete_ts = copy.is_retained.then_some(copy.complete_ts);
+        (log_end, complete_ts, region.has_voter(copy.peer.replica), copy.peer.store)
     })
+}
+
+fn has_all_keys(copy: &Survivor, region: &RegionDescriptor) -> bool {
+    let range = &copy.descriptor.range;
+    range.contains_range(&region.range)
+        || (range.contains(&region.range.start) && has_merged_keys(copy, region))
 }
 
 /// Returns whether `replica` has the keys of `region` through its prepared merge. `region` starts in

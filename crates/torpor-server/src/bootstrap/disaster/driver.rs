@@ -70,18 +70,22 @@ impl PlacementRecovery {
     pub async fn count_outdated_replicas(&self) -> Result<usize, Error> {
         let inventories = self.fetch_inventories().await?;
         let plan = plan_rollback(&self.fetch_images().await?, &inventories)?;
-        let kept_count: usize = plan.kept_replicas.values().map(BTreeMap::len).sum();
-        Ok(inventories.values().map(|it| it.replicas.len()).sum::<usize>() - kept_count)
+        let count_outdated = |(store, inventory): (&NodeId, &Inventory)| {
+            let kept = &plan.kept_replicas[store];
+            inventory.replicas.iter().filter(|it| !kept.contains_key(&it.descriptor.id)).count()
+        };
+        Ok(inventories.iter().map(count_outdated).sum())
     }
 
     /// Returns the regions that have no majority on the running stores. It changes nothing.
     pub async fn list_majority_losses(&self) -> Result<Vec<MajorityLoss>, Error> {
-        let replicas = self.fetch_inventory().await?.replicas;
-        let descriptors = Vec::from_iter(replicas.into_iter().map(|replica| replica.descriptor));
+        let Inventory { replicas, retained_copies, .. } = self.fetch_inventory().await?;
+        let [replicas, retained_copies] = [replicas, retained_copies]
+            .map(|copies| Vec::from_iter(copies.into_iter().map(|copy| copy.descriptor)));
         let running_stores = self.survey.nodes.stores.iter().map(|(_, info)| info.id).collect();
         // A rollback continues each region from a single copy.
         let min_replica_count = if self.options.is_restored { 1 } else { 2 };
-        Ok(find_majority_losses(&descriptors, &running_stores, min_replica_count))
+        Ok(find_majority_losses(&replicas, &retained_copies, &running_stores, min_replica_count))
     }
 
     /// Restarts every store, and returns the new members once they have a leader. `publish_report`

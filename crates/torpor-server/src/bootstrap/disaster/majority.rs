@@ -16,23 +16,27 @@ pub struct MajorityLoss {
 
 /// Returns the losses in key order. `descriptors` are those of the replicas on `running_stores`.
 /// Some can be stale, so the highest epoch decides for each key. Even that one can name a store that has
-/// removed its replica, so a key also needs `min_replica_count` replicas.
+/// removed its replica, so a key also needs `min_replica_count` replicas. One of `retained_copies` counts
+/// only for a key without a replica.
 pub fn find_majority_losses(
     descriptors: &[RegionDescriptor],
+    retained_copies: &[RegionDescriptor],
     running_stores: &BTreeSet<NodeId>,
     min_replica_count: usize,
 ) -> Vec<MajorityLoss> {
-    let boundaries = descriptors.iter().flat_map(|it| [&it.range.start, &it.range.end]);
+    let copies =
+        descriptors.iter().map(|it| (it, 1)).chain(retained_copies.iter().map(|it| (it, 0)));
+    let boundaries = copies.clone().flat_map(|(it, _)| [&it.range.start, &it.range.end]);
     // Each entry describes the keys up to the next entry, and counts their replicas.
     let mut newest_by_start: BTreeMap<Key, (Option<&RegionDescriptor>, usize)> =
         boundaries.cloned().chain([Key::new()]).map(|key| (key, (None, 0))).collect();
-    for descriptor in descriptors {
+    for (descriptor, count) in copies {
         let KeyRange { start, end } = &descriptor.range;
         let end = if end.is_empty() { Bound::Unbounded } else { Bound::Excluded(end) };
         for (_, (newest, replica_count)) in
             newest_by_start.range_mut::<Key, _>((Bound::Included(start), end))
         {
-            *replica_count += 1;
+            *replica_count += count;
             if newest.is_none_or(|it| it.epoch < descriptor.epoch) {
                 *newest = Some(descriptor);
             }
@@ -43,7 +47,7 @@ pub fn find_majority_losses(
     let ends = newest_by_start.keys().skip(1).cloned().chain([Key::new()]);
     let mut losses = Vec::<MajorityLoss>::new();
     for ((start, (newest, replica_count)), end) in newest_by_start.iter().zip(ends) {
-        if newest.is_some_and(has_majority) && *replica_count >= min_replica_count {
+        if newest.is_some_and(has_majority) && (*replica_count).max(1) >= min_replica_count {
             continue;
         }
         let region = newest.map(|descriptor| descriptor.id);
@@ -96,6 +100,9 @@ mod tests {
             MajorityLoss { range: create_range("", "d"), region: Some(RegionId(1)) },
             MajorityLoss { range: create_range("e", ""), region: None },
         ];
-        assert_eq!(find_majority_losses(&descriptors, &[1, 2, 3].map(NodeId).into(), 2), expected);
+        assert_eq!(
+            find_majority_losses(&descriptors, &[], &[1, 2, 3].map(NodeId).into(), 2),
+            expected
+        );
     }
 }

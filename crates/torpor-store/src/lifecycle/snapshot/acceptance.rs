@@ -157,6 +157,7 @@ impl Worker {
         if replica.is_log_only() {
             self.context.output.counters.increment(Counter::ReplicasDiscarded);
             self.vacancy_request.is_needed = true;
+            replica.retain_keys(Some(offer.get_range()), &mut self.context);
             return replica.set_held_data(HeldData::Nothing, &mut self.context);
         }
         // Only this replica and the source may hold the writes that the third voter has skipped.
@@ -172,6 +173,7 @@ impl Worker {
         if offer.has_merge_of(replica) {
             return self.context.abandon_pull(region);
         }
+        replica.retain_keys(Some(offer.get_range()), &mut self.context);
         let last = replica.wake(&mut self.context).group.get_last_position();
         let floor = std::cmp::max_by_key(last, offer.applied, |it| (it.term, it.index));
         let (replica, hard_state) = (replica.id, replica.get_hard_state());

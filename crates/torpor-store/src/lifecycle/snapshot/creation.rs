@@ -67,7 +67,7 @@ impl Worker {
             context.release_range(&descriptor.range);
         }
         context.output.counters.increment(Counter::SnapshotsBlocked);
-        self.vacancy_request.is_needed = true;
+        self.vacancy_request.add_offer(descriptor.epoch, descriptor.range.clone());
         // The holder's own leader gets some time to update it, which keeps its data.
         let round_count = if is_urgent { URGENT_VACANCY_ROUNDS } else { VACANCY_ROUNDS };
         if offer.is_for_voter()

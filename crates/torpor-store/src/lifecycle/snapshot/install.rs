@@ -73,6 +73,7 @@ impl Worker {
 impl Replica {
     /// Returns the previous shape.
     fn replace_state(&mut self, state: RegionState, context: &mut Context) -> Shape {
+        self.retain_keys(Some(&state.descriptor.range), context);
         let awake = self.wake(context);
         awake.empty_entry_count = 0;
         awake.recent_writes = RecentWrites::new(state.summary.newest_commit_ts);
