@@ -11,7 +11,7 @@ use torpor_proto::placement::{NodeInfo, NodeRole, PlacementRequest, Topology, ha
 use torpor_proto::{ClusterId, Error, Key};
 use torpor_tls::Credentials;
 
-use super::client::{Endpoints, retry_attempt};
+use super::client::{Endpoint, Endpoints, retry_attempt};
 use super::{FoundingMember, FoundingPlan, NodeDescription};
 
 /// A page of maximal keys stays within the limit of one request.
@@ -66,6 +66,7 @@ pub async fn init_cluster(
                 options.store_count
             )));
         }
+        check_stores_answer(&topology, options).await?;
         Ok(topology)
     };
     let topology = retry_attempt(timeout, wait_for_stores).await?;
@@ -84,6 +85,29 @@ pub async fn init_cluster(
     let split_key_hash = hash_split_keys(&options.split_keys);
     send_request(PlacementRequest::CreateRegions { split_key_count, split_key_hash }).await?;
     Ok(Topology { region_count: split_key_count + 1, ..topology })
+}
+
+/// The regions are spread over every store that has joined, also in an earlier run. A region on two
+/// stores that never return would never serve.
+async fn check_stores_answer(topology: &Topology, options: &InitOptions) -> Result<(), Error> {
+    let calls = topology.list_nodes(NodeRole::Store).map(|info| async move {
+        let is_answering =
+            match Endpoint::parse(&info.addresses.client, options.credentials.clone()) {
+                Ok(store) => {
+                    store.describe_node().await.is_ok_and(|it| it.cluster == Some(topology.cluster))
+                }
+                Err(_) => false,
+            };
+        (!is_answering).then_some(info)
+    });
+    let silent_stores = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+    let Some(first) = silent_stores.first() else { return Ok(()) };
+    let Some(second) = silent_stores.iter().find(|it| it.zone != first.zone) else { return Ok(()) };
+    Err(Error::Unavailable(format!(
+        "the stores at {} and {} have joined, but do not answer; start them, also with empty data \
+         directories, and run `torpor init` again",
+        first.addresses.client, second.addresses.client
+    )))
 }
 
 fn create_exists_error(cluster: ClusterId) -> Error {
