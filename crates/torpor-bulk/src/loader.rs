@@ -130,8 +130,8 @@ pub(crate) async fn split_before(client: &Client, mutations: &[Mutation]) {
         }
         // `Split` of an existing boundary would exempt it from automatic merges.
         while !is_region_start(client, key).await? {
-            let request = PlacementRequest::Operate(OperatorRequest::Split(key.clone()));
-            client.get_router().call_placement(request, SPLIT_TIMEOUT).await?;
+            let request = OperatorRequest::Split(key.clone());
+            client.get_router().send_operator_command(&request, SPLIT_TIMEOUT).await?;
             tokio::time::sleep(SPLIT_POLL_INTERVAL).await;
         }
         Ok::<_, Error>(())

@@ -81,7 +81,7 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<ClusterSettings, Error> {
         let request = OperatorRequest::UpdateSettings(changes);
-        let response = OperatorCall::new(self, timeout).send_request(&request).await?;
+        let response = self.send_operator_command(&request, timeout).await?;
         expect_response!(response, OperatorResponse::Settings)
     }
 

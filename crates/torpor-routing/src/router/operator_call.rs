@@ -66,6 +66,15 @@ impl<N: Network> OperatorCall<N> {
 }
 
 impl<N: Network> Router<N> {
+    /// Sends one request that changes the cluster. It does not act after `timeout`.
+    pub async fn send_operator_command(
+        &self,
+        request: &OperatorRequest,
+        timeout: Duration,
+    ) -> Result<OperatorResponse, Error> {
+        OperatorCall::new(self, timeout).send_request(request).await
+    }
+
     /// Unlike [`Self::get_timestamp`], it needs no running store.
     pub(super) async fn fetch_member_timestamp(
         &self,

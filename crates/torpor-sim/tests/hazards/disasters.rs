@@ -7,11 +7,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use torpor_proto::inspection::Inspection;
+use torpor_proto::message::NodeMessage;
+use torpor_proto::operator::NodeState;
 use torpor_proto::region::{RegionAction, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{Key, NodeId, RegionId, Timestamp};
 use torpor_routing::{LostRegion, Network, RecoveryReport};
-use torpor_sim::{Fault, FaultId, get_key};
+use torpor_sim::{Fault, FaultId, MessageFilter, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::{CHILD, SPLIT_KEY_INDEX};
@@ -496,4 +498,40 @@ fn recovery_is_repeatable_after_a_power_loss_of_the_survivor_before_its_sync() {
 
     assert_eq!(script.wait_for_task(first_run).unwrap().unwrap().refused_regions, []);
     assert_keys_are_served(script);
+}
+
+#[test]
+fn lost_store_is_removed_although_no_region_needs_a_recovery() {
+    let script = &mut create_script();
+    let lost = script.followers[0];
+    script.cut_power(lost);
+    assert_eq!(recover_regions(script, &[lost]), Default::default());
+    assert!(!script.get_replica_stores(REGION).contains(lost));
+}
+
+#[test]
+fn delayed_step_of_an_abandoned_recovery_removes_no_store() {
+    let removals = MessageFilter {
+        name: "REMOVE_STORES",
+        matches: |message| {
+            matches!(message, NodeMessage::Request { .. })
+                && format!("{message:?}").contains("RemoveStores")
+        },
+    };
+    let script = &mut create_script();
+    let (lost, client) = (choose_lost_stores(script, true), script.get_clients()[0]);
+    lost.into_iter().for_each(|store| _ = script.cut_power(store));
+    script.advance(LOSS_DURATION);
+    let hold = script.hold_all_messages(removals);
+    let result = script.execute(client, async move |session| {
+        session.get_router().recover_regions(&lost, SECOND).await
+    });
+    assert!(result.is_err());
+    script.advance(SECOND);
+    script.repair(hold);
+    script.advance(SECOND);
+
+    let nodes =
+        script.execute(client, async |session| session.get_router().list_nodes(SECOND).await);
+    assert!(nodes.unwrap().nodes.iter().all(|node| node.state == NodeState::Active));
 }

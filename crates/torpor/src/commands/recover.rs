@@ -61,7 +61,9 @@ pub async fn run(args: Args) -> Result<()> {
             true => "No region has two voters on these stores, so nothing is lost.",
             false => "No region is left to recover. Earlier runs have recorded these gaps:",
         })?;
-        return print_gaps(gaps);
+        if !args.yes {
+            return print_gaps(gaps);
+        }
     }
     regions.into_iter().try_for_each(|region| print_region(region, is_json))?;
     if !args.yes {

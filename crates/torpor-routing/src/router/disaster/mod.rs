@@ -4,13 +4,14 @@ mod survivors;
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use torpor_proto::disaster::{Gap, GapSpan, RecoveryStep, RemovedPeers, Survivor};
-use torpor_proto::operator::{OperatorRequest, OperatorResponse};
+use torpor_proto::operator::{NodeState, OperatorRequest, OperatorResponse};
 use torpor_proto::region::Peer;
 use torpor_proto::{Error, KeyRange, NodeId, RegionId, Timestamp};
 
-use super::Router;
 use super::operate::PROGRESS_INTERVAL;
+use super::{ClusterChange, Router};
 use crate::Network;
 use crate::network::expect_response;
 
@@ -51,7 +52,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Removes the `lost` stores, and recovers each of their regions that has a usable survivor. It
-    /// changes nothing if there is none. After an error it can be called again.
+    /// changes nothing if it must refuse them all. After an error it can be called again.
     pub async fn recover_regions(
         &self,
         lost: &[NodeId],
@@ -62,6 +63,9 @@ impl<N: Network> Router<N> {
         loop {
             let regions = self.plan_recovery(lost, timeout).await?;
             let (spans, survivors) = select_survivors(&regions);
+            if regions.is_empty() {
+                self.remove_remaining_stores(lost, timeout).await?;
+            }
             if survivors.is_empty() {
                 return Ok(RecoveryReport { gaps, refused_regions: regions });
             }
@@ -115,6 +119,21 @@ impl<N: Network> Router<N> {
         expect_response!(response, OperatorResponse::Gaps)
     }
 
+    /// No region needs a recovery, so the stores leave by the ordinary rule, which loses nothing.
+    async fn remove_remaining_stores(
+        &self,
+        lost: &[NodeId],
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        for node in self.list_nodes(timeout).await?.nodes {
+            if lost.contains(&node.info.id) && node.state != NodeState::Removed {
+                let updates = self.follow_change(ClusterChange::Remove(node.info.id), timeout);
+                updates.try_for_each(|_| async { Ok(()) }).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn replace_voters(
         &self,
         lost: &[NodeId],
@@ -146,7 +165,8 @@ impl<N: Network> Router<N> {
         step: RecoveryStep,
         timeout: Duration,
     ) -> Result<OperatorResponse, Error> {
-        self.call_operator(OperatorRequest::Recover { lost: lost.to_vec(), step }, timeout).await
+        self.send_operator_command(&OperatorRequest::Recover { lost: lost.to_vec(), step }, timeout)
+            .await
     }
 }
 
