@@ -36,3 +36,7 @@ every replica of a store, twice a second during a long wait.
 `failed_leader_is_not_given_up_while_*` in the simulator, `replaced_store_can_restart_until_no_region_names_it`, and the process test
 `operations/removal_misses_lagging_voter`. The original script kept the partition to its end, so that no majority could answer its last read. The
 process test ends the partition if the old store has restarted, and also requires that no replacement happened during it.
+
+The target of a joint move has no audit of its own, which a later review took for a gap. It needs none: a joint region confirms no
+timestamp, so the audit of its old voters fails until the exit, and from then on the target is audited as a voter.
+`stop_is_refused_during_a_joint_move_whose_target_reaches_only_the_leader` passes without a change.

@@ -91,6 +91,28 @@ fn stop_is_refused_at_once_after_a_fault_of_the_other_voters() {
     }
 }
 
+/// The old voters reach each other, but two of the new ones do not.
+#[test]
+fn stop_is_refused_during_a_joint_move_whose_target_reaches_only_the_leader() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [follower, from]) = script.get_roles();
+        let to = script.start_move(REGION, from);
+        let cut = script.cut_links(to, follower);
+        script.wait_until(MAX_LAG, |it| it.get_descriptor(REGION).is_joint());
+        let hold = script.hold_all_messages(filters::APPENDS);
+        script.advance(MAX_LAG);
+        assert!(!can_stop(script, leader));
+        assert!(script.inspect_replica(REGION, leader).unwrap().0.is_joint());
+
+        script.repair(hold);
+        script.wait_for_move(REGION, to);
+        assert!(!can_stop(script, leader));
+        script.repair(cut);
+        script.advance(4 * SECOND);
+        assert!(can_stop(script, leader));
+    });
+}
+
 #[test]
 fn leadership_transfer_is_complete_only_when_the_target_leads() {
     run_script(|script| {
