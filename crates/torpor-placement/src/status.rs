@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::check::Health;
-use torpor_proto::named_feed::{NamedFeed, is_hold_name};
+use torpor_proto::named_feed::{NamedFeed, RECOVERY_FEED_NAME, is_hold_name};
 use torpor_proto::placement::{CollectionPoint, FeedSummary, RegionCounts, StoreReport};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
@@ -219,7 +219,8 @@ pub(crate) fn summarize_feeds<'a>(
 ) -> FeedSummary {
     let mut summary = FeedSummary::default();
     // A hold has no consumer, and its expiry is its normal end.
-    for shard in feeds.filter(|feed| !is_hold_name(&feed.name)).flat_map(|feed| &feed.shards) {
+    let feeds = feeds.filter(|feed| !is_hold_name(&feed.name) && feed.name != RECOVERY_FEED_NAME);
+    for shard in feeds.flat_map(|feed| &feed.shards) {
         if shard.failed_ts.is_some() {
             summary.failed_shard_count += 1;
         } else {
@@ -255,9 +256,13 @@ mod tests {
             ShardState { acknowledged, retained_ts, session, is_attached, seek_ts, failed_ts }
         };
         let consumer_summary = FeedSummary { failed_shard_count: 1, lag_ms: 600_000 };
-        for (prefix, expected) in [("", consumer_summary), (HOLD_NAME_PREFIX, Default::default())] {
+        for (name, expected) in [
+            ("daily".into(), consumer_summary),
+            (format!("{HOLD_NAME_PREFIX}daily"), Default::default()),
+            (RECOVERY_FEED_NAME.into(), Default::default()),
+        ] {
             let feed = NamedFeed {
-                name: format!("{prefix}daily"),
+                name,
                 created_ts: Timestamp::ZERO,
                 definition: Default::default(),
                 shards: [None, Some(Timestamp::ZERO)].map(build_shard).into(),
