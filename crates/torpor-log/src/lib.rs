@@ -34,7 +34,7 @@ mod recovery;
 
 use serde::{Deserialize, Serialize};
 
-pub use disk::{Disk, DiskFile, FileDisk, MemoryDisk, MemoryFile};
+pub use disk::{Disk, DiskFile, FileDisk, LogFile, MemoryDisk, MemoryFile};
 pub use error::{LogError, ReplayError};
 pub use log::Log;
 pub use manifest::FILE_NAME as MANIFEST_FILE_NAME;

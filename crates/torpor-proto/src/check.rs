@@ -51,8 +51,11 @@ pub enum DiskState {
     Normal,
     /// The store's regions take no new data, but still take deletions.
     Full,
-    /// A deletion takes space before it frees any, and the rest is needed for a checkpoint.
+    /// A deletion takes space before it frees any, and the accepted writes need the rest. It ends when
+    /// those have been flushed and collected.
     Exhausted,
+    /// The store waits for space that it cannot free by itself.
+    OutOfSpace,
 }
 
 impl DiskState {

@@ -3,6 +3,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::{KeyRange, Timestamp};
@@ -19,6 +20,8 @@ use crate::storage::Storage;
 const DELETIONS_PER_BATCH: usize = 1000;
 /// All versions are compacted when one in this many can be garbage.
 const GARBAGE_DIVISOR: u64 = 3;
+/// A compaction that fails takes the disk's last byte for a moment, so it is not repeated at once.
+const COMPACTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 const INDEX_FAMILIES: [Family; 2] = [Family::Changes, Family::RetryRecords];
 
 pub struct Collector {
@@ -29,10 +32,12 @@ pub struct Collector {
     /// are unknown, so they count as garbage at both moments.
     held_garbage: Vec<(Timestamp, Garbage)>,
     garbage: Garbage,
-    /// The latest pass left a deletion below the point, because a buffer held its row.
+    /// The latest pass left a deletion below the point, because a buffer held its row or space was short.
     has_postponed_deletions: bool,
     /// For each of `INDEX_FAMILIES`, the flush up to which it was compacted to nothing.
     emptied_flush_numbers: [u64; 2],
+    /// Set while the latest compaction of `garbage` has failed.
+    retry_time: Option<Instant>,
 }
 
 /// Returns whether the step from `previous` to `current` is large enough for another pass.
@@ -65,6 +70,7 @@ impl Collector {
             garbage: Garbage { version_count, ..unknown },
             has_postponed_deletions: false,
             emptied_flush_numbers: [0; 2],
+            retry_time: None,
         }
     }
 
@@ -93,10 +99,16 @@ impl Collector {
         drop(state);
 
         self.has_postponed_deletions = false;
+        // Tombstones take space until the compaction, which needs most of what is left.
+        let mut remaining_bytes = match *storage.full_disk_bytes.lock() {
+            Some(_) if self.retry_time.is_some() => 0,
+            available_bytes => available_bytes.map_or(u64::MAX, |bytes| bytes / 4),
+        };
         let mut position = Some(Vec::new());
-        while let Some(start) = position {
-            position = self.remove_deletions(&start, point.history_ts);
+        while let Some(start) = position.take_if(|_| remaining_bytes > 0) {
+            position = self.remove_deletions(&start, point.history_ts, &mut remaining_bytes);
         }
+        self.has_postponed_deletions |= position.is_some();
         for (family, emptied) in INDEX_FAMILIES.into_iter().zip(&mut self.emptied_flush_numbers) {
             if *emptied < summary.flush_number && is_fully_expired(family, summary, point) {
                 storage.database.compact_family(family);
@@ -109,7 +121,8 @@ impl Collector {
     /// The count says nothing about sizes, so on a full disk any garbage is worth a compaction.
     fn is_compaction_due(&self) -> bool {
         let database = &self.storage.database;
-        let can_compact = |available_bytes| available_bytes > database.estimate_compaction_bytes();
+        // The output is smaller than the input, and a compaction that finds no space only fails.
+        let can_compact = |bytes| bytes > database.estimate_compaction_bytes() / 4;
         self.garbage.version_count > database.estimate_version_count() / GARBAGE_DIVISOR
             || (self.garbage.bounds.is_some()
                 && self.storage.full_disk_bytes.lock().is_some_and(can_compact))
@@ -132,7 +145,8 @@ impl Collector {
         self.garbage.version_count =
             self.garbage.version_count.saturating_sub(dropped_count.swap(0, Relaxed));
         if self.is_compaction_due()
-            && let Some(bounds) = std::mem::take(&mut self.garbage).bounds
+            && self.retry_time.is_none_or(|time| Instant::now() >= time)
+            && let Some(bounds) = &self.garbage.bounds
         {
             // The compaction's own flush of the removals can return before it has ended.
             let state = self.storage.pause_flushes();
@@ -141,18 +155,31 @@ impl Collector {
             }
             database.flush_memtables();
             drop(state);
-            database.compact_versions(&bounds);
+            let error_count = database.count_background_errors();
+            // This one frees space for the next.
             database.compact_family(Family::Deletions);
+            database.compact_versions(bounds);
             if span_ts > history_ts {
                 database.compact_family(Family::Changes);
             }
+            if database.count_background_errors() > error_count {
+                self.retry_time = Some(Instant::now() + COMPACTION_RETRY_DELAY);
+                return;
+            }
+            (self.garbage, self.retry_time) = (Garbage::default(), None);
             dropped_count.store(0, Relaxed);
             database.deleted_version_count.fetch_sub(deleted_version_count, Relaxed);
         }
     }
 
     /// Removes a batch of the deletions at or below `history_ts`, and returns the next position.
-    fn remove_deletions(&mut self, start: &[u8], history_ts: Timestamp) -> Option<Vec<u8>> {
+    /// It subtracts the size of their tombstones from `remaining_bytes`, and ends when that is 0.
+    fn remove_deletions(
+        &mut self,
+        start: &[u8],
+        history_ts: Timestamp,
+        remaining_bytes: &mut u64,
+    ) -> Option<Vec<u8>> {
         // A flush in between could write a deletion again, together with an older version. This
         // batch would then remove only the deletion.
         let state = self.storage.pause_flushes();
@@ -168,11 +195,13 @@ impl Collector {
         let mut updater = database.start_updates();
         let mut removed_keys = Vec::new();
         for _ in 0..DELETIONS_PER_BATCH {
-            let Some((key, _)) = cursor.get_entry() else { break };
+            let Some((key, _)) = cursor.get_entry().filter(|_| *remaining_bytes > 0) else { break };
             let bounds = Bounds::from_version(get_deleted_version_key(key));
             match self.remove_history(&bounds, &buffers, &mut updater) {
                 Some(version_count) => {
                     updater.delete_key(Family::Deletions, key);
+                    let tombstone_bytes = (version_count + 1) * key.len() as u64;
+                    *remaining_bytes = remaining_bytes.saturating_sub(tombstone_bytes);
                     removed_keys.push(decode_user_key(&bounds.start).or_abort(cursor.directory));
                     self.garbage.add(Garbage::new(version_count, bounds));
                 }

@@ -3,18 +3,20 @@
 //! Memtables of all families reach the disk together, so a crash keeps a prefix of the updates.
 //! RocksDB can flush them at any time, so every prefix must be a valid state.
 
-use std::mem;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::{io, thread};
 
+use rocksdb::properties::PropName;
 use rocksdb::{
     BottommostLevelCompaction, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
     DBPinnableSlice, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch, properties,
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
+use torpor_files::{SPACE_RETRY_INTERVAL, retry_until_space};
 use torpor_proto::{Timestamp, codec};
 use torpor_store::engine::{CacheMiss, Version};
 
@@ -22,7 +24,7 @@ use crate::OpenError;
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
 use crate::damage::{check_manifest_record_types, find_manifest_path};
-use crate::error::OrAbort;
+use crate::error::{OrAbort, is_out_of_space};
 use crate::filter::{FilterFactory, FilterState};
 use crate::format::{
     Bounds, VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key,
@@ -72,6 +74,8 @@ pub struct Database {
     /// since no later write may push such a range through a compaction.
     pub deleted_version_count: AtomicU64,
     pub applied_batch_count: AtomicU64,
+    /// The threads that wait for free space.
+    blocked_thread_count: AtomicUsize,
 }
 
 /// Applies updates in order, in batches of bounded size.
@@ -84,8 +88,6 @@ impl Database {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<(Self, Summary), OpenError> {
         let path = || directory.to_owned();
         let marker = read_marker(directory)?;
-        torpor_files::create_directory(directory)
-            .map_err(|source| OpenError::Io { path: path(), source })?;
         let filter_state = Arc::new(FilterState::default());
         if let Some(marker) = &marker {
             filter_state.durable_point.raise_to(marker.collection_point);
@@ -106,7 +108,14 @@ impl Database {
         // Opening the database replaces its MANIFEST.
         let manifest_path = find_manifest_path(directory).unwrap_or_else(path);
         check_manifest_record_types(&manifest_path)?;
-        let db = DB::open_cf_descriptors(&options, directory, families)
+        let open_db = || match DB::open_cf_descriptors(&options, directory, families.clone()) {
+            Err(error) if is_out_of_space(&error) => {
+                Err(io::Error::new(io::ErrorKind::StorageFull, error))
+            }
+            result => Ok(result),
+        };
+        let db = retry_until_space(directory, open_db)
+            .map_err(|source| OpenError::Io { path: path(), source })?
             .map_err(|source| OpenError::from_rocksdb(directory, source))?;
         let expected_number = marker.as_ref().map_or(0, |marker| marker.flush_number);
         let database = Self {
@@ -116,6 +125,7 @@ impl Database {
             complete_flush_number: expected_number.into(),
             deleted_version_count: 0.into(),
             applied_batch_count: 0.into(),
+            blocked_thread_count: 0.into(),
         };
         let summary: Summary = database
             .read_value(Family::Metadata, SUMMARY_KEY, codec::decode)
@@ -270,9 +280,7 @@ impl Database {
     pub fn flush_memtables(&self) {
         let handles: Vec<_> = Family::VARIANTS.iter().map(|&it| self.get_handle(it)).collect();
         loop {
-            self.db
-                .flush_cfs_opt(&handles, &FlushOptions::default())
-                .or_abort(self.get_directory());
+            self.retry_update(|| self.db.flush_cfs_opt(&handles, &FlushOptions::default()));
             if !self.has_unflushed_memtables() {
                 return;
             }
@@ -281,11 +289,41 @@ impl Database {
 
     /// Counts only the memtables that a flush has closed.
     fn has_unflushed_memtables(&self) -> bool {
-        Family::VARIANTS.iter().any(|&family| {
-            let handle = self.get_handle(family);
-            let count = self.db.property_int_value_cf(handle, properties::NUM_IMMUTABLE_MEM_TABLE);
-            count.or_abort(self.get_directory()).expect("RocksDB has that property") > 0
-        })
+        let get_count = |&family| self.get_property(family, properties::NUM_IMMUTABLE_MEM_TABLE);
+        Family::VARIANTS.iter().map(get_count).any(|count| count > 0)
+    }
+
+    /// After a flush has found no space, RocksDB keeps its memtables and refuses updates. It tries to
+    /// resume every 5 s, and reads continue meanwhile.
+    fn retry_update(&self, update: impl Fn() -> Result<(), rocksdb::Error>) {
+        loop {
+            match update() {
+                Err(error) if is_out_of_space(&error) => self.wait_for_resumption(),
+                result => return result.or_abort(self.get_directory()),
+            }
+        }
+    }
+
+    /// It must not poll with flushes: each occupies RocksDB for 1 s, and it resumes only while idle.
+    fn wait_for_resumption(&self) {
+        self.blocked_thread_count.fetch_add(1, SeqCst);
+        loop {
+            thread::sleep(SPACE_RETRY_INTERVAL);
+            let result = self.db.write_without_wal(WriteBatch::default());
+            if !result.as_ref().is_err_and(is_out_of_space) {
+                break;
+            }
+        }
+        self.blocked_thread_count.fetch_sub(1, SeqCst);
+    }
+
+    pub fn is_waiting_for_space(&self) -> bool {
+        self.blocked_thread_count.load(SeqCst) > 0
+    }
+
+    fn get_property(&self, family: Family, name: &PropName) -> u64 {
+        let value = self.db.property_int_value_cf(self.get_handle(family), name);
+        value.or_abort(self.get_directory()).expect("RocksDB has that property")
     }
 
     pub fn get_complete_flush_number(&self) -> u64 {
@@ -293,8 +331,16 @@ impl Database {
     }
 
     pub fn estimate_version_count(&self) -> u64 {
-        let count = self.db.property_int_value(properties::ESTIMATE_NUM_KEYS);
-        count.or_abort(self.get_directory()).unwrap_or(0)
+        self.get_property(Family::Versions, properties::ESTIMATE_NUM_KEYS)
+    }
+
+    pub fn get_table_bytes(&self, family: Family) -> u64 {
+        self.get_property(family, properties::LIVE_SST_FILES_SIZE)
+    }
+
+    /// Rises with each failed flush or compaction.
+    pub fn count_background_errors(&self) -> u64 {
+        self.get_property(Family::Versions, properties::BACKGROUND_ERRORS)
     }
 
     /// Removes the files, outside level 0, that hold only keys below `end`. This can reveal older
@@ -333,7 +379,8 @@ impl Database {
             *(if file.level == 0 { &mut first_level_bytes } else { &mut other_bytes }) +=
                 file.size as u64;
         }
-        first_level_bytes + other_bytes.min(self.budget.get_max_compaction_bytes())
+        (first_level_bytes + other_bytes.min(self.budget.get_base_level_bytes()))
+            .max(other_bytes.min(self.budget.get_max_compaction_bytes()))
     }
 
     /// Ends the compactions in progress, and starts no more. No update may follow.
@@ -361,8 +408,10 @@ impl Updater<'_> {
 
     /// Must follow the last update.
     pub fn apply_batch(&mut self) {
-        let batch = mem::replace(&mut self.batch, WriteBatch::with_capacity_bytes(2 * BATCH_BYTES));
-        self.database.db.write_without_wal(batch).or_abort(self.database.get_directory());
+        // A write consumes its batch, also if it fails.
+        let write = || self.database.db.write_without_wal(WriteBatch::from_data(self.batch.data()));
+        self.database.retry_update(write);
+        self.batch.clear();
         self.database.applied_batch_count.fetch_add(1, SeqCst);
     }
 }

@@ -36,6 +36,11 @@ impl OpenError {
     }
 }
 
+/// RocksDB's C interface gives an error only as text. This is that of its subcode `kNoSpace`.
+pub fn is_out_of_space(error: &rocksdb::Error) -> bool {
+    error.as_ref().starts_with("IO error: No space left on device")
+}
+
 pub trait OrAbort<T> {
     /// Stops the process on an error. A panic would stop only one thread, and the others could
     /// acknowledge writes that the engine has lost. RocksDB's own messages name the file.

@@ -34,6 +34,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::ReadTier;
+use strum::VariantArray;
+use torpor_files::Volume;
 use torpor_proto::feed::Shard;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::CollectionPoint;
@@ -47,12 +49,27 @@ use torpor_store::engine::{
 use crate::background::BackgroundThread;
 pub use crate::background::lower_thread_priority;
 use crate::collector::{Collector, is_pass_due};
+use crate::database::Family;
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
 pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 pub use crate::options::compute_max_open_files;
 use crate::storage::Storage;
+
+/// What the engine occupies on its disk, and what it will need.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SpaceUse {
+    pub table_bytes: u64,
+    /// The index of the deletions that no compaction has collected yet.
+    pub deletion_bytes: u64,
+    /// The writes that no flush has stored yet.
+    pub buffered_bytes: u64,
+    /// The free space that one compaction needs.
+    pub compaction_bytes: u64,
+    /// A flush has found no space, and has not succeeded since.
+    pub is_waiting_for_space: bool,
+}
 
 /// Dropping it discards the write buffer, and so has the effect of a crash.
 pub struct RocksEngine {
@@ -76,9 +93,11 @@ impl RocksEngine {
     }
 
     fn start_threads(directory: &Path, memory_bytes: usize) -> Result<Self, OpenError> {
-        let budget = MemoryBudget::new(memory_bytes);
-        let storage = Arc::new(Storage::open(directory, budget)?);
         let convert_error = |source| OpenError::Io { path: directory.to_owned(), source };
+        torpor_files::create_directory(directory).map_err(convert_error)?;
+        let volume = Volume::measure(directory).map_err(convert_error)?;
+        let budget = MemoryBudget::new(memory_bytes).limit_to_volume(volume.get_total_bytes());
+        let storage = Arc::new(Storage::open(directory, budget)?);
         let flushed_storage = storage.clone();
         let flush = move || flushed_storage.flush_buffer(budget.buffer_bytes);
         let flusher = BackgroundThread::spawn("engine-flush", flush).map_err(convert_error)?;
@@ -103,6 +122,27 @@ impl RocksEngine {
     /// Returns a number that rises while a flush prepares its files in memory.
     pub fn count_applied_batches(&self) -> u64 {
         self.storage.database.applied_batch_count.load(Ordering::SeqCst)
+    }
+
+    pub fn get_space_use(&self) -> SpaceUse {
+        let (database, layers) = (&self.storage.database, self.storage.open_view().layers);
+        SpaceUse {
+            table_bytes: Family::VARIANTS.iter().map(|&it| database.get_table_bytes(it)).sum(),
+            deletion_bytes: database.get_table_bytes(Family::Deletions),
+            buffered_bytes: layers.buffers.iter().map(|it| it.get_memory_bytes() as u64).sum(),
+            compaction_bytes: self.budget.get_compaction_space_bytes(),
+            is_waiting_for_space: database.is_waiting_for_space(),
+        }
+    }
+
+    /// A snapshot can exceed the disk, and must leave the space with which deleted data is compacted.
+    fn has_import_space(&self) -> bool {
+        let available_bytes = *self.storage.full_disk_bytes.lock();
+        available_bytes.is_none_or(|available_bytes| {
+            let space = self.get_space_use();
+            let kept_bytes = space.compaction_bytes.min(space.table_bytes / 2);
+            available_bytes > space.buffered_bytes + kept_bytes
+        })
     }
 
     /// Starts the flush of a full buffer, and blocks while the buffer has `limit_bytes`.
@@ -160,7 +200,8 @@ impl Engine for RocksEngine {
     }
 
     fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
-        let is_written = self.storage.insert_unless_collected(batch, history_ts);
+        let is_written =
+            self.has_import_space() && self.storage.insert_unless_collected(batch, history_ts);
         self.limit_buffer(self.budget.max_buffer_bytes);
         is_written
     }
@@ -179,7 +220,12 @@ impl Engine for RocksEngine {
     }
 
     fn wait_for_capacity(&self) {
+        /// The wait ends, because the deletions that can free space wait for the caller's task.
+        const FULL_DISK_DELAY: Duration = Duration::from_millis(500);
         self.limit_buffer(self.budget.buffer_bytes);
+        if !self.has_import_space() {
+            thread::sleep(FULL_DISK_DELAY);
+        }
     }
 
     fn flush(&self) {

@@ -4,11 +4,12 @@
 //! file. RocksDB takes a damaged end of its MANIFEST for a torn write, and then silently opens an
 //! older state, which the flush number reveals. And the point becomes durable without a flush.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use torpor_files::{replace_file, retry_until_space};
 use torpor_proto::codec;
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
@@ -58,14 +59,6 @@ pub fn write_marker(directory: &Path, marker: &Marker) -> Result<(), OpenError> 
     codec::encode_into(marker, &mut content);
     content.extend(crc32fast::hash(&content).to_be_bytes());
     let path = directory.join(FILE_NAME);
-    replace_file(directory, &path, &content).map_err(|source| OpenError::Io { path, source })
-}
-
-fn replace_file(directory: &Path, path: &Path, content: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension("new");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(content)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    File::open(directory)?.sync_all()
+    retry_until_space(directory, || replace_file(&path, &content))
+        .map_err(|source| OpenError::Io { path, source })
 }

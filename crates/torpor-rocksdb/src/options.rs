@@ -8,6 +8,10 @@ use crate::database::Family;
 use crate::format::{TIMESTAMP_BYTES, get_row_prefix};
 
 const MIB: usize = 1 << 20;
+/// A compaction of level 0 reads four flushed buffers, and a base level of the size of two.
+const BUFFERS_PER_COMPACTION: usize = 6;
+/// RocksDB's default limit of one compaction's input outside level 0.
+const FILES_PER_COMPACTION: usize = 25;
 
 #[derive(Clone, Copy)]
 pub struct MemoryBudget {
@@ -18,6 +22,8 @@ pub struct MemoryBudget {
     pub row_cache_bytes: usize,
     /// Includes the indexes and filters of table files.
     pub block_cache_bytes: usize,
+    /// The free space that the file system's size allows one compaction to need.
+    compaction_limit_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -28,16 +34,40 @@ impl MemoryBudget {
             max_buffer_bytes: memory_bytes / 32 * 5,
             row_cache_bytes: memory_bytes / 4,
             block_cache_bytes: memory_bytes / 4,
+            compaction_limit_bytes: usize::MAX,
+        }
+    }
+
+    /// A full disk regains space only through compactions, so those shrink with `volume_bytes`.
+    pub fn limit_to_volume(self, volume_bytes: u64) -> Self {
+        let compaction_limit_bytes = (volume_bytes as usize / 32).max(12 * MIB);
+        let buffer_bytes = self.buffer_bytes.min(compaction_limit_bytes / BUFFERS_PER_COMPACTION);
+        Self {
+            buffer_bytes,
+            max_buffer_bytes: buffer_bytes / 4 * 5,
+            compaction_limit_bytes,
+            ..self
         }
     }
 
     fn get_file_bytes(self) -> u64 {
-        self.buffer_bytes.clamp(2 * MIB, 64 * MIB) as u64
+        let max_file_bytes = self.compaction_limit_bytes / FILES_PER_COMPACTION;
+        self.buffer_bytes.clamp(2 * MIB, 64 * MIB).min(max_file_bytes) as u64
     }
 
-    /// Returns RocksDB's default limit of one compaction's input outside level 0.
+    pub fn get_base_level_bytes(self) -> u64 {
+        let max_buffer_bytes = self.compaction_limit_bytes / BUFFERS_PER_COMPACTION;
+        2 * self.buffer_bytes.max(4 * MIB).min(max_buffer_bytes) as u64
+    }
+
+    /// Returns the limit of one compaction's input outside level 0.
     pub fn get_max_compaction_bytes(self) -> u64 {
-        25 * self.get_file_bytes()
+        FILES_PER_COMPACTION as u64 * self.get_file_bytes()
+    }
+
+    /// Returns the free space that one compaction of any level needs, unless level 0 has a backlog.
+    pub fn get_compaction_space_bytes(self) -> u64 {
+        self.get_max_compaction_bytes().max((BUFFERS_PER_COMPACTION * self.buffer_bytes) as u64)
     }
 }
 
@@ -82,7 +112,7 @@ pub fn build_family_options(family: Family, budget: MemoryBudget, cache: &Cache)
     options.set_write_buffer_size(budget.max_buffer_bytes.max(MIB));
     options.set_arena_block_size((budget.buffer_bytes / 64).clamp(4 << 10, MIB));
     options.set_target_file_size_base(budget.get_file_bytes());
-    options.set_max_bytes_for_level_base(2 * budget.buffer_bytes.max(4 * MIB) as u64);
+    options.set_max_bytes_for_level_base(budget.get_base_level_bytes());
     if family == Family::Versions {
         // A get seeks within one row, so the filters hold rows and not versions.
         let is_version_key = |key: &[u8]| key.len() > TIMESTAMP_BYTES;

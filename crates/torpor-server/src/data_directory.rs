@@ -7,6 +7,7 @@
 //! | `log/` | The write-ahead log |
 //! | `engine/` | A store's RocksDB |
 //! | `engine/PROBE` | Is synced at intervals if `engine/` has its own file system, to detect a stall |
+//! | `TORPOR-RESERVE` | Space that a store releases on a full disk. `log/` or `engine/` on another file system has its own |
 //! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::seal) |
 //! | `losses`, `timestamp` | What a store keeps for a recovery of the placement service |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
@@ -16,12 +17,13 @@
 //! The first two hold a line with the format version and a CRC-32, then JSON.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use torpor_files::{replace_file, retry_until_space};
 use torpor_log::{FileDisk, Log, Stream};
 use torpor_proto::placement::{NodeInfo, NodeRole, Topology};
 use torpor_proto::{ClusterId, NodeId};
@@ -314,16 +316,13 @@ impl DataDirectory {
         .with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Replaces the file atomically and durably.
+    /// Replaces the file atomically and durably. On a full disk it blocks until there is space.
     pub fn write_file(&self, name: &str, content: &impl Serialize) -> Result<()> {
         let json = serde_json::to_string_pretty(content)? + "\n";
         let text = format!("torpor {FORMAT_VERSION} {}\n{json}", format_checksum(&json));
         let path = self.path.join(name);
-        let temporary_path = path.with_extension("tmp");
-        File::create(&temporary_path)
-            .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-            .and_then(|()| fs::rename(&temporary_path, &path))
-            .and_then(|()| File::open(path.with_file_name("."))?.sync_all())
+        let directory = path.parent().expect("the path ends with a file name");
+        retry_until_space(directory, || replace_file(&path, text.as_bytes()))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }

@@ -90,8 +90,9 @@ impl StoreOptions {
         (self.node.memory_bytes / 8 / (self.get_worker_count() + 1)).max(2 * MAX_TXN_BYTES)
     }
 
-    pub fn get_checkpoint_bytes(&self) -> usize {
-        self.checkpoint_bytes.unwrap_or((self.node.memory_bytes / 4).min(256 * MIB))
+    pub fn get_checkpoint_bytes(&self, log_volume_bytes: u64) -> usize {
+        let max_bytes = (log_volume_bytes as usize / 32).clamp(MIB, 256 * MIB);
+        self.checkpoint_bytes.unwrap_or((self.node.memory_bytes / 4).min(max_bytes))
     }
 
     pub fn get_sized_tuning(&self) -> Tuning {

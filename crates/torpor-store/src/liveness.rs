@@ -52,7 +52,8 @@ impl Liveness {
         self.status.find_link(store).is_some()
     }
 
-    /// Fails if the disk of one of the region's voters is beyond `max_state`.
+    /// Fails if the disk of one of the region's voters is beyond `max_state`. Deletions pass a single
+    /// voter that is out of space, since refusing them would free nothing there.
     pub fn check_disks(
         &self,
         region: &RegionDescriptor,
@@ -62,7 +63,14 @@ impl Liveness {
             None if store == self.store => self.disk_state,
             neighbor => neighbor.map_or(DiskState::Normal, |it| it.disk_state),
         };
-        match region.voters.iter().map(|it| it.store).find(|store| get_state(*store) > max_state) {
+        let stores = || region.voters.iter().map(|voter| voter.store);
+        let can_store = |store| get_state(store) <= max_state && !self.is_silent(store);
+        let is_exempt = |store| {
+            max_state.is_full()
+                && get_state(store) == DiskState::OutOfSpace
+                && stores().all(|other| other == store || can_store(other))
+        };
+        match stores().find(|&store| get_state(store) > max_state && !is_exempt(store)) {
             Some(store) => Err(Error::DiskFull { store, holding_feed: self.holding_feed.clone() }),
             None => Ok(()),
         }

@@ -3,24 +3,14 @@
 import contextlib
 import os
 import shutil
-import subprocess
 import time
-from pathlib import Path
 
 import grpc
 from support import MIB, Cluster, build_delete, finish, get_error_code, pb
 
 with Cluster() as cluster:
     for node, name in zip(cluster.list_nodes("store"), (".", "log", "engine"), strict=True):
-        cluster.control_node("stop", node["name"])
-        path, original = Path(node["data_dir"], name), cluster.directory / node["name"]
-        path.rename(original)
-        path.mkdir()
-        size = "size=600M" if name == "." else "size=300M"
-        subprocess.run(["mount", "-t", "tmpfs", "-o", size, "tmpfs", path], check=True)
-        cluster.mounts.append(path)
-        subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
-        cluster.control_node("start", node["name"]).check_returncode()
+        cluster.move_to_small_disk(node, name, "600M" if name == "." else "300M")
     stub = cluster.create_stub()
     stub.Put(pb.PutRequest(key=b"kept", value=b"1"), timeout=30, wait_for_ready=True)
 

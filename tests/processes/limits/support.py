@@ -131,6 +131,24 @@ class Cluster:
             subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
         self._start_nodes()
 
+    def move_to_small_disk(self, node, name, size):
+        """Restarts `node` with the entry `name` of its data directory on a tmpfs of `size`."""
+        self.control_node("stop", node["name"])
+        path, original = Path(node["data_dir"], name), self.directory / node["name"]
+        path.rename(original)
+        path.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path], check=True)
+        self.mounts.append(path)
+        subprocess.run(["cp", "-a", f"{original}/.", path], check=True)
+        self.control_node("start", node["name"]).check_returncode()
+
+    def fill_disks(self):
+        """Takes the last byte of each small disk, as another program would."""
+        for path in self.mounts:
+            with contextlib.suppress(OSError), open(path / "filler", "ab", buffering=0) as file:
+                while True:
+                    file.write(bytes(MIB))
+
     def _enforce_memory_limit(self):
         with contextlib.suppress(FileNotFoundError):
             while (

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use torpor_files::retry_until_space;
+
 use super::{Disk, DiskFile};
 use crate::LogError;
 
@@ -24,6 +26,13 @@ pub struct FileDisk {
     path: PathBuf,
     /// Holds the exclusive lock.
     directory: File,
+}
+
+/// A write that finds no space waits for it.
+#[derive(Debug)]
+pub struct LogFile {
+    file: File,
+    directory: PathBuf,
 }
 
 impl FileDisk {
@@ -54,7 +63,7 @@ fn shrink_file(file: File) -> io::Result<()> {
 }
 
 impl Disk for FileDisk {
-    type File = File;
+    type File = LogFile;
 
     fn get_path(&self, name: &str) -> PathBuf {
         self.path.join(name)
@@ -66,16 +75,21 @@ impl Disk for FileDisk {
             .collect()
     }
 
-    fn open_file(&self, name: &str) -> io::Result<File> {
-        File::options().read(true).write(true).open(self.get_path(name))
+    fn open_file(&self, name: &str) -> io::Result<LogFile> {
+        let file = File::options().read(true).write(true).open(self.get_path(name))?;
+        Ok(LogFile { file, directory: self.path.clone() })
     }
 
-    fn create_file(&self, name: &str) -> io::Result<File> {
-        File::options().read(true).write(true).create(true).truncate(true).open(self.get_path(name))
+    fn create_file(&self, name: &str) -> io::Result<LogFile> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(true);
+        let file = retry_until_space(&self.path, || options.open(self.get_path(name)))?;
+        Ok(LogFile { file, directory: self.path.clone() })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.get_path(old_name), self.get_path(new_name))
+        let (old_path, new_path) = (self.get_path(old_name), self.get_path(new_name));
+        retry_until_space(&self.path, || fs::rename(&old_path, &new_path))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -100,31 +114,33 @@ impl Disk for FileDisk {
     }
 }
 
-impl DiskFile for File {
+impl DiskFile for LogFile {
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
+        self.file.set_len(length)
     }
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut chunks = bytes.chunks(MAX_WRITE_BYTES).zip((offset..).step_by(MAX_WRITE_BYTES));
-        chunks.try_for_each(|(chunk, offset)| self.write_all_at(chunk, offset))
+        chunks.try_for_each(|(chunk, offset)| {
+            retry_until_space(&self.directory, || self.file.write_all_at(chunk, offset))
+        })
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 
     fn evict_cached_bytes(&self, offset: u64, length: u64) {
         _ = rustix::fs::fadvise(
-            self,
+            &self.file,
             offset,
             NonZeroU64::new(length),
             rustix::fs::Advice::DontNeed,

@@ -6,7 +6,7 @@ mod memory;
 use std::io;
 use std::path::PathBuf;
 
-pub use file::FileDisk;
+pub use file::{FileDisk, LogFile};
 pub use memory::{MemoryDisk, MemoryFile};
 
 /// The unit that a disk writes atomically.

@@ -1,13 +1,16 @@
 //! Tells the control when the disk becomes full, and when space has returned.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, mem, thread};
 
+use torpor_files::{RESERVE_FILE, Volume, resize_reserve};
 use torpor_proto::check::DiskState;
+use torpor_rocksdb::{RocksEngine, SpaceUse};
 use torpor_store::ControlInput;
 
 use super::Store;
+use super::space_budget::SpaceBudget;
 use crate::data_directory::DataDirectory;
 use crate::fatal;
 use crate::options::DiskLimit;
@@ -18,8 +21,10 @@ const LOW_SPACE_BYTES: u64 = 2 << 30;
 const LOW_SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A full disk must fall this many points below its limit, so that its state does not oscillate.
 const RECOVERY_MARGIN_PERCENT: f64 = 1.0;
-/// Takes the writes that leaders admit before they learn of a disk's new state.
-const MAX_RESERVE_BYTES: u64 = 256 << 20;
+/// A failed compaction takes the last byte for a moment, and RocksDB resumes about 5 s after it.
+const OUT_OF_SPACE_DELAY: Duration = Duration::from_secs(10);
+/// A truncated log is smaller, although its file is extended ahead of the writes.
+const MIN_TRUNCATED_LOG_BYTES: u64 = 512 << 10;
 
 /// Of the fullest file system among those of the data directory, the log and the engine.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,54 +32,30 @@ pub struct DiskUse {
     pub percent: f64,
     pub available_bytes: u64,
     engine_available_bytes: u64,
+    log_bytes: u64,
     /// Follows from the available bytes alone, whatever the percentage.
     min_state: DiskState,
 }
 
-#[derive(Clone, Copy)]
-struct Volume {
-    device: u64,
-    used_bytes: u64,
-    available_bytes: u64,
-}
-
-impl Volume {
-    /// Counts like `df`: the blocks that are reserved for root are neither used nor available.
-    fn measure(path: &Path) -> io::Result<Self> {
-        let statistics = rustix::fs::statvfs(path)?;
-        let block_bytes = statistics.f_frsize;
-        let used_bytes = statistics.f_blocks.saturating_sub(statistics.f_bfree) * block_bytes;
-        // Some virtual file systems report no blocks at all.
-        let available_bytes =
-            if statistics.f_blocks == 0 { u64::MAX } else { statistics.f_bavail * block_bytes };
-        Ok(Self { device: rustix::fs::stat(path)?.st_dev, used_bytes, available_bytes })
-    }
-
-    fn get_total_bytes(self) -> u64 {
-        self.used_bytes + self.available_bytes
-    }
-
-    /// A checkpoint needs `checkpoint_bytes`. Deletions may use a part of the further `spare_bytes`.
-    fn get_state(self, checkpoint_bytes: u64, spare_bytes: u64) -> DiskState {
-        match self.available_bytes.saturating_sub(checkpoint_bytes) {
-            bytes if bytes < MAX_RESERVE_BYTES.min(spare_bytes / 2) => DiskState::Exhausted,
-            bytes if bytes < spare_bytes => DiskState::Full,
-            _ => DiskState::Normal,
-        }
-    }
-}
-
 impl Store {
     /// The body of the disk thread.
-    pub fn watch_disk(&self, directory: &DataDirectory, limit: DiskLimit, memory_bytes: u64) {
+    pub fn watch_disk(&self, engine: &RocksEngine, limit: DiskLimit, memory_bytes: u64) {
+        let directory = &self.process.data_directory;
         let mut state = DiskState::Normal;
+        let (mut last_space_time, mut checkpoint_time) = (Instant::now(), Instant::now());
         loop {
-            let disk = measure_disk_use(directory, limit, memory_bytes).unwrap_or_else(|error| {
+            let disk = update_volumes(directory, engine.get_space_use(), limit, memory_bytes);
+            let disk = disk.unwrap_or_else(|error| {
                 fatal::stop_with_error(format!("cannot measure the disk use: {error}"))
             });
             *self.disk_use.lock() = disk;
             let margin = if state.is_full() { RECOVERY_MARGIN_PERCENT } else { 0.0 };
             let previous_state = mem::replace(&mut state, disk.min_state);
+            if state < DiskState::OutOfSpace {
+                last_space_time = Instant::now();
+            } else if last_space_time.elapsed() < OUT_OF_SPACE_DELAY {
+                state = DiskState::Exhausted;
+            }
             if disk.percent >= limit.full_percent - margin {
                 state = state.max(DiskState::Full);
             }
@@ -82,12 +63,17 @@ impl Store {
                 self.run_control([ControlInput::SetDiskState(state)]);
                 report_state(state, disk);
             }
-            if state > previous_state {
+            let is_log_large =
+                disk.log_bytes > MIN_TRUNCATED_LOG_BYTES.max(disk.available_bytes / 8);
+            if state > previous_state
+                || (state.is_full() && is_log_large && checkpoint_time.elapsed() >= CHECK_INTERVAL)
+            {
+                checkpoint_time = Instant::now();
                 self.checkpointer.request_checkpoint();
             }
             self.engine.set_full_disk(state.is_full().then_some(disk.engine_available_bytes));
             let is_space_low =
-                state < DiskState::Exhausted && disk.available_bytes < LOW_SPACE_BYTES;
+                state < DiskState::OutOfSpace && disk.available_bytes < LOW_SPACE_BYTES;
             thread::sleep(if is_space_low { LOW_SPACE_CHECK_INTERVAL } else { CHECK_INTERVAL });
         }
     }
@@ -98,44 +84,80 @@ fn report_state(state: DiskState, disk: DiskUse) {
         DiskState::Normal => tracing::info!(?disk, "the disk has space again; accepting new data"),
         DiskState::Full => tracing::warn!(?disk, "the disk is nearly full; refusing new data"),
         DiskState::Exhausted => tracing::warn!(?disk, "the disk is full; refusing deletions too"),
+        DiskState::OutOfSpace => tracing::error!(?disk, "the disk has no space; waiting for some"),
     }
 }
 
-fn measure_disk_use(
+/// Gives a start on a full disk the space of the reserves, since the disk thread does not run yet.
+pub fn release_reserves_if_full(directory: &DataDirectory) {
+    for path in [directory.get_path(), &directory.get_log_path(), &directory.get_engine_path()] {
+        if let Ok(volume) = Volume::measure(path) {
+            apply_budget(path, volume, SpaceBudget::for_reserve(volume.reserve_bytes));
+        }
+    }
+}
+
+/// Resizes the reserve in `directory`, and returns the state of its file system.
+fn apply_budget(directory: &Path, volume: Volume, budget: SpaceBudget) -> DiskState {
+    let file_bytes = budget.get_file_bytes(volume);
+    if file_bytes != volume.reserve_bytes {
+        // The space may be gone, or the file system may lack `fallocate`. Writes then wait for space sooner.
+        let _ = resize_reserve(directory, file_bytes);
+    }
+    budget.get_state(volume)
+}
+
+/// Measures each file system, and resizes its reserve.
+fn update_volumes(
     directory: &DataDirectory,
+    engine_use: SpaceUse,
     limit: DiskLimit,
     memory_bytes: u64,
 ) -> io::Result<DiskUse> {
-    let (log_path, engine_path) = (directory.get_log_path(), directory.get_engine_path());
-    let (log, engine) = (Volume::measure(&log_path)?, Volume::measure(&engine_path)?);
-    let volumes = [Volume::measure(directory.get_path())?, log, engine];
+    let paths = [directory.get_path(), &directory.get_log_path(), &directory.get_engine_path()];
+    let [root_path, log_path, engine_path] = paths;
+    let [root, log, engine] = paths.map(Volume::measure);
+    let volumes @ [root, log, engine] = [root?, log?, engine?];
+    let find_reserve = |path, volume: Volume| match volume.device == root.device {
+        true => (root_path, root),
+        false => (path, volume),
+    };
+    let log_bytes = measure_file_bytes(log_path);
+    let (path, volume) = find_reserve(engine_path, engine);
+    let budget = SpaceBudget::for_engine(volume, engine_use, log_bytes, memory_bytes);
+    let mut min_state = apply_budget(path, volume, budget);
+    if engine_use.is_waiting_for_space {
+        min_state = DiskState::OutOfSpace;
+    }
+    if log.device != engine.device {
+        let (path, volume) = find_reserve(log_path, log);
+        min_state = match apply_budget(path, volume, SpaceBudget::for_log(volume, log_bytes)) {
+            // Deletions pass a store that is out of space, but its log must not fill a file system
+            // by itself: the checkpoint that would free it writes to the log too.
+            DiskState::Exhausted => DiskState::Exhausted,
+            state => state.max(min_state),
+        };
+    }
+    if ![log.device, engine.device].contains(&root.device) {
+        apply_budget(root_path, root, SpaceBudget::for_metadata(root));
+    }
     let fractions = volumes.map(|it| it.used_bytes as f64 / it.get_total_bytes() as f64);
     let capacity_fraction = (limit.capacity_bytes)
-        .map_or(0.0, |bytes| measure_file_bytes(directory.get_path()) as f64 / bytes as f64);
-    // A checkpoint copies the log's content into the engine. A compaction then rewrites a few write
-    // buffers and the files that they overlap, whose sizes follow the memory budget.
-    let log_bytes = measure_file_bytes(&log_path);
-    let mut compaction_bytes = memory_bytes;
-    if engine.available_bytes < log_bytes + compaction_bytes {
-        compaction_bytes = compaction_bytes.min(log_bytes + measure_file_bytes(&engine_path));
-    }
-    let log_spare_bytes = match log.device == engine.device {
-        true => 0,
-        false => (2 * MAX_RESERVE_BYTES).min(log.get_total_bytes() / 2),
-    };
+        .map_or(0.0, |bytes| measure_file_bytes(root_path) as f64 / bytes as f64);
     Ok(DiskUse {
         percent: 100.0 * fractions.into_iter().fold(capacity_fraction, f64::max),
         available_bytes: log.available_bytes.min(engine.available_bytes),
         engine_available_bytes: engine.available_bytes,
-        min_state: (engine.get_state(log_bytes, compaction_bytes))
-            .max(log.get_state(0, log_spare_bytes)),
+        log_bytes,
+        min_state,
     })
 }
 
-/// A file that is deleted during the walk counts as empty.
+/// A reserve, and a file that is deleted during the walk, count as empty.
 pub(super) fn measure_file_bytes(directory: &Path) -> u64 {
     let measure_entry = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => measure_file_bytes(&entry.path()),
+        _ if entry.file_name() == RESERVE_FILE => 0,
         metadata => metadata.map_or(0, |metadata| metadata.len()),
     };
     fs::read_dir(directory).into_iter().flatten().flatten().map(measure_entry).sum()

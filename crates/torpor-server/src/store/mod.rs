@@ -9,6 +9,7 @@ mod host;
 mod monitoring;
 mod saturation;
 mod scrubber;
+mod space_budget;
 mod startup;
 mod tasks;
 mod topology;

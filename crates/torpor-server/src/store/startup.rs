@@ -6,6 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
 use tonic::service::Routes;
+use torpor_files::Volume;
 use torpor_flow::MemoryBudget;
 use torpor_proto::placement::{
     NodeRole, PlacementRequest, PlacementResponse, UNREPORTED_REGION_CAUSE,
@@ -19,6 +20,7 @@ use torpor_store::{Recovery, StoreConfig, UnownedDataFinder, Worker};
 use super::Store;
 use super::checkpoint::Checkpointer;
 use super::control::{ControlDriver, MAX_WORKER_COUNT};
+use super::disk::release_reserves_if_full;
 use super::dispatch::StoreCore;
 use super::host::StoreHost;
 use super::scrubber::run_scrubber;
@@ -59,6 +61,7 @@ async fn start_store(
     options: &StoreOptions,
     mut endpoints: Endpoints,
 ) -> Result<()> {
+    release_reserves_if_full(&process.data_directory);
     membership::prepare_endpoints(process, &mut endpoints).await?;
     let membership = match process.get_identity().membership {
         Some(membership) => membership,
@@ -103,13 +106,15 @@ async fn start_store(
         tuning: options.get_sized_tuning(),
     };
     let (control, workers) = recovery.finish(config.clone(), clock::get_time(), is_first_start)?;
+    let log_volume = Volume::measure(&process.data_directory.get_log_path())?;
+    let checkpoint_bytes = options.get_checkpoint_bytes(log_volume.get_total_bytes());
     let store = Arc::new(Store {
         process: process.clone(),
         config,
         engine,
         workers: workers.iter().map(|_| WorkerHandle::new()).collect(),
         control: ControlDriver::new(control, node.create_outbox()),
-        checkpointer: Checkpointer::new(options.get_checkpoint_bytes(), workers.len()),
+        checkpointer: Checkpointer::new(checkpoint_bytes, workers.len()),
         seal_lock: Default::default(),
         client_runtime: process.client_runtime.clone(),
         feed_runtime: process.feed_runtime.clone(),
@@ -121,8 +126,7 @@ async fn start_store(
     });
     start_gateway(process, &store, workers[0].create_unowned_data_finder());
     store.clone().start_engine_watchdog(rocks_engine.clone())?;
-    thread::Builder::new().name("scrubber".into()).spawn(move || run_scrubber(&rocks_engine))?;
-    start_threads(process, store, workers, options)
+    start_threads(process, store, rocks_engine, workers, options)
 }
 
 /// Waits for the directory, if the data directory has a split's child without a record.
@@ -154,6 +158,7 @@ async fn rebuild_unrecorded_children(
 fn start_threads(
     process: &Arc<Process>,
     store: Arc<Store>,
+    engine: Arc<RocksEngine>,
     workers: Vec<Worker>,
     options: &StoreOptions,
 ) -> Result<()> {
@@ -164,10 +169,10 @@ fn start_threads(
     process.peer_runtime.spawn(store.clone().run_control_timer());
     process.client_runtime.spawn(store.clone().log_state_changes());
     let (disk_limit, memory_bytes) = (options.disk_limit, options.node.memory_bytes as u64);
-    let (disk_store, disk_process) = (store.clone(), process.clone());
-    thread::Builder::new().name("disk".into()).spawn(move || {
-        disk_store.watch_disk(&disk_process.data_directory, disk_limit, memory_bytes)
-    })?;
+    let (disk_store, scrubbed_engine) = (store.clone(), engine.clone());
+    let watch_disk = move || disk_store.watch_disk(&engine, disk_limit, memory_bytes);
+    thread::Builder::new().name("disk".into()).spawn(watch_disk)?;
+    thread::Builder::new().name("scrubber".into()).spawn(move || run_scrubber(&scrubbed_engine))?;
     let timestamp_store = store.clone();
     thread::Builder::new().name("timestamp-file".into()).spawn(move || {
         let Store { process, control, .. } = &*timestamp_store;

@@ -84,7 +84,8 @@ pub trait Engine: Send + Sync {
     fn write(&self, batch: WriteBatch);
 
     /// Is [`Self::write`] if the collection point is at most `history_ts`, and returns whether it wrote.
-    /// Nothing is collected by a higher point between the comparison and the write.
+    /// Nothing is collected by a higher point between the comparison and the write. A full disk can
+    /// refuse it too.
     fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool;
 
     /// Blocks while the write buffer is nearly full. A background writer calls it before each write,
