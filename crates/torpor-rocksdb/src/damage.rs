@@ -39,7 +39,8 @@ pub fn find_damaged_file(directory: &Path, message: &str) -> Option<PathBuf> {
 pub fn check_manifest_record_types(path: &Path) -> Result<(), crate::OpenError> {
     /// No record crosses the boundary of a block.
     const BLOCK_BYTES: usize = 32 << 10;
-    const RECYCLABLE_TYPES: [u8; 4] = [5, 6, 7, 8];
+    /// Only for these does `log::Reader::ReadPhysicalRecord` return without consuming a byte.
+    const RECYCLABLE_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
     for mut block in fs::read(path).unwrap_or_default().chunks(BLOCK_BYTES) {
         // A header starts with a checksum of 4 bytes.
         while let [_, _, _, _, length_low, length_high, record_type, rest @ ..] = block {

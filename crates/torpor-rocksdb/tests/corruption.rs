@@ -1,5 +1,6 @@
 //! Damaged and unsupported files are refused, and never served.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::{Arc, mpsc};
@@ -164,6 +165,31 @@ fn flipped_bit_in_a_manifest_record_type_is_refused_unless_no_data_is_lost() {
                     panic!("open with bit {bit} flipped in the record at {offset}: {error}")
                 }
             }
+        }
+    }
+}
+
+/// Opens a copy of `original` in which one byte of the file `name` has `value`.
+fn check_open_ends(original: &Path, name: &OsStr, offset: usize, value: u8) {
+    let copy = copy_directory(original);
+    edit_file(&copy.path().join(name), |content| content[offset] = value);
+    let (directory, (sender, receiver)) = (copy.path().to_owned(), mpsc::channel());
+    std::thread::spawn(move || _ = sender.send(RocksEngine::open(&directory, MEMORY_BYTES)));
+    let result = receiver.recv_timeout(Duration::from_secs(30));
+    let result = result.unwrap_or_else(|error| panic!("{value} at {offset} of {name:?}: {error}"));
+    if let Ok(engine) = result {
+        assert!(engine.get(&format_key(ROW_COUNT), Timestamp::MAX).is_some());
+    }
+}
+
+#[test]
+fn no_manifest_record_type_hangs_the_start() {
+    let original = tempfile::tempdir().unwrap();
+    create_engine(original.path());
+    let path = find_file(original.path(), "MANIFEST");
+    for offset in &list_record_offsets(&fs::read(&path).unwrap())[..2] {
+        for record_type in 0..=u8::MAX {
+            check_open_ends(original.path(), path.file_name().unwrap(), offset + 6, record_type);
         }
     }
 }

@@ -1,4 +1,4 @@
-"""A MANIFEST record of type 11 or 131 makes the start loop. --control uses type 5, which is refused."""
+"""A MANIFEST record of type 11 or 131 must not make the start loop. --control uses type 5."""
 
 from support import IS_CONTROL, Cluster, report_result, wait_until
 
