@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
-use std::sync::Arc;
+use std::sync::Weak;
 use std::time::Duration;
 
 use torpor_proto::{KeyRange, MonotonicTime, RegionId, codec};
@@ -35,16 +35,15 @@ pub(crate) struct Checkpoints {
     /// The children that the current checkpoint's records have split off, and that are not yet durable.
     pending_children: BTreeSet<RegionId>,
     /// What the current checkpoint makes safe to delete.
-    deletion: Deletion,
+    released_ranges: Vec<KeyRange>,
     /// Those of the finished checkpoints, the oldest first.
     waiting_deletions: VecDeque<Deletion>,
 }
 
-#[derive(Default)]
 struct Deletion {
     ranges: Vec<KeyRange>,
-    /// The guard of the tasks that began between the previous checkpoint and this one.
-    task_guard: Arc<()>,
+    /// Those of the tasks that any worker began before the checkpoint.
+    task_guards: Vec<Weak<()>>,
 }
 
 impl Worker {
@@ -53,10 +52,10 @@ impl Worker {
         assert!(checkpoints.phase == Phase::Idle, "a checkpoint is already running");
         (checkpoints.phase, checkpoints.started_at) =
             (Phase::AwaitingFailover, self.context.env.now);
-        checkpoints.deletion = Deletion {
-            ranges: self.context.ranges.take_released(truncated_sequence, self.context.env.now),
-            task_guard: mem::take(&mut self.context.output.task_guard),
-        };
+        let ranges = &mut self.context.ranges;
+        checkpoints.released_ranges =
+            ranges.take_released(truncated_sequence, self.context.env.now);
+        ranges.task_guards.retire_guard(mem::take(&mut self.context.output.task_guard));
     }
 
     /// Runs in every flush, after the replicas have advanced.
@@ -122,23 +121,28 @@ impl Worker {
 
     pub(crate) fn finish_checkpoint(&mut self) {
         self.checkpoints.phase = Phase::Idle;
-        let deletion = mem::take(&mut self.checkpoints.deletion);
-        self.checkpoints.waiting_deletions.push_back(deletion);
+        let ranges = mem::take(&mut self.checkpoints.released_ranges);
+        if !ranges.is_empty() {
+            // Every worker has started this checkpoint, and so has retired its guard after the release.
+            let task_guards = self.context.ranges.task_guards.list_guards();
+            self.checkpoints.waiting_deletions.push_back(Deletion { ranges, task_guards });
+        }
     }
 
     /// Only a deletion waits for the tasks that may read its ranges, so a long task delays no checkpoint.
     fn start_deletions(&mut self) {
-        let is_unused = |deletion: &mut Deletion| Arc::strong_count(&deletion.task_guard) == 1;
+        let is_unused =
+            |deletion: &mut Deletion| deletion.task_guards.iter().all(|it| it.strong_count() == 0);
         while let Some(deletion) = self.checkpoints.waiting_deletions.pop_front_if(is_unused) {
-            if !deletion.ranges.is_empty() {
-                self.context.output.run_task(Job::Delete(deletion.ranges), self.context.env.now);
-            }
+            self.context.output.run_task(Job::Delete(deletion.ranges), self.context.env.now);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
     use crate::engine::MemoryEngine;
     use crate::{Recovery, StoreConfig, WorkerInput};
@@ -151,10 +155,20 @@ mod tests {
 
     #[test]
     fn running_task_delays_the_deletion_and_no_checkpoint() {
+        check_deletion_waits_for_task(0);
+    }
+
+    #[test]
+    fn task_of_another_worker_delays_the_deletion() {
+        check_deletion_waits_for_task(1);
+    }
+
+    fn check_deletion_waits_for_task(task_worker_index: usize) {
         let recovery = Recovery::new(Arc::new(MemoryEngine::new())).unwrap();
-        let config = StoreConfig::create_for_test();
-        let worker = &mut recovery.finish(config, MonotonicTime(0), false).unwrap().1[0];
-        let running_task_guard = worker.context.output.task_guard.clone();
+        let config = StoreConfig { worker_count: 2, ..StoreConfig::create_for_test() };
+        let (_, mut workers) = recovery.finish(config, MonotonicTime(0), false).unwrap();
+        let running_task_guard = workers[task_worker_index].context.output.task_guard.clone();
+        let [worker, other_worker] = workers.get_disjoint_mut([0, 1]).unwrap();
         run_input(worker, WorkerInput::DeleteUnownedData(Box::default()));
         let has_deletion = |actions: Vec<WorkerAction>| {
             actions
@@ -164,6 +178,9 @@ mod tests {
         // The release is in the first log record, so the second checkpoint makes it safe.
         for truncated_sequence in [0, 2] {
             run_input(worker, WorkerInput::Checkpoint { truncated_sequence });
+            run_input(other_worker, WorkerInput::Checkpoint { truncated_sequence });
+            run_input(other_worker, WorkerInput::LogSynced { sequence: u64::MAX });
+            run_input(other_worker, WorkerInput::CheckpointFinished);
             let actions = run_input(worker, WorkerInput::LogSynced { sequence: u64::MAX });
             assert!(actions.iter().any(|action| matches!(action, WorkerAction::CheckpointReady)));
             assert!(!has_deletion(run_input(worker, WorkerInput::CheckpointFinished)));

@@ -12,6 +12,7 @@ mod log_only_followers;
 mod ranges;
 mod retained_copies;
 mod snapshot;
+mod task_guards;
 mod unowned_data;
 mod vacancy;
 
@@ -32,6 +33,7 @@ pub(crate) use self::snapshot::{
     BlockedOffers, Export, Exports, Import, ImportBounds, ImportResult, Offer, Pulls, RateLimit,
     build_offer, is_offer_urgent,
 };
+pub(crate) use self::task_guards::TaskGuards;
 pub use self::unowned_data::UnownedDataFinder;
 pub(crate) use self::vacancy::VacancyRequest;
 use crate::Counter;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use torpor_proto::{KeyRange, MonotonicTime};
 
-use super::Coverage;
+use super::{Coverage, TaskGuards};
 use crate::io::WorkerAction;
 use crate::region::LogItem;
 use crate::worker::Output;
@@ -17,14 +17,15 @@ const DELETION_DELAY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Ranges {
     pub coverage: Coverage,
+    pub task_guards: TaskGuards,
     /// Each with the sequence of the log record that released it, in ascending order.
     released: Vec<(u64, KeyRange)>,
     checkpoint_at: Option<MonotonicTime>,
 }
 
 impl Ranges {
-    pub fn new(coverage: Coverage) -> Self {
-        Self { coverage, released: Vec::new(), checkpoint_at: None }
+    pub fn new(coverage: Coverage, task_guards: TaskGuards) -> Self {
+        Self { coverage, task_guards, released: Vec::new(), checkpoint_at: None }
     }
 
     /// The caller is the only holder of `ranges`, and stays so until they are deleted.

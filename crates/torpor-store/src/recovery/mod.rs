@@ -22,7 +22,7 @@ use self::stored_prefix::StoredPrefix;
 use self::unrecorded_children::ChildSearch;
 use crate::engine::{Engine, WriteBatch};
 use crate::inventory::{add_replica, describe_retained_copy};
-use crate::lifecycle::{Coverage, RateLimit};
+use crate::lifecycle::{Coverage, RateLimit, TaskGuards};
 use crate::region::{
     HeldData, LogItem, LogOnlyFollower, RegionRecord, RegionState, RetainedCopy, StoredRegion,
     Tombstone,
@@ -425,11 +425,18 @@ impl Recovery {
             is_first_start.then(|| self.records.len() as u32 * CREATION_GRACE_PER_REPLICA);
         let control = Control::new(config.clone(), neighbors, creation_grace, now);
         let (coverage, rate_limit) = (Coverage::default(), RateLimit::default());
+        let task_guards = TaskGuards::default();
         let mut workers: Vec<_> = (0..config.worker_count)
             .map(|index| {
                 let (engine, liveness) = (self.engine.clone(), control.get_liveness().clone());
                 let env = Environment::new(config.clone(), engine, liveness, now);
-                Worker::new(Context::new(env, index, coverage.clone(), rate_limit.clone()))
+                Worker::new(Context::new(
+                    env,
+                    index,
+                    coverage.clone(),
+                    task_guards.clone(),
+                    rate_limit.clone(),
+                ))
             })
             .collect();
         pack_range_keys(self.records.values_mut().map(|it| &mut it.state.descriptor.range));

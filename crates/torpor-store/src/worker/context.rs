@@ -12,7 +12,7 @@ use crate::election::Elections;
 use crate::feed::Feeds;
 use crate::leader_check::SessionViews;
 use crate::lifecycle::{
-    Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit, RetainedCopies,
+    Coverage, Doubts, LogOnlyFollowers, Pulls, Ranges, RateLimit, RetainedCopies, TaskGuards,
 };
 use crate::liveness::Liveness;
 use crate::read::{Reader, Reads};
@@ -60,6 +60,7 @@ impl Context {
         env: Environment,
         worker_index: usize,
         coverage: Coverage,
+        task_guards: TaskGuards,
         rate_limit: RateLimit,
     ) -> Self {
         Self {
@@ -74,7 +75,7 @@ impl Context {
             feeds: Feeds::default(),
             pulls: Pulls::new(rate_limit),
             log_only_followers: LogOnlyFollowers::default(),
-            ranges: Ranges::new(coverage),
+            ranges: Ranges::new(coverage, task_guards),
             doubts: Doubts::default(),
             retained_copies: RetainedCopies::default(),
             leader_return_budget: 0.0,
