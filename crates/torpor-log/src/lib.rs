@@ -15,6 +15,9 @@
 //! 3. The damage is consistent with an incomplete write. A batch only ever overwrites zeros, so a
 //!    torn one is short, ends in zero, or has more all-zero sectors than its header counts.
 //!
+//! On ext4 with `data=writeback`, a crash can expose a new block's former content. There, a batch that
+//! extends the file gets its header only after its body is synced, so rule 3 stays as strict.
+//!
 //! # Limits
 //!
 //! - The disk must write a 512-byte sector atomically, and leave other sectors intact.
@@ -22,8 +25,6 @@
 //!   to the last batch after a power loss discarded its marker, if it zeroes a sector or changes
 //!   several bits of the header. The log then recovers a lower [`SyncPosition`], which witnesses
 //!   detect as they do an old disk.
-//! - A file system that exposes stale blocks after a crash (ext4 with `data=writeback`) can make a
-//!   torn write look like corruption. Recovery then fails, and loses nothing.
 
 mod batch;
 mod disk;

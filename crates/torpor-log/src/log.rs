@@ -188,10 +188,13 @@ impl<D: Disk> Log<D> {
     }
 
     fn write_pending_records(&mut self) -> io::Result<()> {
-        let batch = self.pending.finish(self.end);
+        let (start_offset, batch) = (self.end.offset, self.pending.finish(self.end));
         let batch_bytes = batch.len();
-        self.file.write_bytes(self.end.offset, batch)?;
-        self.pending.clear();
+        // Stale blocks behind a valid header would look like corruption. Without one, they are a torn write.
+        let is_header_deferred = self.disk.exposes_stale_blocks()
+            && self.end.add_bytes(batch_bytes).offset > self.prewritten_offset;
+        let (header, remainder) = batch.split_at(if is_header_deferred { HEADER_BYTES } else { 0 });
+        self.file.write_bytes(self.end.add_bytes(header.len()).offset, remainder)?;
         self.end = self.end.add_bytes(batch_bytes);
         self.has_unsynced_batch = true;
         let is_exhausted = self.end.add_bytes(HEADER_BYTES).offset > self.prewritten_offset;
@@ -202,6 +205,11 @@ impl<D: Disk> Log<D> {
                 .write_bytes(self.end.offset, &vec![0; (offset - self.end.offset) as usize])?;
             self.prewritten_offset = offset;
         }
+        if is_header_deferred {
+            self.file.sync()?;
+            self.file.write_bytes(start_offset, header)?;
+        }
+        self.pending.clear();
         Ok(())
     }
 

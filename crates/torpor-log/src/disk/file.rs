@@ -26,6 +26,7 @@ pub struct FileDisk {
     path: PathBuf,
     /// Holds the exclusive lock.
     directory: File,
+    exposes_stale_blocks: bool,
 }
 
 /// A write that finds no space waits for it.
@@ -43,11 +44,26 @@ impl FileDisk {
             .and_then(|()| File::open(&path))
             .map_err(|error| LogError::Io { path: path.clone(), error })?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self { path, directory }),
+            Ok(()) => Ok(Self {
+                exposes_stale_blocks: is_writeback_mount(&directory).unwrap_or(false),
+                path,
+                directory,
+            }),
             Err(TryLockError::WouldBlock) => Err(LogError::Locked { path }),
             Err(TryLockError::Error(error)) => Err(LogError::Io { path, error }),
         }
     }
+}
+
+/// Returns whether `directory` is on ext4 with `data=writeback`, and fails on another file system.
+/// The mount table omits the options that the superblock sets.
+fn is_writeback_mount(directory: &File) -> io::Result<bool> {
+    let device = directory.metadata()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let device_path = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
+    let device_name = device_path.file_name().unwrap_or_default();
+    let options = fs::read_to_string(Path::new("/proc/fs/ext4").join(device_name).join("options"))?;
+    Ok(options.lines().any(|option| option == "data=writeback"))
 }
 
 /// Frees the blocks of an unlinked file in steps. A file system that discards freed blocks stalls
@@ -107,6 +123,10 @@ impl Disk for FileDisk {
 
     fn sync_directory(&self) -> io::Result<()> {
         self.directory.sync_all()
+    }
+
+    fn exposes_stale_blocks(&self) -> bool {
+        self.exposes_stale_blocks
     }
 
     fn generate_salt(&self) -> u32 {

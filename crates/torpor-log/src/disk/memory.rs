@@ -30,6 +30,7 @@ struct DiskState {
     counter: u64,
     /// The number of modifying operations that succeed before all further ones fail.
     remaining_operation_count: Option<usize>,
+    exposes_stale_blocks: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -49,6 +50,11 @@ struct Change {
 }
 
 impl MemoryDisk {
+    /// Returns a disk on which a crash can leave random bytes in a file's new sectors.
+    pub fn with_stale_blocks() -> Self {
+        Self(Arc::new(Mutex::new(DiskState { exposes_stale_blocks: true, ..DiskState::default() })))
+    }
+
     /// Returns an independent disk with the current content, unsynced changes included.
     pub fn create_copy(&self) -> Self {
         let state = DiskState { remaining_operation_count: None, ..self.0.lock().clone() };
@@ -65,7 +71,19 @@ impl MemoryDisk {
         entries.extend(kept_entries.map(|(name, inode)| (name.clone(), *inode)));
         state.entries = entries;
         state.sync_entries();
-        state.inodes.values_mut().for_each(|inode| inode.crash(&mut random));
+        for inode in state.inodes.values_mut() {
+            let synced_length = inode.unsynced_changes.first().map(|change| change.old_length);
+            inode.crash(&mut random);
+            if let Some(length) = synced_length.filter(|_| state.exposes_stale_blocks) {
+                for sector in
+                    inode.content.chunks_mut(SECTOR_BYTES).skip(length.div_ceil(SECTOR_BYTES))
+                {
+                    if random.random() {
+                        random.fill(sector);
+                    }
+                }
+            }
+        }
         state.remaining_operation_count = None;
     }
 
@@ -196,6 +214,10 @@ impl Disk for MemoryDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.begin_operation()?.sync_entries();
         Ok(())
+    }
+
+    fn exposes_stale_blocks(&self) -> bool {
+        self.0.lock().exposes_stale_blocks
     }
 
     fn generate_salt(&self) -> u32 {

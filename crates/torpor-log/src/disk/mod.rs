@@ -28,6 +28,8 @@ pub trait Disk {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns a number that the authors of records cannot predict.
     fn generate_salt(&self) -> u32;
+    /// Returns whether a crash can leave arbitrary bytes, and not only zeros, where a file has grown.
+    fn exposes_stale_blocks(&self) -> bool;
 }
 
 /// An open file. A change to its content or length is durable only after [`DiskFile::sync`].
