@@ -143,10 +143,19 @@ impl Model {
 
 #[test]
 fn crashes_at_any_operation_keep_all_synced_records() {
+    check_crashes_at_any_operation(MemoryDisk::default);
+}
+
+#[test]
+fn crashes_that_expose_stale_blocks_keep_all_synced_records() {
+    check_crashes_at_any_operation(MemoryDisk::with_stale_blocks);
+}
+
+fn check_crashes_at_any_operation(create_disk: fn() -> MemoryDisk) {
     let (mut loss_count, mut interrupted_recovery_count) = (0, 0);
     for seed in 0..3000 {
         let mut random = SmallRng::seed_from_u64(seed);
-        let disk = MemoryDisk::default();
+        let disk = create_disk();
         let mut model = Model::default();
         for _ in 0..8 {
             let max_operation_count = [10, 60, 1000][random.random_range(0..3)];
@@ -364,14 +373,32 @@ fn file_disk_recovers_truncates_and_locks() {
     assert_eq!(log.get_segment_bytes(), segment_bytes);
 }
 
-/// Open: this looks like damage to a synced batch whose marker a power loss has discarded.
 #[test]
-#[should_panic(expected = "checksum mismatch in a completely written batch")]
 fn torn_batch_with_stale_blocks_is_cut_off() {
-    let disk = MemoryDisk::default();
-    let (mut log, _) = open_log(disk.clone()).unwrap();
-    log.append(Stream::Data, &[7; 2000]);
-    log.write_batch().unwrap();
-    let copy = edit_copy(&disk, SEGMENTS[0], |bytes| bytes[1024..].fill(0xab));
-    assert_eq!(open_log(copy).unwrap().1, []);
+    let mut stale_count = 0;
+    for seed in 0..600 {
+        let disk = MemoryDisk::with_stale_blocks();
+        let (mut log, _) = open_log(disk.clone()).unwrap();
+        log.append(Stream::Data, &[7; 2000]);
+        disk.fail_after(seed as usize % 7);
+        let is_synced = log.sync().is_ok();
+        disk.crash(seed);
+        let bytes = read_file(&disk, SEGMENTS[0]);
+        let is_stale = bytes.get(1100).is_some_and(|byte| ![0, 7].contains(byte));
+        let record_count = open_log(disk).unwrap().1.len();
+        assert!(if record_count == 0 { !is_synced } else { !is_stale }, "seed {seed}");
+        stale_count += usize::from(is_stale);
+    }
+    assert!(stale_count > 20, "only {stale_count} crashes exposed a stale block");
+}
+
+#[test]
+fn foreign_sector_in_a_synced_batch_without_its_marker_is_reported() {
+    for disk in [MemoryDisk::default(), MemoryDisk::with_stale_blocks()] {
+        let (mut log, _) = open_log(disk.clone()).unwrap();
+        log.append(Stream::Data, &[7; 2000]);
+        log.sync().unwrap();
+        let copy = edit_copy(&disk, SEGMENTS[0], |bytes| bytes[1024..].fill(0xab));
+        assert!(matches!(assert_open_fails(copy, SEGMENTS[0]), LogError::Corrupt { .. }));
+    }
 }
