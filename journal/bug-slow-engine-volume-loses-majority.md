@@ -9,5 +9,8 @@ majority, although this one had a fast log and a nearly empty write buffer.
 An overdue probe now counts only while writes queue behind a flush. With that, 0 of 152 puts failed, and with a frozen volume 36 of 36
 still succeeded. The test is `recovery/slow_engine_volume_loses_majority.py`.
 
-The cost is that an idle store's hung engine volume shows only once writes fill its buffer. By the code, a store with such a backlog
-still counts toward no majority, also where there is no other, and somewhat before its full buffer would refuse small writes anyway.
+The cost is that an idle store's hung engine volume shows only once writes fill its buffer.
+
+A store with such a backlog still counted toward no majority, also where there was no other. It now has a health of its own, in which it
+leads nothing but follows, until its buffer reaches 90% of the size at which a worker would block. Its congestion holds back its neighbors' bulk
+writes only while they suspect a second store, since it would otherwise block them as in the first bug. The test is `recovery/flush_backlog_keeps_majority.py`.

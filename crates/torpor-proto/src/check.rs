@@ -185,6 +185,9 @@ pub enum Health {
     /// The store is about to stop, and wants its followers to take over.
     Stopping,
     WorkerStalled,
+    /// A flush or a read of the engine is overdue, but the log syncs and the write buffer has room.
+    #[strum(serialize = "disk_stalled")]
+    EngineStalled,
 }
 
 impl Health {

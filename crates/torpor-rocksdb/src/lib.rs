@@ -20,6 +20,7 @@ mod marker;
 mod options;
 mod pack;
 mod partition;
+mod read_tracker;
 mod row_cache;
 mod span_points;
 mod storage;
@@ -55,6 +56,7 @@ use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key}
 pub use crate::marker::read_flush_number;
 use crate::options::MemoryBudget;
 pub use crate::options::compute_max_open_files;
+use crate::read_tracker::ReadTracker;
 use crate::storage::Storage;
 
 /// What the engine occupies on its disk, and what it will need.
@@ -78,6 +80,7 @@ pub struct RocksEngine {
     flusher: BackgroundThread,
     collector: Arc<Mutex<Collector>>,
     collector_thread: BackgroundThread,
+    reads: ReadTracker,
 }
 
 impl RocksEngine {
@@ -106,7 +109,14 @@ impl RocksEngine {
         let collect = move || shared_collector.lock().run_pass();
         let collector_thread =
             BackgroundThread::spawn("engine-collect", collect).map_err(convert_error)?;
-        Ok(Self { storage, budget, flusher, collector, collector_thread })
+        Ok(Self {
+            storage,
+            budget,
+            flusher,
+            collector,
+            collector_thread,
+            reads: Default::default(),
+        })
     }
 
     /// Runs a pass of the collector on this thread. A rising collection point starts one by itself.
@@ -122,6 +132,23 @@ impl RocksEngine {
     /// Returns a number that rises while a flush prepares its files in memory.
     pub fn count_applied_batches(&self) -> u64 {
         self.storage.database.applied_batch_count.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether every get and scan that ran at the last successful call has advanced since.
+    pub fn check_read_progress(&self) -> bool {
+        self.reads.advance_period()
+    }
+
+    /// Returns whether [`Engine::write`] is about to block until a flush ends.
+    pub fn is_buffer_exhausted(&self) -> bool {
+        self.storage.get_active_bytes() >= self.get_blocking_bytes() / 10 * 9
+    }
+
+    fn get_blocking_bytes(&self) -> usize {
+        /// Admission cannot hold back a committed write. In a smaller buffer, each large one would block
+        /// its worker for a whole flush.
+        const MIN_BLOCKING_BYTES: usize = 5 * torpor_proto::limits::MAX_TXN_BYTES;
+        self.budget.max_buffer_bytes.max(MIN_BLOCKING_BYTES)
     }
 
     pub fn get_space_use(&self) -> SpaceUse {
@@ -165,6 +192,7 @@ impl RocksEngine {
         tier: ReadTier,
     ) -> Result<Option<Version>, CacheMiss> {
         let read_at = |timestamp| {
+            let _read = (tier == ReadTier::All).then(|| self.reads.start_read());
             self.storage.open_view().find_version(
                 &encode_version_key(key, timestamp),
                 tier,
@@ -192,11 +220,8 @@ impl Drop for RocksEngine {
 
 impl Engine for RocksEngine {
     fn write(&self, batch: WriteBatch) {
-        /// Admission cannot hold back a committed write. In a smaller buffer, each large one would block
-        /// its worker for a whole flush.
-        const MIN_BLOCKING_BYTES: usize = 5 * torpor_proto::limits::MAX_TXN_BYTES;
         self.storage.insert_batch(batch);
-        self.limit_buffer(self.budget.max_buffer_bytes.max(MIN_BLOCKING_BYTES));
+        self.limit_buffer(self.get_blocking_bytes());
     }
 
     fn write_unless_collected(&self, batch: WriteBatch, history_ts: Timestamp) -> bool {
@@ -256,7 +281,8 @@ impl Engine for RocksEngine {
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
         let bounds = Bounds::from_range(VERSION_SPACE, range);
-        self.storage.open_view().scan_rows(&bounds, read_ts, is_reverse, visit);
+        let read = self.reads.start_read();
+        self.storage.open_view().scan_rows(&bounds, read_ts, is_reverse, read, visit);
     }
 
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {

@@ -20,6 +20,7 @@ use crate::format::{
     get_row_prefix,
 };
 use crate::pack::{PackReader, get_bucket};
+use crate::read_tracker::TrackedRead;
 use crate::span_points::SharedSpanPoints;
 use crate::storage::Layers;
 
@@ -123,6 +124,7 @@ impl<'a> View<'a> {
         bounds: &Bounds,
         read_ts: Timestamp,
         is_reverse: bool,
+        mut read: TrackedRead,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
         let mut cursor = self.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
@@ -143,6 +145,7 @@ impl<'a> View<'a> {
         }
         let mut layers = Vec::from_iter(layers.into_iter().map(Iterator::peekable));
         loop {
+            read.record_progress();
             let heads = layers.iter_mut().filter_map(|layer| Some(&layer.peek()?.0[..]));
             let Some(row_prefix) = (if is_reverse { heads.max() } else { heads.min() }) else {
                 return;

@@ -3,7 +3,7 @@
 //! A store is one [`Control`](crate::Control) and a few [`Worker`](crate::Worker)s. The driver must
 //! deliver what one of them sends to another in order and without loss.
 
-use torpor_proto::check::{CheckMessage, DiskState};
+use torpor_proto::check::{CheckMessage, DiskState, Health};
 use torpor_proto::election::ElectionList;
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{NodeMessage, RegionMessage};
@@ -125,8 +125,8 @@ pub enum ControlInput {
     SetPlacementMembers(Vec<NodeId>),
     /// While the disk is full, the store's regions refuse new data.
     SetDiskState(DiskState),
-    /// While the engine's disk makes no progress, the store counts as stalled, as if its log did not sync.
-    SetEngineStalled(bool),
+    /// Healthy, [`Health::EngineStalled`], or [`Health::DiskStalled`] once the engine takes no more writes.
+    SetEngineHealth(Health),
     /// Starts handing over leadership before a stop. [`ControlAction::HandedOver`] follows, unless a
     /// region has no other majority, so the driver needs a timeout.
     HandOver,

@@ -76,8 +76,15 @@ impl Liveness {
         }
     }
 
+    /// A neighbor with a stalled engine counts only while a majority may need it: another neighbor is
+    /// suspected too.
     pub fn get_neighbor_congestion(&self) -> Congestion {
-        let stores = self.neighbors.keys().filter(|store| !self.is_suspected(**store));
+        let is_counted = |store: &&NodeId| {
+            !self.is_suspected(**store)
+                || (self.find_status(**store).is_some_and(|it| it.health == Health::EngineStalled)
+                    && self.list_suspects().any(|other| other != **store))
+        };
+        let stores = self.neighbors.keys().filter(is_counted);
         let neighbors = stores.filter_map(|store| self.find_answering(*store));
         neighbors.map(|neighbor| neighbor.congestion).max().unwrap_or_default()
     }

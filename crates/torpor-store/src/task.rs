@@ -143,6 +143,11 @@ impl Task {
         TaskOutput::ToWorker(TaskResult(result))
     }
 
+    /// Returns the request that the task answers. The driver may refuse that instead of running the task.
+    pub fn get_token(&self) -> Option<Token> {
+        self.job.get_token()
+    }
+
     /// Returns whether a client waits for the task. The others can take long, and should not hold
     /// up these.
     pub fn is_client_read(&self) -> bool {

@@ -36,12 +36,20 @@ SLOW_SYNC_SOURCE = r"""
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
-int fdatasync(int descriptor) {
+static void delay_call(const char *name, int descriptor) {
+    if (strcmp(name, getenv("SLOW_SYNC_CALL"))) return;
     char link[64], path[512] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     int is_match = readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("SLOW_SYNC_PATTERN"));
     if (is_match && access(getenv("SLOW_SYNC_FLAG"), F_OK) == 0) usleep(1000 * atoi(getenv("SLOW_SYNC_MS")));
+}
+int fdatasync(int descriptor) {
+    delay_call("fdatasync", descriptor);
     return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(descriptor);
+}
+ssize_t pread(int descriptor, void *buffer, size_t length, off_t offset) {
+    delay_call("pread", descriptor);
+    return pread64(descriptor, buffer, length, offset);
 }
 """
 
@@ -173,9 +181,9 @@ def run_threads(steps):
 
 
 class StoreProcess:
-    """Runs a store of `cluster` as a child process. While `flag_path` exists, each sync of a path with `path_pattern` is delayed."""
+    """Runs a store of `cluster` as a child process. While `flag_path` exists, each `call` on a path with `path_pattern` is delayed."""
 
-    def __init__(self, cluster, node, sync_delay_ms=0, path_pattern="/"):
+    def __init__(self, cluster, node, sync_delay_ms=0, path_pattern="/", call="fdatasync"):
         self.node, self.process, self.environment = node, None, dict(os.environ)
         self.log_path, self.flag_path = (
             cluster.directory / f"{node['name']}.log",
@@ -192,6 +200,7 @@ class StoreProcess:
                 )
             self.environment.update(
                 LD_PRELOAD=str(library),
+                SLOW_SYNC_CALL=call,
                 SLOW_SYNC_FLAG=str(self.flag_path),
                 SLOW_SYNC_MS=str(sync_delay_ms),
                 SLOW_SYNC_PATTERN=path_pattern,

@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
+use torpor_proto::check::Health;
 use torpor_rocksdb::RocksEngine;
 use torpor_store::ControlInput;
 use torpor_store::engine::{Engine, FlushBacklog};
@@ -24,6 +25,8 @@ use super::disk::measure_file_bytes;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The sync of a whole table file takes far longer than that of the log, also on a healthy disk.
 const FLUSH_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// One step of a read, which a healthy disk serves in milliseconds.
+const READ_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_FILE: &str = "PROBE";
 
 /// A thread that repeats a check, which may block for ever.
@@ -88,22 +91,44 @@ impl Store {
                 true
             })?);
         }
-        self.process.peer_runtime.clone().spawn(self.watch_probes(engine, probes));
+        let probed_engine = engine.clone();
+        let read_probe =
+            Probe::spawn(READ_STALL_TIMEOUT, move || probed_engine.check_read_progress())?;
+        self.process.peer_runtime.clone().spawn(self.watch_probes(engine, probes, read_probe));
         Ok(())
     }
 
-    async fn watch_probes(self: Arc<Self>, engine: Arc<RocksEngine>, probes: Vec<Probe>) {
-        let mut was_stalled = false;
+    async fn watch_probes(
+        self: Arc<Self>,
+        engine: Arc<RocksEngine>,
+        write_probes: Vec<Probe>,
+        read_probe: Probe,
+    ) {
+        let mut previous_health = Health::Healthy;
         loop {
             tokio::time::sleep(TICK_INTERVAL).await;
-            let is_overdue = probes.iter().filter(|probe| probe.count_tick()).count() > 0;
-            // With a small backlog the store admits every write, and a majority may need it.
-            let is_stalled = is_overdue && engine.get_flush_backlog() != FlushBacklog::Small;
-            if std::mem::replace(&mut was_stalled, is_stalled) != is_stalled {
-                self.run_control([ControlInput::SetEngineStalled(is_stalled)]);
-                match is_stalled {
-                    true => tracing::warn!("the engine's disk has stalled"),
-                    false => tracing::info!("the engine's disk answers again"),
+            let is_overdue = write_probes.iter().filter(|probe| probe.count_tick()).count() > 0;
+            // With a small backlog the store admits every write, so it can lead too.
+            let is_flush_stalled = is_overdue && engine.get_flush_backlog() != FlushBacklog::Small;
+            let are_reads_stalled = read_probe.count_tick();
+            self.task_pools.are_reads_stalled.store(are_reads_stalled, Relaxed);
+            // A majority may need this store, so it follows for as long as it can apply entries.
+            let health = if is_flush_stalled && engine.is_buffer_exhausted() {
+                Health::DiskStalled
+            } else if is_flush_stalled || are_reads_stalled {
+                Health::EngineStalled
+            } else {
+                Health::Healthy
+            };
+            if std::mem::replace(&mut previous_health, health) != health {
+                self.run_control([ControlInput::SetEngineHealth(health)]);
+                match health {
+                    Health::Healthy => tracing::info!("the engine's disk answers again"),
+                    _ => tracing::warn!(
+                        are_reads_stalled,
+                        can_follow = health.can_follow(),
+                        "the engine's disk has stalled"
+                    ),
                 }
             }
         }

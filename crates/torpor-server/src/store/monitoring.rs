@@ -52,7 +52,11 @@ impl Store {
                 "1 if the store gets no timestamps.",
                 report.health == Health::NoTimestamps,
             ),
-            ("disk_stalled", "1 if a log sync is overdue.", report.health == Health::DiskStalled),
+            (
+                "disk_stalled",
+                "1 if the log or the engine is stalled.",
+                matches!(report.health, Health::DiskStalled | Health::EngineStalled),
+            ),
             ("disk_full", "1 if the store refuses new data.", report.is_disk_full),
             ("catching_up", "1 from a restart until the lag is known.", report.is_catching_up),
         ];

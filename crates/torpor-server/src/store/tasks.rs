@@ -4,9 +4,12 @@
 //! a flush delays no export.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
+use torpor_proto::Error;
 use torpor_store::{Task, TaskOutput, WorkerInput};
 
 use super::Store;
@@ -31,6 +34,8 @@ pub struct TaskPools {
     live_feed_runtime: Runtime,
     import_runtime: Runtime,
     long_task_runtime: Runtime,
+    /// While it is set, reads that need the disk are refused, so that other replicas serve them.
+    pub are_reads_stalled: AtomicBool,
 }
 
 impl TaskPools {
@@ -48,12 +53,16 @@ impl TaskPools {
             live_feed_runtime: create_pool("live-feed", thread_count)?,
             import_runtime: create_pool("import", thread_count)?,
             long_task_runtime: create_pool("long-task", thread_count)?,
+            are_reads_stalled: AtomicBool::new(false),
         })
     }
 }
 
 impl Store {
-    pub fn spawn_tasks(self: &Arc<Self>, worker_index: usize, tasks: Vec<Task>) {
+    pub fn spawn_tasks(self: &Arc<Self>, worker_index: usize, mut tasks: Vec<Task>) {
+        if self.task_pools.are_reads_stalled.load(Relaxed) {
+            self.refuse_requests(worker_index, &mut tasks);
+        }
         self.node.metrics.add(Metric::BlockingTasks, tasks.len() as u64);
         let (reads, long_tasks): (Vec<_>, _) = tasks.into_iter().partition(Task::is_client_read);
 
@@ -73,6 +82,17 @@ impl Store {
             };
             runtime.spawn_blocking(move || store.run_tasks(worker_index, [task]));
         }
+    }
+
+    fn refuse_requests(&self, worker_index: usize, tasks: &mut Vec<Task>) {
+        let mut outbox = self.node.create_outbox();
+        for token in tasks.iter().filter_map(Task::get_token) {
+            let cause = format!("the disk of store {} does not answer reads", self.config.store);
+            let reply = Err(Error::Unavailable(cause));
+            outbox.add_reply(self.finish_request(worker_index, token, &reply), reply);
+        }
+        tasks.retain(|task| task.get_token().is_none());
+        outbox.send_output();
     }
 
     fn spawn_reads(self: &Arc<Self>, runtime: &Handle, worker_index: usize, reads: Vec<Task>) {

@@ -83,7 +83,7 @@ pub(super) struct FailureDetector {
     late_commits_end: Duration,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
-    pub is_engine_stalled: bool,
+    pub engine_health: Health,
     pub is_stopping: bool,
 }
 
@@ -109,7 +109,7 @@ impl FailureDetector {
             late_commits_end: Duration::ZERO,
             disk_state: DiskState::Normal,
             holding_feed: None,
-            is_engine_stalled: false,
+            engine_health: Health::Healthy,
             is_stopping: false,
         }
     }
@@ -297,14 +297,16 @@ impl FailureDetector {
         let round_duration = self.round_started_at.map(|time| self.running_time - time);
         if round_duration > Some(self.tuning.get_stall_timeout()) {
             Health::WorkerStalled
-        } else if self.is_engine_stalled || self.sync_wait > self.tuning.get_stall_timeout() {
+        } else if !self.engine_health.can_follow()
+            || self.sync_wait > self.tuning.get_stall_timeout()
+        {
             Health::DiskStalled
         } else if self.get_placement_wait() > self.tuning.get_response_timeout() {
             Health::NoTimestamps
         } else if self.is_stopping {
             Health::Stopping
         } else {
-            Health::Healthy
+            self.engine_health
         }
     }
 

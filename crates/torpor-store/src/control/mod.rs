@@ -234,9 +234,7 @@ impl Control {
             ControlInput::Finalize(attempt) => self.placement.finalize(attempt),
             ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
             ControlInput::SetDiskState(state) => self.detector.disk_state = state,
-            ControlInput::SetEngineStalled(is_stalled) => {
-                self.detector.is_engine_stalled = is_stalled
-            }
+            ControlInput::SetEngineHealth(health) => self.detector.engine_health = health,
             // The store then suspects itself, so its followers campaign by the ordinary rules.
             ControlInput::HandOver => {
                 self.detector.is_stopping = true;
