@@ -1,12 +1,33 @@
-# Small rows on a small, full disk stop stores (open)
+# Small rows on a small, full disk stopped stores
 
 A model's independent test of the full-disk guard filled disks of 120 MB with small rows, set a retention of 2 s, and deleted the rows.
 All three stores exited with ENOSPC in 3 of 3 runs, and again after a restart. At 500 and 1,000 MB, one store exited in 1 of 6 runs.
 Once, puts alone stopped two stores. 0.1.0 fails too.
 
-The cause, from reading and not confirmed: deletes may use half of the reserve, and no compaction checks the free space once a third of
-the versions are garbage. An aborted compaction leaves its output, and a start writes `topology` before RocksDB can delete that.
+**Cause.** Every write without space was fatal, and a start needs space too. Compactions were sized by `--memory` alone, so on such a disk
+one rewrote all data. And a small row's deletion stores its key three times, and its collection three more, before anything is freed.
 
-No fix has been tried. It needs a space budget for compactions, which are also what frees the disk.
+**Fix.**
 
-`limits/deletes_on_full_disk_stop_stores.py` is expected to fail. In its first run, a store exited before any delete had committed.
+- No write without space is fatal. The log and the small files repeat it, and never a failed sync. The engine waits until RocksDB has resumed.
+- Write buffers, files and compactions shrink until one compaction needs a 32nd of the file system, or 12 MiB.
+- A reserve file holds the space of two compactions. Its last sixteenth goes only to writes that have failed, in steps of 64 KiB.
+- Deletes are refused only while the accepted ones need the remaining space, so the refusal ends by itself. The collector writes tombstones
+  for a quarter of the free space at a time, and repeats a failed compaction. A snapshot's import leaves a compaction's space.
+- A store without any space used to exit, which let the others go on. So after 10 s it no longer holds up their deletes.
+
+| Option | Why not |
+| --- | --- |
+| Only check the free space before each step | Another program can take it in between |
+| Block inside RocksDB's `write` | A compaction would keep its partial output, and wait for itself |
+| `paranoid_checks=false`, with which RocksDB ignores the error | It then ignores corruption too |
+| An unlinked reserve | A stopped store would have none |
+
+The first attempt repeated a failed flush every 100 ms, and the store never resumed: RocksDB spends 1 s on each refused flush, and resumes
+only while idle. It now polls with an empty write.
+
+**Cost.** The reserve's space; smaller write buffers on a file system below about 15 times `--memory`; one more copy of each 64 KiB batch of a flush.
+None of that has been timed. After a failed compaction, flushes can pause for about 5 s. Tables that an earlier release wrote on a small disk keep their size until their first compaction.
+
+**Tests.** In `tests/processes/limits`: `deletes_on_full_disk_stop_stores.py`, and `last_byte_stops_no_store.py` and
+`deletes_free_disk_without_space.py`, which force the failure.

@@ -14,6 +14,7 @@ all. The file systems of the directory, the log and the engine are measured. Sto
 was rejected: the history can be collected before the retry record is.
 
 **Cost.** On an exhausted disk, deletes fail until space returns. On a full one, a condition that fails on a large value
-gives `disk_full`. Another program that takes the rest of the space still stops the store.
+gives `disk_full`. Another program that takes the rest of the space still stopped the store, until
+[writes waited for space](bug-deletes-on-full-disk-stop-stores.md).
 
 **Tests.** `failed_condition_stores_no_large_value_on_a_full_disk`, and `tests/processes/limits/full_disk_deletions.py`.

@@ -9,5 +9,6 @@ The engine now walks the record headers before it opens RocksDB, and refuses the
 lengths and checksums to RocksDB, which accepts a torn last record. The test is
 `flipped_bit_in_a_manifest_record_type_is_refused_unless_no_data_is_lost`, which flips each bit of each record's type.
 
-**Still open.** A model's independent test of the fix found that types 11 and 131 loop too. Adding them to `RECYCLABLE_TYPES` is untried.
-`tests/processes/operations/manifest_type_11_hangs_start.py` is expected to fail.
+A model's independent test of the fix found that types 11 and 131 loop too. The list now equals `is_recyclable_type` in RocksDB's reader, the only
+branch there that returns without consuming a byte. Refusing every unknown type was rejected, since a torn last record can have one.
+`no_manifest_record_type_hangs_the_start` tries all 256 types, and `tests/processes/operations/manifest_type_11_hangs_start.py` those two.

@@ -38,7 +38,7 @@ use serde::{Deserialize, Serialize};
 pub use disk::{Disk, DiskFile, FileDisk, LogFile, MemoryDisk, MemoryFile};
 pub use error::{LogError, ReplayError};
 pub use log::Log;
-pub use manifest::FILE_NAME as MANIFEST_FILE_NAME;
+pub use manifest::{FILE_NAME as MANIFEST_FILE_NAME, SEGMENT_SUFFIX};
 
 /// The component that owns a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]

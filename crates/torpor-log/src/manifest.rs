@@ -12,7 +12,7 @@ use crate::{Disk, DiskFile, LogError, SegmentId, SyncPosition};
 
 pub const FILE_NAME: &str = "MANIFEST";
 const TEMPORARY_FILE_NAME: &str = "MANIFEST.tmp";
-const SEGMENT_SUFFIX: &str = ".wal";
+pub const SEGMENT_SUFFIX: &str = ".wal";
 const MAGIC: &[u8] = b"TORPORLG";
 const FORMAT_VERSION: u32 = 1;
 

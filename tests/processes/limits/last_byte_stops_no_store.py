@@ -56,10 +56,12 @@ with Cluster() as cluster:
     for node in stores:
         cluster.control_node("kill", node["name"]).check_returncode()
     take_all_space()
-    start = subprocess.Popen([BINARY, "cluster", "up", "--detach", "--data-dir", cluster.data_dir])
-    cluster.children.append(start)
+    for node in stores:
+        command = [BINARY, "cluster", "start", node["name"], "--data-dir", cluster.data_dir]
+        cluster.children.append(subprocess.Popen(command))
     keep_disks_full(3)
-    start.wait()
+    for child in cluster.children:
+        child.wait()
     wait_for_writes()
     is_done.set()
     writer.join()

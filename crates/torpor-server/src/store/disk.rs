@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io, mem, thread};
 
 use torpor_files::{RESERVE_FILE, Volume, resize_reserve};
+use torpor_log::SEGMENT_SUFFIX;
 use torpor_proto::check::DiskState;
 use torpor_rocksdb::{RocksEngine, SpaceUse};
 use torpor_store::ControlInput;
@@ -122,7 +123,7 @@ fn update_volumes(
         true => (root_path, root),
         false => (path, volume),
     };
-    let log_bytes = measure_file_bytes(log_path);
+    let log_bytes = measure_segment_bytes(log_path);
     let (path, volume) = find_reserve(engine_path, engine);
     let budget = SpaceBudget::for_engine(volume, engine_use, log_bytes, memory_bytes);
     let mut min_state = apply_budget(path, volume, budget);
@@ -151,6 +152,13 @@ fn update_volumes(
         log_bytes,
         min_state,
     })
+}
+
+/// Another program's files can lie beside the segments, if the directory is a mount point.
+fn measure_segment_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let segments = entries.filter(|it| it.file_name().to_string_lossy().ends_with(SEGMENT_SUFFIX));
+    segments.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
 /// A reserve, and a file that is deleted during the walk, count as empty.
