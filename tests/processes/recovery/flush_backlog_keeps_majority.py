@@ -1,4 +1,4 @@
-"""While one store is down, another whose flush hangs with a backlog still completes the majority."""
+"""After the leader's store fails, another whose flush hangs with a backlog still completes the majority."""
 
 import os
 
@@ -20,6 +20,8 @@ with Cluster(stores=3, regions=1, options=("--memory", "128MB", "--workers", "2"
     with StoreProcess(cluster, victim, 600_000, ".sst") as store:
         store.start_process()
         assert store.wait_for_start() is None, "the store has exited"
+        arguments = ("transfer-leader", key, "--to", other["id"])
+        assert wait_until(lambda: cluster.run_command(*arguments, check=False), 60)
         store.flag_path.touch()
         assert wait_until(write_and_check_stall, 90), "the store has not stalled"
         cluster.control_node("kill", other)

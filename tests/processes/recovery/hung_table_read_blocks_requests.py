@@ -16,16 +16,17 @@ with Cluster(stores=3, regions=1, options=("--memory", "128MB", "--workers", "2"
     def transfer_leader():
         return cluster.run_command("transfer-leader", keys[0], "--to", victim["id"], check=False)
 
-    def get_value(key):
+    def get_value(key, timeout_s):
         with contextlib.suppress(grpc.RpcError):
-            return client.get_value(key, timeout_s=20)
+            return client.get_value(key, timeout_s=timeout_s)
 
     with StoreProcess(cluster, victim, 600_000, ".sst", "pread") as store:
         store.start_process()
         assert store.wait_for_start() is None, "the store has exited"
         assert wait_until(transfer_leader, 60), "the store does not lead"
         store.flag_path.touch()
-        is_readable = all(get_value(key) for key in keys[::10])
+        # The first get hangs, and is resent after 5 s. No later one may need that.
+        is_readable = bool(get_value(keys[5], 20)) and all(get_value(key, 4) for key in keys[::10])
         is_readable &= bool(cluster.run_command("scan", "--limit", "100", check=False))
         is_deposed = wait_until(
             lambda: cluster.run_command("region", keys[0])[0]["leader"] != victim["id"], 20
