@@ -59,7 +59,8 @@ impl SpaceBudget {
         Self {
             reserve_bytes,
             spare_bytes: log_bytes + memory_bytes.min(data_bytes).max(reserve_bytes),
-            pending_bytes: copied_bytes.min(engine.buffered_bytes + MAX_SLACK_BYTES),
+            pending_bytes: copied_bytes
+                .min(engine.buffered_bytes + MAX_SLACK_BYTES.max(reserve_bytes / 2)),
         }
     }
 
