@@ -13,6 +13,8 @@ use crate::format::{
 
 /// After this many steps within one row, a seek is cheaper than further steps.
 const MAX_STEPS: usize = 16;
+/// RocksDB's block size.
+const SEEK_BYTES: usize = 4 << 10;
 
 /// Sees the data as of its creation.
 pub struct Cursor<'a> {
@@ -36,15 +38,18 @@ impl Cursor<'_> {
         Some(decode_version(key, version).or_abort(self.directory))
     }
 
-    /// Moves forward to the first entry at or above `target`.
-    pub fn advance_to(&mut self, target: &[u8]) {
+    /// Moves forward to the first entry at or above `target`, and returns about how many bytes it has read.
+    pub fn advance_to(&mut self, target: &[u8]) -> usize {
+        let mut read_bytes = 0;
         for _ in 0..MAX_STEPS {
-            if self.get_entry().is_none_or(|(key, _)| key >= target) {
-                return;
+            match self.get_entry() {
+                Some((key, value)) if key < target => read_bytes += key.len() + value.len(),
+                _ => return read_bytes,
             }
             self.iterator.next();
         }
         self.iterator.seek(target);
+        read_bytes + SEEK_BYTES
     }
 
     /// Moves past the current row. Returns its prefix and its newest version at or below `read_ts`.

@@ -4,7 +4,7 @@
 //! the data, so it stays valid across flushes and restarts. Behind a deletion of the same row, it
 //! is `AFTER_DELETION`, that deletion's timestamp, and the engine key.
 
-use std::iter;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -24,12 +24,16 @@ use crate::format::{
     decode_retry_record, decode_user_key, decode_write, get_commit_ts, get_first_try_ms,
     get_row_end, get_row_prefix,
 };
-use crate::pack::{PackReader, get_bucket};
+use crate::pack::{PackReader, get_bucket, get_bucket_end_ms};
 use crate::view::View;
 
 const AFTER_DELETION: u8 = b'd';
+/// A chunk is read again if the collection point has risen meanwhile. So it ends once it has read this
+/// much beyond its size, at the next row or bucket.
+const MAX_SKIPPED_BYTES: usize = 2 << 20;
 
-type KeyedWrite = (EngineKey, CommittedWrite);
+/// `None` ends the chunk at the key, which precedes every version of its row.
+type KeyedWrite = (EngineKey, Option<CommittedWrite>);
 
 struct Export<'a> {
     view: &'a View<'a>,
@@ -83,6 +87,11 @@ fn get_retry_rank(key: &[u8]) -> (u64, &[u8]) {
     (get_bucket(get_first_try_ms(key)), key)
 }
 
+/// Returns a position that precedes every retry record of `bucket`, and follows all earlier ones.
+fn encode_bucket_position(bucket: u64) -> Bytes {
+    [&[RETRY_SPACE, 0, 0][..], &get_bucket_end_ms(bucket - 1).to_be_bytes()].concat().into()
+}
+
 impl Export<'_> {
     /// Counts an item of `item_bytes` if the chunk has room, and otherwise ends the chunk at `key`.
     fn reserve_item(&mut self, key: &[u8], item_bytes: usize) -> bool {
@@ -97,35 +106,64 @@ impl Export<'_> {
     fn add_retry_records(&mut self, start: (u64, &[u8])) {
         let directory = self.view.database.get_directory();
         let bounds = Bounds::from_range(RETRY_SPACE, self.range);
-        let mut records = FirstEntries::new(self.byte_limit, size_of::<RetryRecord>());
-        let add_record = |records: &mut FirstEntries<_, Vec<u8>>, key: &[u8], value: &[u8]| {
-            let rank = get_retry_rank(key);
-            if rank >= start
-                && get_first_try_ms(key) >= self.point.first_try_ms
-                && let recorded_ts = decode_retry_record(key, value).or_abort(directory).recorded_ts
-                && recorded_ts > self.since
-                && recorded_ts <= self.until
-                && let Some(slot) = records.get_or_insert((rank.0, key.to_vec()))
-            {
-                value.clone_into(slot);
-            }
-        };
+        let mut records = FirstEntries::new(self.byte_limit);
+        // Returns `false` for a record beyond the chunk.
+        let add_record =
+            |records: &mut FirstEntries<(u64, Vec<u8>), _>, key: &[u8], value: &[u8]| {
+                let rank = get_retry_rank(key);
+                if records.get_ceiling().is_some_and(|(bucket, key)| rank > (*bucket, &key[..])) {
+                    return false;
+                }
+                if rank >= start
+                    && get_first_try_ms(key) >= self.point.first_try_ms
+                    && let record = decode_retry_record(key, value).or_abort(directory)
+                    && record.recorded_ts > self.since
+                    && record.recorded_ts <= self.until
+                {
+                    let record_bytes = size_of::<RetryRecord>() + key.len() + value.len();
+                    records.insert_entry((rank.0, key.to_vec()), record, record_bytes);
+                }
+                true
+            };
         let buckets = start.0..=get_bucket(u64::MAX);
         let mut reader = PackReader::new(self.view.database, Family::RetryRecords, buckets);
+        let (mut read_bytes, mut previous_bucket, mut end_bucket) = (0, start.0, None);
         while let Some((bucket, _)) = reader.get_group()
             && records.get_ceiling().is_none_or(|ceiling: &(u64, _)| bucket <= ceiling.0)
         {
-            reader.read_group(&bounds, |key, value| add_record(&mut records, key, value));
+            if mem::replace(&mut previous_bucket, bucket) < bucket
+                && read_bytes > self.get_read_limit()
+            {
+                end_bucket = Some(bucket);
+                break;
+            }
+            let mut bounds = bounds.clone();
+            if bucket == start.0 {
+                bounds.start = bounds.start.max(start.1.into());
+            }
+            reader.read_group_while(&bounds, |key, value| {
+                read_bytes += key.len() + value.len();
+                add_record(&mut records, key, value)
+            });
         }
         for buffer in self.view.iterate_buffers().rev() {
-            buffer.visit_retry_records(&bounds, |key, value| add_record(&mut records, key, value));
+            buffer.visit_retry_records(&bounds, |key, value| {
+                if end_bucket.is_none_or(|end| get_retry_rank(key).0 < end) {
+                    add_record(&mut records, key, value);
+                }
+            });
         }
-        for ((_, key), value) in records.entries {
-            if !self.reserve_item(&key, size_of::<RetryRecord>() + key.len() + value.len()) {
+        for ((_, key), (record, record_bytes)) in records.entries {
+            if !self.reserve_item(&key, record_bytes) {
                 return;
             }
-            self.chunk.retry_records.push(decode_retry_record(&key, &value).or_abort(directory));
+            self.chunk.retry_records.push(record);
         }
+        self.chunk.next_cursor = end_bucket.map(encode_bucket_position);
+    }
+
+    fn get_read_limit(&self) -> usize {
+        self.byte_limit.saturating_add(MAX_SKIPPED_BYTES)
     }
 
     /// Returns the row at `position`, if its versions from there on are no longer needed. The point
@@ -156,8 +194,16 @@ impl Export<'_> {
         bounds.start = EngineKey::from_slice(position.clamp(&bounds.start, &bounds.end));
         let mut cursor = view.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
-        let mut layers: Vec<Box<dyn Iterator<Item = KeyedWrite>>> =
-            vec![Box::new(iter::from_fn(|| take_flushed_write(&mut cursor, since, until)))];
+        let (history_ts, remaining_bytes) = (self.point.history_ts, self.get_read_limit());
+        let flushed_writes = FlushedWrites {
+            cursor: Some(cursor),
+            since,
+            until,
+            history_ts,
+            remaining_bytes,
+            row_prefix: EngineKey::new(),
+        };
+        let mut layers: Vec<Box<dyn Iterator<Item = KeyedWrite>>> = vec![Box::new(flushed_writes)];
         for buffer in view.iterate_buffers() {
             let mut remaining = bounds.clone();
             let take_write =
@@ -166,6 +212,10 @@ impl Export<'_> {
         }
         let merged = layers.into_iter().kmerge_by(|left, right| left.0 < right.0);
         for (key, write) in merged.dedup_by(|left, right| left.0 == right.0) {
+            let Some(write) = write else {
+                self.chunk.next_cursor = Some(Bytes::copy_from_slice(&key));
+                return;
+            };
             if *get_row_prefix(&key) == *complete_row {
                 continue;
             }
@@ -189,23 +239,46 @@ impl Export<'_> {
     }
 }
 
-fn take_flushed_write(
-    cursor: &mut Cursor,
+struct FlushedWrites<'a> {
+    /// `None` after the end of the chunk.
+    cursor: Option<Cursor<'a>>,
     since: Timestamp,
     until: Timestamp,
-) -> Option<KeyedWrite> {
-    loop {
-        let (key, version) = cursor.get_entry()?;
-        if get_commit_ts(key) > until {
-            cursor.advance_to(&append_timestamp(get_row_prefix(key), until));
-            continue;
+    history_ts: Timestamp,
+    /// No further row is started at 0.
+    remaining_bytes: usize,
+    row_prefix: EngineKey,
+}
+
+impl Iterator for FlushedWrites<'_> {
+    type Item = KeyedWrite;
+
+    fn next(&mut self) -> Option<KeyedWrite> {
+        loop {
+            let cursor = self.cursor.as_mut()?;
+            let (key, version) = cursor.get_entry()?;
+            if *get_row_prefix(key) != *self.row_prefix {
+                self.row_prefix = get_row_prefix(key).into();
+                if self.remaining_bytes == 0 {
+                    self.cursor = None;
+                    return Some((append_timestamp(&self.row_prefix, Timestamp::MAX), None));
+                }
+            }
+            let commit_ts = get_commit_ts(key);
+            let write = (self.since < commit_ts && commit_ts <= self.until)
+                .then(|| (key.into(), Some(decode_write(key, version).or_abort(cursor.directory))));
+            let read_bytes = if commit_ts > self.until {
+                cursor.advance_to(&append_timestamp(&self.row_prefix, self.until))
+            } else if commit_ts > self.since.max(self.history_ts) {
+                cursor.advance_to(&append_timestamp(&self.row_prefix, Timestamp(commit_ts.0 - 1)))
+            } else {
+                cursor.advance_to(&get_row_end(&self.row_prefix))
+            };
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(read_bytes);
+            if write.is_some() {
+                return write;
+            }
         }
-        if get_commit_ts(key) > since {
-            let write = (key.into(), decode_write(key, version).or_abort(cursor.directory));
-            cursor.iterator.next();
-            return Some(write);
-        }
-        cursor.advance_to(&get_row_end(get_row_prefix(key)));
     }
 }
 
@@ -226,7 +299,7 @@ fn take_buffered_write(
             remaining.start.clone_from(&key);
             remaining.start.push(0);
             let write = buffer.find_version(&key, decode_write).expect("a buffer only grows");
-            return Some((key, write.or_abort(view.database.get_directory())));
+            return Some((key, Some(write.or_abort(view.database.get_directory()))));
         }
         remaining.start = get_row_end(get_row_prefix(&key));
     }

@@ -143,25 +143,37 @@ impl<'a> PackReader<'a> {
 
     /// Visits the current group's entries in `bounds`, and moves to the next group.
     pub fn read_group(&mut self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
-        let directory = self.cursor.directory;
-        self.visit_packs(bounds, |_, entries| {
-            visit_entries(entries, directory, |key, value| {
-                if bounds.contains(key) {
-                    visit(key, value);
-                }
-            });
+        self.read_group_while(bounds, |key, value| {
+            visit(key, value);
+            true
         });
     }
 
-    /// Visits the current group's packs that can overlap `bounds`, and moves to the next group.
-    fn visit_packs(&mut self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8])) {
+    /// Is [`Self::read_group`], but reads no further pack once `visit` has returned `false`.
+    pub fn read_group_while(
+        &mut self,
+        bounds: &Bounds,
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) {
+        let directory = self.cursor.directory;
+        self.visit_packs(bounds, |_, entries| {
+            let mut should_continue = true;
+            visit_entries(entries, directory, |key, value| {
+                should_continue &= !bounds.contains(key) || visit(key, value);
+            });
+            should_continue
+        });
+    }
+
+    /// Visits the current group's packs that can overlap `bounds` while `visit` returns `true`, and
+    /// moves to the next group.
+    fn visit_packs(&mut self, bounds: &Bounds, mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
         let Some(group @ (bucket, flush_number)) = self.get_group() else { return };
         let end = encode_pack_key(bucket, flush_number, &bounds.end);
         self.cursor.iterator.seek(encode_pack_key(bucket, flush_number, &bounds.start));
         while self.get_group() == Some(group) {
             let (pack_key, entries) = self.cursor.get_entry().expect("the cursor is in the group");
-            visit(pack_key, entries);
-            if *pack_key >= *end {
+            if !visit(pack_key, entries) || *pack_key >= *end {
                 return self.cursor.iterator.seek(encode_pack_key(bucket, flush_number + 1, &[]));
             }
             self.cursor.iterator.next();
@@ -212,6 +224,7 @@ pub fn remove_entries(
             } else if is_changed {
                 updater.put_value(family, pack_key, &kept.entries);
             }
+            true
         });
     }
 }

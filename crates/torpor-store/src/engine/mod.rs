@@ -149,7 +149,7 @@ pub trait Engine: Send + Sync {
     /// `(since, until]`. Following `next_cursor` from an empty cursor returns all that were written before
     /// the first call, each key's newest version first, except versions that have a newer one at or
     /// below the collection point, and possibly the span points. A malformed cursor gives `None`.
-    /// `until` is at least the collection point.
+    /// `until` is at least the collection point. A chunk that has skipped much data can be short, or empty.
     ///
     /// A chunk that continues a key's history repeats the last deletion that was returned for that key.
     /// So recovery can write any chunk again after that deletion has been collected.

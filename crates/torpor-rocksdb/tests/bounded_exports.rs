@@ -1,0 +1,59 @@
+//! A snapshot's chunk is bounded by its work, also if it finds nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use torpor_proto::message::DataChunk;
+use torpor_proto::txn::{
+    CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord,
+};
+use torpor_proto::{KeyRange, Timestamp, TxnId};
+use torpor_rocksdb::RocksEngine;
+use torpor_store::engine::{Engine, WriteBatch};
+
+const ITEM_COUNT: u64 = 200;
+static VALUE: [u8; 100_000] = [1; _];
+
+/// Writes `ITEM_COUNT` items at timestamp 1, flushes a few more at 2, and buffers a few at 3. Returns
+/// the chunks with the items after timestamp 1.
+fn export_recent_items(add_item: fn(&mut WriteBatch, u64, Timestamp)) -> Vec<DataChunk> {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), 256 << 20).unwrap();
+    for (timestamp, step) in [(1, 1), (2, 50), (3, 10)] {
+        engine.flush();
+        let mut batch = WriteBatch::default();
+        (0..ITEM_COUNT).step_by(step).for_each(|it| add_item(&mut batch, it, Timestamp(timestamp)));
+        engine.write(batch);
+    }
+    let export_chunk = |cursor: &Bytes| {
+        engine
+            .export_chunk(&KeyRange::default(), Timestamp(1), Timestamp(3), cursor, 3 << 20)
+            .unwrap()
+    };
+    let get_next = |chunk: &DataChunk| chunk.next_cursor.as_ref().map(export_chunk);
+    let chunks = Vec::from_iter(std::iter::successors(Some(export_chunk(&Bytes::new())), get_next));
+    assert!(chunks.len() >= 4, "{} chunks have read 20 MB", chunks.len());
+    chunks
+}
+
+#[test]
+fn export_through_old_versions_takes_several_chunks_and_misses_nothing() {
+    let chunks = export_recent_items(|batch, index, timestamp| {
+        let put = Mutation::Put { key: format!("{index:03}").into(), value: VALUE.to_vec().into() };
+        batch.writes.push(Arc::new(CommittedWrite::new(timestamp, Default::default(), vec![put])));
+    });
+    assert_eq!(chunks.iter().map(|chunk| chunk.writes.len()).sum::<usize>(), 4 + 20);
+}
+
+#[test]
+fn export_through_old_retry_records_takes_several_chunks_and_misses_nothing() {
+    let chunks = export_recent_items(|batch, index, recorded_ts| {
+        let id = TxnId([recorded_ts.0 as u8; _]);
+        let key = RetryKey { anchor_key: "\0".into(), id, first_try_ms: index << 10 };
+        let actual = Some((VALUE.to_vec().into(), recorded_ts));
+        let outcome =
+            RecordedOutcome::new(Outcome::ConditionFailed { condition_index: 0, actual }, None);
+        batch.retry_records.push(RetryRecord { key, recorded_ts, outcome });
+    });
+    assert_eq!(chunks.iter().map(|chunk| chunk.retry_records.len()).sum::<usize>(), 4 + 20);
+}
