@@ -420,7 +420,7 @@ mod tests {
         let (directory, identity) =
             DataDirectory::create(root.path(), NodeRole::Store, "a").unwrap();
         directory.write_identity(&Identity { is_bootstrapped: true, ..identity }).unwrap();
-        fs::create_dir(directory.get_log_path()).unwrap();
+        Log::open(FileDisk::open(directory.get_log_path()).unwrap(), |_, _| Ok(())).unwrap();
         drop(directory);
         assert!(get_open_error(root.path(), NodeRole::Store, "a").contains("engine is missing"));
         fs::remove_file(root.path().join(IDENTITY_FILE)).unwrap();
