@@ -11,7 +11,7 @@
 //! | `log/SEAL`, `engine/SEAL` | The proof that the two [belong together](crate::seal) |
 //! | `losses`, `timestamp` | What a store keeps for a recovery of the placement service |
 //! | `log-of-*/` | The log of a member that a recovery is creating, until it becomes `log/` |
-//! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them |
+//! | `set-aside-*/` | The files of an earlier identity. Nothing deletes them. Those of a [separate volume](crate::volume) stay on it |
 //! | `REMOVED` | Why the node, which has been removed from its cluster, refuses to start |
 //!
 //! The first two hold a line with the format version and a CRC-32, then JSON.
@@ -30,7 +30,7 @@ use torpor_proto::{ClusterId, NodeId};
 
 use crate::bootstrap::FoundingPlan;
 use crate::bootstrap::disaster::{Fence, Successor};
-use crate::clock;
+use crate::{clock, volume};
 
 /// Covers the whole directory, including the records of its log and its engine. Version 2 adds seals,
 /// and the content hashes of transactions, and version 3 the witness's lineages. Each is a subset of
@@ -94,7 +94,7 @@ impl Identity {
 }
 
 pub fn name_set_aside_directory(node: NodeId) -> String {
-    format!("set-aside-node-{node}-{}", clock::get_unix_ms())
+    format!("{}node-{node}-{}", volume::SET_ASIDE_PREFIX, clock::get_unix_ms())
 }
 
 pub struct DataDirectory {
@@ -167,10 +167,8 @@ impl DataDirectory {
         let destination = self.path.join(name);
         let move_files = || {
             fs::create_dir_all(&destination)?;
-            for name in [LOG_DIRECTORY, ENGINE_DIRECTORY] {
-                if self.path.join(name).exists() {
-                    fs::rename(self.path.join(name), destination.join(name))?;
-                }
+            for directory_name in [LOG_DIRECTORY, ENGINE_DIRECTORY] {
+                volume::set_directory_aside(&self.path, directory_name, name)?;
             }
             fs::copy(self.path.join(IDENTITY_FILE), destination.join(IDENTITY_FILE))?;
             File::open(destination.join(IDENTITY_FILE))?.sync_all()?;
@@ -232,9 +230,9 @@ impl DataDirectory {
     pub fn complete_recovery(&self, identity: &Identity) -> Result<()> {
         let log_path = identity.membership.map(|it| self.get_successor_log_path(it.node));
         if let Some(path) = log_path.filter(|path| path.exists()) {
-            fs::rename(&path, self.get_log_path())
+            volume::install_directory(&path, &self.get_log_path())
                 .and_then(|()| self.handle.sync_all())
-                .with_context(|| format!("cannot rename {}", path.display()))?;
+                .with_context(|| format!("cannot move {}", path.display()))?;
         }
         if let (Some(fence), Some(known)) = (&identity.fence, self.read_topology()?)
             && known.get_generation() < fence.topology.get_generation()
@@ -273,7 +271,7 @@ impl DataDirectory {
     fn check_is_blank(&self) -> Result<()> {
         for path in [self.path.join(IDENTITY_FILE), self.get_log_path(), self.get_engine_path()] {
             ensure!(
-                !path.exists(),
+                volume::is_unused(&path),
                 "a new node cannot start in data directory {}, which already holds {}; give \
                  --data-dir an empty directory",
                 self.path.display(),
@@ -412,6 +410,41 @@ mod tests {
         assert_eq!((new.membership, new.predecessor), (None, membership));
         assert_ne!(new.token, old.token);
         assert!(root.path().join("old/engine").exists() && !directory.get_engine_path().exists());
+    }
+
+    #[test]
+    fn old_files_stay_on_their_volume_which_then_takes_the_log_of_a_successor() {
+        let (root, volume) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        std::os::unix::fs::symlink(volume.path(), root.path().join(LOG_DIRECTORY)).unwrap();
+        fs::create_dir(volume.path().join("lost+found")).unwrap();
+        let (directory, identity) =
+            DataDirectory::create(root.path(), NodeRole::Placement, "a").unwrap();
+        for node in [NodeId(1), NodeId(2)] {
+            fs::write(volume.path().join("file"), node.to_string()).unwrap();
+            let name = name_set_aside_directory(node);
+            // The second call repeats one that was interrupted at its end.
+            for _ in 0..2 {
+                let old = Identity { set_aside_name: Some(name.clone()), ..identity.clone() };
+                directory.set_old_files_aside(old).unwrap();
+            }
+            for path in [volume.path().join(&name), root.path().join(&name).join(LOG_DIRECTORY)] {
+                assert_eq!(fs::read_dir(&path).unwrap().count(), 1);
+                assert_eq!(fs::read_to_string(path.join("file")).unwrap(), node.to_string());
+            }
+        }
+
+        let membership = Membership { cluster: ClusterId(1), node: NodeId(3) };
+        let successor = Identity { membership: Some(membership), ..identity };
+        directory.write_successor_log(membership.node, &[b"record".to_vec()]).unwrap();
+        directory.complete_recovery(&successor).unwrap();
+        assert!(!directory.get_successor_log_path(membership.node).exists());
+        let mut records = Vec::new();
+        Log::open(FileDisk::open(volume.path()).unwrap(), |_, record| {
+            records.push(record.to_vec());
+            Ok(())
+        })
+        .unwrap();
+        assert_eq!(records, [b"record"]);
     }
 
     #[test]

@@ -46,6 +46,7 @@ mod status_page;
 mod store;
 mod topology;
 mod transport;
+mod volume;
 
 pub use bootstrap::disaster::{MajorityLoss, PlacementRecovery, PlacementRecoveryOptions};
 pub use bootstrap::init::{InitOptions, InitProgress, init_cluster};
