@@ -8,7 +8,7 @@ later. --control starts a1 before pa.
 
 import time
 
-from support import IS_CONTROL, Cluster, log_message, report_result, run_tool
+from support import IS_CONTROL, Cluster, log_message, report_result
 
 
 def list_feeds(cluster):
@@ -28,10 +28,7 @@ with Cluster() as cluster:
     time.sleep(3)
     for node in (pa, pb, a1, b1):
         node.stop_process()
-    # Like a block-level snapshot or rsync, this keeps the directories' creation times.
-    for path in [path for path in pa.data_directory.rglob("*") if path.is_file()]:
-        path.unlink()
-    run_tool("cp", "-a", f"{pa.data_directory}.copy/.", pa.data_directory)
+    pa.restore_snapshot()
     if IS_CONTROL:
         a1.start_process()
         time.sleep(3)

@@ -162,12 +162,13 @@ class Node:
         run_tool("cp", "-a", f"{self.data_directory}.{suffix}", self.data_directory)
 
     def restore_snapshot(self, suffix="copy"):
-        """Is restore_data, but keeps the directories' creation times, as a block device does."""
+        """Is restore_data, but keeps the files' creation times, as a block device does."""
         self.stop_process()
+        copy_path = Path(f"{self.data_directory}.{suffix}")
         for path in list(self.data_directory.rglob("*")):
-            if path.is_file():
+            if path.is_file() and not (copy_path / path.relative_to(self.data_directory)).exists():
                 path.unlink()
-        run_tool("cp", "-a", f"{self.data_directory}.{suffix}/.", self.data_directory)
+        run_tool("cp", "-a", f"{copy_path}/.", self.data_directory)
 
     def fetch_readiness(self):
         """Returns the HTTP status and the body of /readyz, or (0, "") without an answer."""
