@@ -13,4 +13,8 @@ subdirectories and `lost+found` counts as empty. A new member's log is copied in
 
 Copying the old files to the data directory's own file system was the other option. It is usually far too small for an engine.
 
-**Tests.** `old_files_stay_on_their_volume_which_then_takes_the_log_of_a_successor`, and the process test `old_disk_with_mounted_engine`.
+A copy was recognized by the creation time of `log/`, which a mount point keeps. A zone that was restored into such volumes so looked like
+a restart. The time of a marker file within it counts now.
+
+**Tests.** `copy_into_the_existing_log_directory_is_recognized`,
+`old_files_stay_on_their_volume_which_then_takes_the_log_of_a_successor`, and the process test `old_disk_with_mounted_engine`.
