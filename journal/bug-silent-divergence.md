@@ -19,8 +19,8 @@ A check in each replica was the first idea, since it would stop only the affecte
 case the new leader is ahead and sends a snapshot, which says nothing of earlier terms. And A has forgotten its votes, so both histories
 can have different entries with one index and term.
 
-**Cost.** The whole node stops, even if the forgotten records held no write. A B that resumes from a pause or a partition, or has more
-than 32 neighbors, can serve for some seconds before it gets the proof from a member. A batch grows by about 5 bytes for each peer that
+**Cost.** The whole node stops, even if the forgotten records held no write. B at first [got the proof late](bug-diverged-store-serves-nothing.md).
+A batch grows by about 5 bytes for each peer that
 has synced since the last. The lineages raise the data directory's format to 3.
 
 **Tests.** `divergence.rs` of `torpor-witness`, and the process test `diverged_store_stops`, which also follows the runbook.

@@ -325,6 +325,15 @@ impl Node {
                 Action::Send { to, payload } => {
                     outbox.add_message(to, Lane::Interactive, &NodeMessage::Witness(payload));
                 }
+                // The bulk lane carries only what a message of another lane has started.
+                Action::Announce { to, payload } => {
+                    let message = NodeMessage::Witness(payload);
+                    for lane in [Lane::Interactive, Lane::Control] {
+                        if self.transport.has_link(to, lane) {
+                            outbox.add_message(to, lane, &message);
+                        }
+                    }
+                }
                 Action::AppendLog { record } => {
                     self.log_commands.push_items([(LogCommand::AppendWitness { record }, 0)]);
                 }
@@ -371,9 +380,14 @@ impl Node {
                 });
             }
         }
-        let is_admitted = self.witness.lock().admit(now, from, frame.stamp);
-        if !is_admitted {
+        let (is_admitted, has_actions) = {
+            let mut witness = self.witness.lock();
+            (witness.admit(now, from, frame.stamp), witness.has_actions())
+        };
+        if has_actions {
             self.update_witness(|_| {});
+        }
+        if !is_admitted {
             let mut targets = Vec::new();
             for (message, _) in &frame.messages {
                 match *message {

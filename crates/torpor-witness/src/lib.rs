@@ -46,7 +46,9 @@
 //! lineage that does not cover a stamp proves that an old disk has served. A node of the same role
 //! that remembers such a stamp may hold committed entries that its peers have replaced, and stops
 //! with [`StaleReason::Diverged`]. Each log batch includes [`Witness::take_stamp_record`], so a node
-//! that has logged a commit has also logged the stamp of the frame that told it.
+//! that has logged a commit has also logged the stamp of the frame that told it. A node
+//! announces a new lineage on its connections, and in the greeting of later ones. So the proof
+//! precedes every frame of a replica that has continued with the old disk.
 //!
 //! # Driving it
 //!
@@ -167,6 +169,8 @@ impl StaleReason {
 pub enum Action {
     /// Sends `NodeMessage::Witness(payload)`. It may be lost.
     Send { to: NodeId, payload: Bytes },
+    /// Is `Send` on each lane that is in use with `to`, ahead of that lane's later frames.
+    Announce { to: NodeId, payload: Bytes },
     /// Appends `record` to the log's witness stream, and syncs it.
     AppendLog { record: Vec<u8> },
 }

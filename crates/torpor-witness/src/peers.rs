@@ -1,5 +1,6 @@
 //! What a witness remembers of other nodes, and which of their incarnations it has verified.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -21,6 +22,9 @@ pub(crate) struct Peer {
     /// Where the predecessors of the remembered incarnation ended.
     lineage: Vec<Stamp>,
     is_lineage_changed: bool,
+    needs_announcement: bool,
+    /// When the lineage was announced. It is zero for one from the log.
+    announcement_time: MonotonicTime,
     /// The lineage of an incarnation that has not served yet.
     announced_lineage: Option<(Incarnation, Vec<Stamp>)>,
     /// A later incarnation, and where its log says that the remembered incarnation ended.
@@ -63,6 +67,7 @@ impl Peer {
         if self.remembered.is_some_and(|stamp| stamp.incarnation == incarnation) {
             if ends.len() > self.lineage.len() {
                 (self.lineage, self.is_lineage_changed) = (ends.to_vec(), true);
+                self.needs_announcement = true;
             }
             return;
         }
@@ -90,6 +95,14 @@ impl Peer {
 
     fn create_observation(&self, node: NodeId) -> Option<Observation> {
         Some(Observation { node, stamp: self.remembered?, ends: self.lineage.clone() })
+    }
+
+    /// Returns true once for each new lineage.
+    pub fn try_start_announcement(&mut self, now: MonotonicTime) -> bool {
+        if self.needs_announcement {
+            self.announcement_time = now;
+        }
+        std::mem::take(&mut self.needs_announcement)
     }
 
     fn is_silent(&self, now: MonotonicTime, duration: Duration) -> bool {
@@ -191,9 +204,11 @@ impl Peers {
         peers.filter_map(|(node, peer)| peer.create_observation(*node))
     }
 
-    pub fn list_lineages(&self) -> Vec<Observation> {
-        let peers = self.0.iter().filter(|(_, peer)| !peer.lineage.is_empty());
-        peers.filter_map(|(node, peer)| peer.create_observation(*node)).collect()
+    /// Returns the newest first.
+    pub fn list_lineages(&self) -> impl Iterator<Item = Observation> {
+        let mut peers = Vec::from_iter(self.0.iter().filter(|(_, peer)| !peer.lineage.is_empty()));
+        peers.sort_unstable_by_key(|(node, peer)| (Reverse(peer.announcement_time), **node));
+        peers.into_iter().filter_map(|(node, peer)| peer.create_observation(*node))
     }
 
     pub fn take_changed_lineages(&mut self) -> Vec<Observation> {
@@ -207,7 +222,7 @@ impl Peers {
         for Observation { node, stamp, ends } in lineages {
             let peer = self.get_or_insert(node);
             peer.record_ends(stamp.incarnation, &ends);
-            peer.is_lineage_changed = false;
+            (peer.is_lineage_changed, peer.needs_announcement) = (false, false);
         }
     }
 

@@ -1,6 +1,7 @@
 //! The state machine that the driver calls.
 
 mod dissemination;
+mod divergence;
 
 use std::time::Duration;
 
@@ -125,8 +126,8 @@ impl Witness {
         self.synced_position = self.synced_position.max(position);
     }
 
-    /// Returns whether a frame may be delivered. Only a refusal can emit an action: a request for
-    /// the proof that verifies the sender.
+    /// Returns whether a frame may be delivered. The driver first performs the actions, which are
+    /// rare: a request for the proof that verifies the sender, or the announcement of its lineage.
     pub fn admit(&mut self, now: MonotonicTime, from: NodeId, stamp: Stamp) -> bool {
         if self.verdict.stale_reason.is_some() {
             return false;
@@ -135,6 +136,8 @@ impl Witness {
         let is_verified = peer.admit_stamp(now, stamp);
         if !is_verified && peer.try_start_request(now) {
             self.send_request(&[], from, Body::Empty);
+        } else if peer.try_start_announcement(now) {
+            self.announce_lineage(from);
         }
         is_verified
     }
@@ -185,6 +188,9 @@ impl Witness {
         let needs_proof = !peer.admit_stamp(now, stamp) && peer.try_start_request(now);
         let is_granted =
             message.is_request && is_informed && peer.try_grant_start(now, stamp, &message.ends);
+        if peer.try_start_announcement(now) {
+            self.announce_lineage(from);
+        }
         // A contradiction precedes the answer, so that a diverged node does not start.
         self.handle_body(now, from, &route, message.body);
         if message.is_request || needs_proof {
@@ -213,13 +219,18 @@ impl Witness {
     pub fn find_objector(&self, from: NodeId, payload: &[u8]) -> Option<NodeId> {
         let message: Message = codec::decode(payload).ok()?;
         let origin = message.relay.map_or(from, |relay| relay.origin);
-        self.history.check_stamp(origin, message.remembered?).is_err().then_some(origin)
+        let is_behind =
+            message.remembered.is_some_and(|it| self.history.check_stamp(origin, it).is_err());
+        let has_diverged = matches!(&message.body, Body::Observations(observations)
+            if observations.iter().any(|it| self.proves_divergence(it)));
+        (is_behind || has_diverged).then_some(origin)
     }
 
     /// Returns a `NodeMessage::Witness` payload to send first on a new connection. It lets `to`
     /// verify this node at once. Without it, `to` can drop frames for one round trip.
     pub fn create_greeting(&self, to: NodeId) -> Bytes {
-        codec::encode(&self.create_proof(to)).into()
+        let body = self.create_greeting_body(to);
+        codec::encode(&Message { body, ..self.create_proof(to) }).into()
     }
 
     /// Returns a record that replaces all earlier ones. The driver appends it after starting a log
@@ -227,7 +238,7 @@ impl Witness {
     pub fn create_snapshot(&self) -> Vec<u8> {
         let history = Some(self.history.clone());
         let record = Record { history, verdict: self.verdict, peers: self.peers.create_snapshot() };
-        record.encode_with_lineages(self.peers.list_lineages())
+        record.encode_with_lineages(self.peers.list_lineages().collect())
     }
 
     /// Returns a record of the stamps that are not in the log yet. The driver adds it to each batch,
@@ -274,6 +285,10 @@ impl Witness {
             }
         }
         self.flush_reports(now);
+    }
+
+    pub fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = Action> {

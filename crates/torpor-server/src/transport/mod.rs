@@ -148,6 +148,10 @@ impl Transport {
         self.links.write().entry((peer, lane)).or_insert_with(create_link).clone()
     }
 
+    pub fn has_link(&self, peer: NodeId, lane: Lane) -> bool {
+        self.links.read().contains_key(&(peer, lane))
+    }
+
     /// Sends `message` in a frame of its own. Returns `false` if it certainly was not sent.
     pub fn send_message(self: &Arc<Self>, to: NodeId, lane: Lane, message: &NodeMessage) -> bool {
         let link = self.get_link(to, lane);

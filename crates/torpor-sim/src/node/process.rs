@@ -251,6 +251,9 @@ impl Process {
         if let NodeMessage::Witness(payload) = message {
             witness.handle_message(now, from, stamp, payload).expect("a witness message decodes");
         } else if witness.admit(now, from, stamp) {
+            if witness.has_actions() {
+                self.drive_witness(environment);
+            }
             return true;
         }
         self.drive_witness(environment);
@@ -292,6 +295,12 @@ impl Process {
             match action {
                 Action::Send { to, payload } => {
                     context.send_message(to, NodeMessage::Witness(payload))
+                }
+                Action::Announce { to, payload } => {
+                    let node_index = context.machine.node.0 as usize;
+                    if context.environment.greeted_peers[node_index].contains(to) {
+                        context.send_message(to, NodeMessage::Witness(payload))
+                    }
                 }
                 Action::AppendLog { record } => {
                     context.get_server().log_writer.append(Stream::Witness, record, None);

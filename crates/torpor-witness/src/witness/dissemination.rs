@@ -6,10 +6,10 @@ use std::time::Duration;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::Witness;
+use crate::Status;
 use crate::message::{Body, Message, Route};
 use crate::observation::Observation;
 use crate::reporter::Report;
-use crate::{StaleReason, Status};
 
 /// Bounds the additional syncs of a placement member.
 const MIN_URGENT_RECORD_INTERVAL: Duration = Duration::from_millis(50);
@@ -108,19 +108,6 @@ impl Witness {
                 let peer = self.peers.get_or_insert(observation.node);
                 self.needs_urgent_record |= peer.adopt_observation(observation);
             }
-        }
-    }
-
-    /// Stops this node if a peer has served without log records that this node saw it sync. The two
-    /// may have committed entries that the peer and a third replica have replaced since. Raft does
-    /// not notice that: it never compares committed entries, and their terms can even be equal.
-    pub(super) fn check_divergence(&mut self, observation: &Observation) {
-        let peer = observation.node;
-        // A store and a placement member share no Raft group.
-        if self.config.is_member(peer) == self.is_member()
-            && self.peers.get_remembered(peer).is_some_and(|it| observation.contradicts_stamp(it))
-        {
-            self.become_stale(StaleReason::Diverged { peer });
         }
     }
 

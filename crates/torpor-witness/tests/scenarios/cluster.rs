@@ -62,6 +62,8 @@ pub struct Cluster {
     pub copied_nodes: BTreeSet<NodeId>,
     /// The topology of the nodes that start from now on.
     pub known_stores: Vec<NodeId>,
+    /// Links whose witness messages arrive only after [`Cluster::heal_links`], even if they are cut.
+    pub held_links: BTreeSet<(NodeId, NodeId)>,
     members: Vec<NodeId>,
     processes: BTreeMap<NodeId, Process>,
     frames: Vec<Frame>,
@@ -80,6 +82,7 @@ impl Cluster {
             admitted_counts: BTreeMap::new(),
             copied_nodes: BTreeSet::new(),
             known_stores: STORES.into_iter().chain([COORDINATOR]).collect(),
+            held_links: BTreeSet::new(),
             members: MEMBERS.to_vec(),
             processes: BTreeMap::new(),
             frames: Vec::new(),
@@ -166,6 +169,7 @@ impl Cluster {
 
     pub fn heal_links(&mut self) {
         self.cut_links.clear();
+        self.held_links.clear();
     }
 
     pub fn write_data(&mut self, node: NodeId) {
@@ -208,7 +212,9 @@ impl Cluster {
     }
 
     pub fn send_frame(&mut self, from: NodeId, to: NodeId, payload: Option<Bytes>) {
-        if self.cut_links.contains(&(from, to)) || self.random.random_bool(self.loss_probability) {
+        let is_held = payload.is_some() && self.held_links.contains(&(from, to));
+        let is_cut = self.cut_links.contains(&(from, to)) && !is_held;
+        if is_cut || self.random.random_bool(self.loss_probability) {
             return;
         }
         let delay_ms = LATENCY_MS + self.random.random_range(0..=self.max_extra_delay_ms);
@@ -221,8 +227,10 @@ impl Cluster {
         for _ in 0..duration_ms / LATENCY_MS {
             self.now = self.now + Duration::from_millis(LATENCY_MS);
             let now = self.now;
-            let due_frames: Vec<_> =
-                self.frames.extract_if(.., |frame| frame.delivery_time <= now).collect();
+            let is_due = |frame: &mut Frame| {
+                frame.delivery_time <= now && !self.held_links.contains(&(frame.from, frame.to))
+            };
+            let due_frames: Vec<_> = self.frames.extract_if(.., is_due).collect();
             due_frames.into_iter().for_each(|frame| self.deliver_frame(frame));
             get_all_nodes().chain([SUCCESSOR]).for_each(|node| self.run_timers(node));
         }
@@ -257,7 +265,9 @@ impl Cluster {
         process.has_served |= process.witness.get_status() == Status::Serving;
         for action in Vec::from_iter(process.witness.drain_actions()) {
             match action {
-                Action::Send { to, payload } => self.send_frame(node, to, Some(payload)),
+                Action::Send { to, payload } | Action::Announce { to, payload } => {
+                    self.send_frame(node, to, Some(payload))
+                }
                 Action::AppendLog { record } => {
                     let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();
                     log.append(Stream::Witness, &record);

@@ -145,3 +145,28 @@ fn zone_that_missed_a_restart_on_current_disks_keeps_serving() {
     cluster.run_for(3000);
     cluster.assert_all_serving();
 }
+
+#[test]
+fn diverged_node_admits_no_frame_of_a_peer_that_continued_with_the_old_disk() {
+    for (informed, uninformed) in INFORMED_ZONE.into_iter().zip(UNINFORMED_ZONE) {
+        for is_reconnected in [false, true] {
+            let (mut cluster, old_disks) = write_in_two_zones();
+            // It gets these frames late, as after a pause.
+            cluster.held_links.extend((!is_reconnected).then_some((uninformed, informed)));
+            start_two_zones(&mut cluster, old_disks);
+            cluster.assert_all_serving();
+            cluster.admitted_counts.clear();
+            RESTORED_ZONE.into_iter().for_each(|node| cluster.crash_node(node));
+            cluster.heal_links();
+            if is_reconnected {
+                cluster.start_node(uninformed);
+                let greeting = cluster.get_witness(uninformed).create_greeting(informed);
+                cluster.send_frame(uninformed, informed, Some(greeting));
+            }
+            cluster.send_frame(uninformed, informed, None);
+            cluster.run_for(LATENCY_MS);
+            assert!(matches!(cluster.get_status(informed), Status::Stale(_)));
+            assert!(!cluster.admitted_counts.contains_key(&(uninformed, informed)));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Spreads the lineages of serving nodes, and stops this node if one proves that an old disk has served.
+
+use bytes::Bytes;
+use torpor_proto::{NodeId, codec};
+
+use super::Witness;
+use crate::message::{Body, Message};
+use crate::observation::Observation;
+use crate::{Action, StaleReason};
+
+/// Bounds a greeting to about 8 KB. The members have the other lineages.
+const MAX_GREETING_LINEAGE_COUNT: usize = 32;
+
+impl Witness {
+    /// Stops this node if a peer has served without log records that this node saw it sync. The two
+    /// may have committed entries that the peer and a third replica have replaced since. Raft does
+    /// not notice that: it never compares committed entries, and their terms can even be equal.
+    pub(super) fn check_divergence(&mut self, observation: &Observation) {
+        if self.proves_divergence(observation) {
+            self.become_stale(StaleReason::Diverged { peer: observation.node });
+        }
+    }
+
+    pub(super) fn proves_divergence(&self, observation: &Observation) -> bool {
+        let remembered = self.peers.get_remembered(observation.node);
+        self.has_same_role(observation.node)
+            && remembered.is_some_and(|stamp| observation.contradicts_stamp(stamp))
+    }
+
+    /// Precedes the first frame of `node` that this one handles. A diverged peer needs the frames of
+    /// another replica for every fresh read and resolved timestamp, so it stops before it gives one.
+    pub(super) fn announce_lineage(&mut self, node: NodeId) {
+        if !self.has_same_role(node) {
+            return;
+        }
+        let body = Body::Observations(Vec::from_iter(self.peers.find_observation(node)));
+        let payload = Bytes::from(codec::encode(&Message { body, ..Message::default() }));
+        for to in self.peers.get_nodes() {
+            if to != node && self.has_same_role(to) {
+                self.actions.push(Action::Announce { to, payload: payload.clone() });
+            }
+        }
+    }
+
+    /// Repeats the announcements, which an earlier connection may have lost.
+    pub(super) fn create_greeting_body(&self, to: NodeId) -> Body {
+        if !self.has_same_role(to) {
+            return Body::Empty;
+        }
+        let lineages =
+            self.peers.list_lineages().filter(|it| it.node != to && self.has_same_role(it.node));
+        Body::Observations(lineages.take(MAX_GREETING_LINEAGE_COUNT).collect())
+    }
+
+    /// A store and a placement member share no Raft group.
+    fn has_same_role(&self, node: NodeId) -> bool {
+        self.config.is_member(node) == self.is_member()
+    }
+}
