@@ -10,7 +10,8 @@ confirmed nothing. So a store also kept a relay that reached only an isolated me
 
 **Fix.** A message carries its whole route, and the answer takes the reverse. Each node that has answered extends its own route to
 those that have not, so the search covers any number of hops. Reports use the same routes. Until two members confirm, a store tries three
-further peers in each probe, and the members that have confirmed.
+further peers in each probe, and the members that have confirmed. The first version ended there, and found no member behind two stores,
+although such a follower commits. The last relay now adds its own route.
 
 | Option | Result |
 | --- | --- |
@@ -20,5 +21,6 @@ further peers in each probe, and the members that have confirmed.
 **Cost.** Relays begin after 250 ms instead of 50 ms, so that a start with working links uses none. A silent witness delays the start by
 750 ms anyway. Without a placement majority, an idle store sends up to about 50 reports a second.
 
-**Tests.** `requests_and_reports_cross_any_number_of_relays`, `store_searches_on_while_its_relay_reaches_only_an_isolated_member`, and
+**Tests.** `report_crosses_several_stores_that_reach_no_member`,
+`requests_and_reports_cross_any_number_of_relays`, `store_searches_on_while_its_relay_reaches_only_an_isolated_member`, and
 the process tests `restarted_store_needs_two_members` and `restarted_member_needs_two_zones`.

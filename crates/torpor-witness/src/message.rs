@@ -57,4 +57,14 @@ impl Relay {
             self.remaining_nodes.remove(0)
         })
     }
+
+    /// Replaces the last hop, to `destination`, by `route` unless that forms a loop. Returns the next hop.
+    pub fn try_extend_route(&mut self, route: &[NodeId], destination: NodeId) -> Option<NodeId> {
+        let is_visited = |node: &NodeId| *node == self.origin || self.return_route.contains(node);
+        let (next_hop, later_relays) = route.split_first()?;
+        (self.remaining_nodes.is_empty() && !route.iter().any(is_visited)).then(|| {
+            self.remaining_nodes = [later_relays, &[destination]].concat();
+            *next_hop
+        })
+    }
 }

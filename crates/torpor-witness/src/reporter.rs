@@ -91,6 +91,10 @@ impl Reporter {
             .collect()
     }
 
+    pub fn find_route(&self, member: NodeId) -> Option<&Route> {
+        self.routes.get(&member)
+    }
+
     pub fn record_confirmation(
         &mut self,
         config: &WitnessConfig,

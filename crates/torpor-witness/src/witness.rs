@@ -155,7 +155,7 @@ impl Witness {
             return Ok(());
         }
         if let Some(to) = message.relay.as_mut().and_then(|it| it.take_next_hop(self.config.node)) {
-            self.send_message(to, &message);
+            self.forward_message(to, message);
             return Ok(());
         }
         let (from, stamp, route) = match message.relay {
@@ -366,6 +366,17 @@ impl Witness {
             remaining_nodes: [later_relays, &[to]].concat(),
         });
         self.send_message(*first_relay, &Message { relay, ..message });
+    }
+
+    /// The last relay also uses its own route to a member. A store thus reaches the members over any
+    /// number of stores, although it tries only its peers.
+    fn forward_message(&mut self, to: NodeId, mut message: Message) {
+        self.send_message(to, &message);
+        if let Some((relay, route)) = message.relay.as_mut().zip(self.reporter.find_route(to))
+            && let Some(next_hop) = relay.try_extend_route(route, to)
+        {
+            self.send_message(next_hop, &message);
+        }
     }
 
     fn send_message(&mut self, to: NodeId, message: &Message) {

@@ -66,6 +66,20 @@ fn requests_and_reports_cross_any_number_of_relays() {
 }
 
 #[test]
+fn report_crosses_several_stores_that_reach_no_member() {
+    assert_only_current_disk_serves(
+        STORES[0],
+        |cluster| {
+            cluster.connect_in_line(&[STORES[0], STORES[1], STORES[2], MEMBERS[1], MEMBERS[0]]);
+        },
+        |cluster| {
+            crash_nodes(cluster, &[STORES[1], STORES[2], MEMBERS[1]]);
+            cluster.heal_links();
+        },
+    );
+}
+
+#[test]
 fn store_searches_on_while_its_relay_reaches_only_an_isolated_member() {
     for [useless_relay, relay] in [[STORES[1], STORES[2]], [STORES[2], STORES[1]]] {
         let line = [MEMBERS[0], useless_relay, STORES[0], relay, MEMBERS[1], MEMBERS[2]];
