@@ -7,16 +7,19 @@
 **Cause.** Each lock older than a round cost a query and a log entry in every round, so a slow attempt got slower until
 it was aborted after 2 s.
 
-**Fix.** Beyond 1,000 parts, each adds 2 ms to the attempt's timeouts, and its locks are queried less often, down to
-once a second. Three commits then took 0.9 to 1.1 s. The fixed 2 s and the limit of 20,000 regions could not both hold
-on a slow machine.
+**Fix.** The locks of an attempt with over 256 parts are queried less often, down to once a second. While parts are being
+answered, the coordinator renews a lease of 1 s at the timestamp service, five times a second. During the lease, the service
+treats a request to abort as a query, and keeps its collection point at or below the attempt. The lease is only in the
+leader's memory, because losing it costs only an attempt. If the coordinator dies, the lease and one query interval add up
+to the usual 2 s.
 
-**Cost.** Such a transaction delays the resolved timestamp by up to 1 s more (1.1 s of lag was measured). If its
-coordinator dies, its keys stay locked for up to 40 s.
+**Options that lost.** The first fix added 1 ms, and then 2 ms, to the timeouts for each part beyond 1,000. With 60 ms between
+zones it committed in 10.8 s, where the old code failed after 81 s. But with about 0.6 cores for all six nodes it took only 700
+locks a second, and every attempt timed out. A dead coordinator's keys stayed locked for longer than the promised 2 s. It
+had also overlooked that the service expires any attempt after 10 s.
 
-**Still open.** The first version added 1 ms. With 60 ms between zones it committed in 10.8 s, where the old code failed after 81 s. But
-with about 0.6 cores for all six nodes, it took only 700 locks a second, and every attempt timed out. 2 ms covers the longest
-supported round trip, but any fixed time fails on a cluster that is slow enough. A lease that the coordinator renews at the
-timestamp service would remove both that limit and the cost above. It is untried.
+**Cost.** Such a transaction delays the resolved timestamp by up to 1 s more (1.1 s of lag was measured). The service keeps
+all decisions for as long as it runs, at most a minute, at 24 bytes each.
 
-**Test.** `attempt_in_thousands_of_regions_gets_time_in_proportion`.
+**Tests.** `attempt_in_thousands_of_regions_gets_time_in_proportion`, `attempt_that_makes_progress_is_neither_aborted_nor_expired`
+and `locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure`.

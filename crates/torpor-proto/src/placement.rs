@@ -1,5 +1,7 @@
 //! The protocols of the placement service.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::audit::ReplicaAudit;
@@ -168,9 +170,14 @@ pub struct DecisionRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DecisionIntent {
     Commit,
+    /// Counts as a query while the attempt has a lease.
     Abort,
     Query,
+    /// A query that gives the attempt a lease for [`ATTEMPT_LEASE_DURATION`].
+    Renew,
 }
+
+pub const ATTEMPT_LEASE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {

@@ -302,8 +302,8 @@ pub struct LockRequest {
     /// The transaction may hold keys in other regions, so the request joins no queue. Otherwise it
     /// waits for its turn and only reserves the part, which gives `LockResponse::Reserved`.
     pub holds_other_keys: bool,
-    /// The time that an attempt in very many regions gets in addition, to lock them all.
-    pub extra_duration: Duration,
+    /// The least time between two queries of the lock, each of which costs a log entry.
+    pub query_interval: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

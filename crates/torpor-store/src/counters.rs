@@ -75,7 +75,7 @@ pub enum Counter {
     ContentionRefusals,
     /// Reservations of keys granted.
     Reservations,
-    /// Abort decisions requested for an abandoned lock.
+    /// Abort decisions requested for a lock that has reached its timeout.
     LockTimeouts,
     /// Locks whose minimum commit timestamp was raised.
     LockPushes,

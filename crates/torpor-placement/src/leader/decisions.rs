@@ -8,6 +8,7 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{LogIndex, Timestamp};
 use torpor_raft::RaftGroup;
 
+use super::attempt_leases::AttemptLeases;
 use super::timestamps::TimestampAllocator;
 use super::{Answer, JobQueue, Origin};
 use crate::counters::{Counter, Counters};
@@ -31,6 +32,7 @@ struct UnansweredBatch {
 #[derive(Default)]
 pub(super) struct DecisionPipeline {
     pub queue: JobQueue<DecisionBatch>,
+    pub leases: AttemptLeases,
     /// The attempts whose decision is appended but not applied, with the index of its entry.
     unapplied_indexes: FxHashMap<AttemptId, LogIndex>,
     unapplied_entries: VecDeque<(LogIndex, Vec<DecisionRecord>)>,
@@ -67,7 +69,8 @@ impl DecisionPipeline {
                 if let Some(index) = self.unapplied_indexes.get(&request.attempt) {
                     required_index = required_index.max(*index);
                 } else if table.get_decision(request.attempt).is_none()
-                    && let Some((record, counter)) = make_record(request, commit_ts)
+                    && let Some((record, counter)) =
+                        make_record(request, commit_ts, &mut self.leases)
                 {
                     records.push(record);
                     counters.add(counter, 1);
@@ -114,14 +117,20 @@ impl DecisionPipeline {
 fn make_record(
     request: &DecisionRequest,
     commit_ts: Timestamp,
+    leases: &mut AttemptLeases,
 ) -> Option<(DecisionRecord, Counter)> {
     match request.intent {
         DecisionIntent::Commit => {
             Some((DecisionRecord::new_commit(request.attempt, commit_ts), Counter::CommitDecisions))
         }
+        DecisionIntent::Abort if leases.has_lease(request.attempt, commit_ts) => None,
         DecisionIntent::Abort => {
             Some((DecisionRecord::new_abort(request.attempt), Counter::AbortDecisions))
         }
         DecisionIntent::Query => None,
+        DecisionIntent::Renew => {
+            leases.renew_lease(request.attempt, commit_ts);
+            None
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Everything that a member keeps while it leads one term.
 
+mod attempt_leases;
 mod collection;
 mod decisions;
 mod directory;
@@ -155,8 +156,9 @@ impl Leadership {
             raft.propose(Command::StartStrictTimeline(timeline).encode());
         }
         if can_propose && let Some(timestamp_bound) = allocator.take_renewal() {
-            let collection_point =
-                allocator.get_last_issued().saturating_sub(config.tuning.decision_retention);
+            let current_ts = allocator.get_last_issued();
+            let point = current_ts.saturating_sub(config.tuning.decision_retention);
+            let collection_point = self.decisions.leases.limit_collection_point(point, current_ts);
             raft.propose(Command::Advance { timestamp_bound, collection_point }.encode());
         }
         // Answering first makes space for further batches, and answering again serves their queries.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use torpor_flow::estimate_coordination_cost;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply, Request, Response};
@@ -44,13 +45,17 @@ const MAX_PARALLEL_PARTS: usize = 256;
 const STALL_TIMEOUT: Duration = Duration::from_millis(800);
 /// For this long after such a stall, other attempts do not wait for that region while they hold anything.
 const STALL_MEMORY: Duration = Duration::from_secs(5);
-/// The timeouts suffice for this many parts. Each further one extends them by `DURATION_PER_PART`.
-const MAX_ORDINARY_PART_COUNT: usize = 1000;
-/// `MAX_PARALLEL_PARTS` locks take two round trips, of up to 200 ms each.
-const DURATION_PER_PART: Duration = Duration::from_millis(2);
+/// Replaces the timeouts of an attempt with more than `MAX_PARALLEL_PARTS`, which has a lease.
+const LARGE_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each query of an attempt costs an entry in each of its regions, which slows a large attempt down. So
+/// its locks are queried less often, and hold their regions' resolved timestamps back for that long.
+const QUERY_INTERVAL_PER_PART: Duration = Duration::from_micros(200);
+/// Together with a lease, this is the lock timeout of 2 s.
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
-fn compute_extra_duration(part_count: usize) -> Duration {
-    DURATION_PER_PART * part_count.saturating_sub(MAX_ORDINARY_PART_COUNT) as u32
+fn compute_query_interval(part_count: usize) -> Duration {
+    let later_part_count = part_count.saturating_sub(MAX_PARALLEL_PARTS) as u32;
+    MAX_QUERY_INTERVAL.min(QUERY_INTERVAL_PER_PART * later_part_count)
 }
 
 impl<H: Host> Gateway<H> {
@@ -76,6 +81,7 @@ impl<H: Host> Gateway<H> {
                     content_hash,
                     client,
                     start_time,
+                    answer_time: Mutex::new(start_time),
                     caller_timeout: timeout,
                     deadline,
                     stalled_region: None,
@@ -144,6 +150,8 @@ struct Coordinator<'a, H> {
     content_hash: ContentHash,
     client: ClientId,
     start_time: MonotonicTime,
+    /// When the latest request for a lock ended.
+    answer_time: Mutex<MonotonicTime>,
     caller_timeout: Duration,
     deadline: MonotonicTime,
     /// All waits for keys end by then, so that their refusal arrives before `deadline`. After a
@@ -205,18 +213,26 @@ impl<'a, H: Host> Coordinator<'a, H> {
     async fn run_attempt(&mut self) -> Result<(), Error> {
         let host = self.gateway.get_host();
         let mut parts = split_txn(self.gateway.get_router(), &self.txn, self.deadline).await?;
-        let timeout = COORDINATION_TIMEOUT + compute_extra_duration(parts.len());
-        self.deadline = self.start_time + timeout.min(self.caller_timeout);
         self.wait_for_stalled_region(&parts).await?;
+        if parts.len() > MAX_PARALLEL_PARTS {
+            self.deadline = self.start_time + LARGE_ATTEMPT_TIMEOUT.min(self.caller_timeout);
+        }
         let permit = self.admit_attempt(parts.len()).await?;
         let begin_ts = self.gateway.get_recent_timestamp().await?;
         let attempt = AttemptId { begin_ts, nonce: host.get_random() };
-        let verdict =
-            match join(self.lock_parts(attempt, &mut parts), self.check_read_ts(begin_ts)).await {
-                (None | Some(Verdict::Refused(_)), Err(error)) => Verdict::Abandoned(error),
-                (Some(verdict), _) => verdict,
-                (None, Ok(())) => self.decide_commit(attempt).await,
-            };
+        let needs_lease = parts.len() > MAX_PARALLEL_PARTS;
+        let locking = self.lock_parts(attempt, &mut parts);
+        let locking = match needs_lease {
+            // Boxed, so that it does not enlarge the future of every transaction.
+            true => Box::pin(self.gateway.run_with_lease(attempt, &self.answer_time, locking))
+                .left_future(),
+            false => locking.right_future(),
+        };
+        let verdict = match join(locking, self.check_read_ts(begin_ts)).await {
+            (None | Some(Verdict::Refused(_)), Err(error)) => Verdict::Abandoned(error),
+            (Some(verdict), _) => verdict,
+            (None, Ok(())) => self.decide_commit(attempt).await,
+        };
         if let Verdict::Stalled(region, _) = verdict {
             self.stalled_region = Some(region);
             self.gateway.record_stall(region);
@@ -323,6 +339,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             && let Some((index, result)) = results.next().await
         {
             answer_count += 1;
+            *self.answer_time.lock() = self.gateway.get_host().now();
             match result {
                 Ok(LockResponse::Locked | LockResponse::Reserved) => {}
                 Ok(LockResponse::Refused(outcome)) => {
@@ -346,7 +363,9 @@ impl<'a, H: Host> Coordinator<'a, H> {
         }
         drop(results);
         if answer_count < parts.len() {
-            self.abort_in_background(attempt);
+            // A request for a lock that is still in flight can arrive after its release. With an abort
+            // decision, the leader removes that lock at its first query instead of at the lock timeout.
+            self.gateway.send_intent(attempt, DecisionIntent::Abort);
         }
         let started_parts =
             std::mem::take(parts).into_iter().take(answer_count + MAX_PARALLEL_PARTS);
@@ -365,18 +384,6 @@ impl<'a, H: Host> Coordinator<'a, H> {
         }
     }
 
-    /// A request for a lock that is still in flight can arrive after its release. With an abort
-    /// decision, the leader removes that lock at its first query instead of at the lock timeout.
-    fn abort_in_background(&self, attempt: AttemptId) {
-        let gateway = self.gateway.clone();
-        self.gateway.get_host().spawn(Box::pin(async move {
-            gateway
-                .get_host()
-                .decide(DecisionRequest { attempt, intent: DecisionIntent::Abort })
-                .await;
-        }));
-    }
-
     async fn lock_part(
         &self,
         attempt: AttemptId,
@@ -393,7 +400,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
                 content_hash: self.content_hash,
                 anchor_key: anchor_key.cloned(),
                 holds_other_keys,
-                extra_duration: compute_extra_duration(part_count),
+                query_interval: compute_query_interval(part_count),
             };
             let operation = RegionOperation::Lock(lock.into());
             let mut request = Request::Region(RegionRequest::new(part.route.region, operation));
@@ -458,9 +465,13 @@ impl<'a, H: Host> Coordinator<'a, H> {
         parts: &[Part],
         permit: Option<AsyncPermit<'_>>,
     ) -> bool {
-        let timeout = if commit_ts.is_some() { COMPLETION_TIMEOUT } else { RELEASE_TIMEOUT };
+        let timeout = match commit_ts {
+            Some(_) => COMPLETION_TIMEOUT,
+            None if parts.len() > MAX_PARALLEL_PARTS => LARGE_ATTEMPT_TIMEOUT,
+            None => RELEASE_TIMEOUT,
+        };
         let now = self.gateway.get_host().now();
-        let deadline = now + timeout + compute_extra_duration(parts.len());
+        let deadline = now + timeout;
         let list_unresolved = |indexes: Vec<usize>, stall_deadline| {
             let resolve = move |index| {
                 let mut retry = Retry::new(deadline);

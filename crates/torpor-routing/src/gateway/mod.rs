@@ -2,6 +2,7 @@
 
 mod admission;
 mod coordinator;
+mod lease;
 mod parts;
 mod registry;
 

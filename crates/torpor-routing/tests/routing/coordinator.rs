@@ -223,7 +223,7 @@ fn attempt_in_thousands_of_regions_gets_time_in_proportion() {
         let router = cluster.create_router("a");
         let observation = async {
             cluster.sleep(Duration::from_secs(5)).await;
-            assert!(cluster.lock().model.locks[0].1.extra_duration >= Duration::from_secs(6));
+            assert!(cluster.lock().model.locks[0].1.query_interval >= Duration::from_millis(750));
         };
         let (outcome, ()) = join(router.commit(request, 2 * TIMEOUT), observation).await;
         assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");

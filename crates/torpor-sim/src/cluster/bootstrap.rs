@@ -59,7 +59,9 @@ impl Cluster {
             Setting::Merging(settings.is_merging_enabled),
         ])));
         let region_count = self.environment.config.region_count;
-        let keys = Vec::from_iter((2..=region_count).map(|id| get_key(RegionId(id), 0)));
+        let mut keys = Vec::from_iter((2..=region_count).map(|id| get_key(RegionId(id), 0)));
+        // From 100 regions on, each key still starts a region, but not the one that it names.
+        keys.sort();
         let (split_key_count, split_key_hash) = (region_count - 1, hash_split_keys(&keys));
         self.call_placement(PlacementRequest::StageSplitKeys { offset: 0, keys });
         self.call_placement(PlacementRequest::CreateRegions { split_key_count, split_key_hash });

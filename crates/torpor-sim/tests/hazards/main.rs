@@ -12,6 +12,7 @@ mod fixture;
 mod hibernation;
 mod impaired_links;
 mod known_gaps;
+mod large_transactions;
 mod late_leaders;
 mod listed_elections;
 mod lock_waits;

@@ -20,24 +20,21 @@ use crate::io::Token;
 use crate::region::{Command, Lock};
 use crate::worker::Context;
 
-/// The attempt of a lock this old is aborted, unless it has committed.
+/// The attempt of a lock this old is aborted, unless it has committed or has a lease.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Each query costs an entry in each of the attempt's regions, which slows a large attempt down. Its
-/// locks are queried less often, and hold their regions' resolved timestamps back for that long.
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct LeaderLock {
     lock: Lock,
     first_seen_at: MonotonicTime,
     is_abandoned: bool,
-    /// Zero unless the attempt has very many parts, and for an inherited lock.
-    extra_duration: Duration,
+    /// Zero unless the attempt has many parts, and for an inherited lock.
+    query_interval: Duration,
     queried_at: MonotonicTime,
 }
 
 impl LeaderLock {
-    fn new(lock: Lock, first_seen_at: MonotonicTime, extra_duration: Duration) -> Self {
-        Self { lock, first_seen_at, is_abandoned: false, extra_duration, queried_at: first_seen_at }
+    fn new(lock: Lock, first_seen_at: MonotonicTime, query_interval: Duration) -> Self {
+        Self { lock, first_seen_at, is_abandoned: false, query_interval, queried_at: first_seen_at }
     }
 }
 
@@ -53,10 +50,10 @@ impl Pipeline {
             let owner = TxnIdentity { first_try_ms: content.first_try_ms, id: content.header.id };
             let footprint = Footprint::new(&content.mutations, &content.read_spans);
             self.table.insert_logged_lock(owner, attempt, footprint);
-            let (first_seen_at, extra_duration) = (previous_locks.get(&attempt))
-                .map_or((now, Duration::ZERO), |it| (it.first_seen_at, it.extra_duration));
+            let (first_seen_at, query_interval) = (previous_locks.get(&attempt))
+                .map_or((now, Duration::ZERO), |it| (it.first_seen_at, it.query_interval));
             self.locks
-                .insert(attempt, LeaderLock::new(lock.clone(), first_seen_at, extra_duration));
+                .insert(attempt, LeaderLock::new(lock.clone(), first_seen_at, query_interval));
         }
     }
 
@@ -69,15 +66,12 @@ impl Pipeline {
     ) {
         for (&attempt, held) in &mut self.locks {
             let age = context.env.now - held.first_seen_at;
-            if age >= LOCK_TIMEOUT + held.extra_duration
-                && !mem::replace(&mut held.is_abandoned, true)
-            {
+            if age >= LOCK_TIMEOUT && !mem::replace(&mut held.is_abandoned, true) {
                 context.output.counters.increment(Counter::LockTimeouts);
             }
             let intent =
                 if held.is_abandoned { DecisionIntent::Abort } else { DecisionIntent::Query };
-            let query_interval = (held.extra_duration / 8).min(MAX_QUERY_INTERVAL);
-            if age >= min_age && context.env.now - held.queried_at >= query_interval {
+            if age >= min_age && context.env.now - held.queried_at >= held.query_interval {
                 held.queried_at = context.env.now;
                 self.unanswered_query_count += 1;
                 context.output.request_decision(Asker::Leader(region), attempt, intent);
@@ -106,14 +100,14 @@ impl Proposer<'_> {
         }
         // Both timestamps are issued, and the commit timestamp is requested after this lock.
         let floor_ts = self.context.env.newest_ts.max(self.pipeline.newest_commit_ts);
-        let extra_duration = request.extra_duration;
+        let query_interval = request.query_interval;
         let lock = Lock::new(request, floor_ts.next());
         self.context.output.counters.increment(Counter::Locks);
         self.append(&Command::Lock(lock.clone()));
         self.pipeline.table.mark_logged(owner);
         self.pipeline
             .locks
-            .insert(attempt, LeaderLock::new(lock, self.context.env.now, extra_duration));
+            .insert(attempt, LeaderLock::new(lock, self.context.env.now, query_interval));
         self.wait_for_log(Waiter::Request {
             token,
             reply: Ok(Response::Lock(LockResponse::Locked)),

@@ -376,6 +376,9 @@ impl Model {
         &mut self,
         DecisionRequest { attempt, intent }: DecisionRequest,
     ) -> Option<Decision> {
+        if intent == DecisionIntent::Renew {
+            return Some(Decision::Undecided { as_of: self.issue_timestamp() });
+        }
         if intent == DecisionIntent::Abort {
             return Some(*self.decisions.entry(attempt).or_insert(Decision::Aborted));
         }
