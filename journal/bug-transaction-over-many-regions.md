@@ -21,5 +21,9 @@ had also overlooked that the service expires any attempt after 10 s.
 **Cost.** Such a transaction delays the resolved timestamp by up to 1 s more (1.1 s of lag was measured). The service keeps
 all decisions for as long as it runs, at most a minute, at 24 bytes each.
 
+**Still open.** The bound on lag needs one log entry a second in each locked region. With one core for all six nodes, which
+then append about 8,000 entries a second, the commit took 9 s. With two thirds of a core, those entries took all the CPU time
+at 6,000 locks, and the commit timed out.
+
 **Tests.** `attempt_in_thousands_of_regions_gets_time_in_proportion`, `attempt_that_makes_progress_is_neither_aborted_nor_expired`
 and `locks_of_a_large_attempt_end_within_2_s_of_its_coordinators_failure`.

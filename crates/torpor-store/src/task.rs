@@ -61,7 +61,7 @@ pub(crate) enum JobResult {
     CatchUp(CatchUpResult),
     Import(ImportResult),
     Measure(MeasureResult),
-    Prefetched(Prefetch),
+    Prefetched(Prefetch, Result<(), Error>),
     Deleted(Vec<KeyRange>),
 }
 
@@ -130,9 +130,9 @@ impl Task {
             Job::CatchUp(catch_up) => JobResult::CatchUp(catch_up.run(engine)),
             Job::Import(import) => JobResult::Import(import.run(engine)),
             Job::Measure(job) => JobResult::Measure(job.run(engine)),
-            Job::Prefetch(prefetch) => {
-                prefetch.run(engine);
-                JobResult::Prefetched(prefetch)
+            Job::Prefetch(mut prefetch) => {
+                let result = prefetch.run(engine);
+                JobResult::Prefetched(prefetch, result)
             }
             Job::Delete(ranges) => {
                 ranges.iter().for_each(|range| engine.delete_range(range));

@@ -185,10 +185,14 @@ impl Replica {
 
     pub(crate) fn submit(&mut self, submission: Submission, context: &mut Context) {
         if self.is_leader() && submission.proposal.needs_prefetch(&*context.env.engine) {
+            let meter = context.validation_budget.create_meter(match &submission.proposal {
+                Proposal::Lock(request) => Some(request.attempt),
+                _ => None,
+            });
             let region = self.get_region_id();
             return context
                 .output
-                .run_task(Job::Prefetch(Prefetch { region, submission }), context.env.now);
+                .run_task(Job::Prefetch(Prefetch { region, submission, meter }), context.env.now);
         }
         self.submit_prefetched(submission, context);
     }

@@ -4,8 +4,10 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use torpor_proto::{RegionId, Timestamp};
+use torpor_proto::{Error, RegionId, Timestamp};
 
+use super::validation::estimate_copy_cost;
+use super::validation_budget::CostMeter;
 use super::{Proposal, Submission};
 use crate::engine::Engine;
 
@@ -15,6 +17,8 @@ const MAX_PROBED_KEYS: usize = 16;
 pub(crate) struct Prefetch {
     pub region: RegionId,
     pub submission: Submission,
+    /// Ends the reads of a transaction that its validation would refuse.
+    pub(super) meter: CostMeter,
 }
 
 impl fmt::Debug for Prefetch {
@@ -37,10 +41,12 @@ impl Prefetch {
         self.submission.proposal.get_txn().is_none_or(|txn| txn.conditions.len() <= MAX_PROBED_KEYS)
     }
 
-    pub fn run(&self, engine: &dyn Engine) {
+    pub fn run(&mut self, engine: &dyn Engine) -> Result<(), Error> {
         let conditions = self.submission.proposal.get_txn().map_or(&[][..], |txn| &txn.conditions);
         for key in BTreeSet::from_iter(conditions.iter().map(|condition| &condition.key)) {
-            engine.get(key, Timestamp::MAX);
+            let value = engine.get(key, Timestamp::MAX).and_then(|version| version.value);
+            self.meter.add_cost(estimate_copy_cost(value.map_or(0, |value| value.len())))?;
         }
+        Ok(())
     }
 }

@@ -30,7 +30,7 @@ const CHANGE_INDEX_COST: u64 = 4000;
 const SEEK_COST: Cost = Cost(5);
 
 /// The engine copies a value at about 3 GB/s, even if only its timestamp is needed.
-fn estimate_copy_cost(value_bytes: usize) -> Cost {
+pub(super) fn estimate_copy_cost(value_bytes: usize) -> Cost {
     Cost(value_bytes as u64 / 3000)
 }
 

@@ -175,7 +175,10 @@ impl Worker {
                     replica.handle_measurement(result, context)
                 });
             }
-            JobResult::Prefetched(Prefetch { region, submission }) => {
+            JobResult::Prefetched(prefetch, Err(error)) => {
+                self.context.output.reply(prefetch.submission.token, Err(error))
+            }
+            JobResult::Prefetched(Prefetch { region, submission, .. }, Ok(())) => {
                 match self.replicas.get_mut(&region) {
                     Some(replica) => replica.submit_prefetched(submission, &mut self.context),
                     None => {
