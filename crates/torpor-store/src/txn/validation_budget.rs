@@ -82,9 +82,9 @@ impl CostMeter {
 mod tests {
     use super::*;
 
-    fn is_admitted(budget: &mut ValidationBudget, txn: u8, cost: u64) -> bool {
-        let mut meter = budget
-            .create_meter(Some(AttemptId { begin_ts: Default::default(), nonce: txn.into() }));
+    fn is_admitted(budget: &mut ValidationBudget, begin_ms: u64, cost: u64) -> bool {
+        let begin_ts = Timestamp::from_physical_ms(begin_ms);
+        let mut meter = budget.create_meter(Some(AttemptId { begin_ts, nonce: 0 }));
         let result = meter.add_cost(Cost(cost));
         budget.charge_meter(meter);
         result.is_ok()
@@ -96,7 +96,8 @@ mod tests {
         assert!((0..100).all(|_| is_admitted(&mut budget, 1, 1000 * COST_PER_ROUND)));
         assert!(budget.create_meter(None).add_cost(Cost(COST_PER_ROUND)).is_err());
         (0..20).for_each(|_| budget.start_round());
-        assert!(is_admitted(&mut budget, 2, COST_PER_ROUND));
+        assert!(budget.create_meter(None).add_cost(Cost(COST_PER_ROUND)).is_ok());
+        assert!(is_admitted(&mut budget, 2000, COST_PER_ROUND));
     }
 
     #[test]
@@ -135,6 +136,8 @@ mod tests {
             assert!(!is_admitted(&mut budget, 3, COST_PER_ROUND));
             budget.start_round();
         }
-        assert!(is_admitted(&mut budget, 3, COST_PER_ROUND));
+        assert!(budget.create_meter(None).add_cost(Cost(COST_PER_ROUND)).is_ok());
+        assert!(!is_admitted(&mut budget, 499, COST_PER_ROUND));
+        assert!(is_admitted(&mut budget, 500, COST_PER_ROUND));
     }
 }
