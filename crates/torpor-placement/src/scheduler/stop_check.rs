@@ -24,7 +24,7 @@ impl Scheduler {
         let (members, stores): (BTreeSet<NodeId>, BTreeSet<NodeId>) =
             nodes.iter().partition(|node| context.directory.membership.has_member(**node));
         stores.iter().try_for_each(|store| find_store(*store, context).map(drop))?;
-        let find_defect = |store, _| {
+        let find_defect = |store| {
             let report = context.liveness.get_latest_report(store).unwrap_or_default();
             match find_reported_defect(store, context) {
                 defect @ Some(Defect::Unavailable) => defect,
@@ -32,11 +32,35 @@ impl Scheduler {
                 defect => defect,
             }
         };
-        let store_loss = find_loss(&stores, find_defect, context)
+        let store_loss = find_loss(&stores, |store, _| find_defect(store), context)
+            .or_else(|| find_loss_after_move(&stores, find_defect, context))
             .or_else(|| self.find_missing_evidence(&stores, request_ts, context));
         let member_loss = find_member_loss(&members, request_ts, context);
         Ok(make_check_response(member_loss.into_iter().chain(store_loss).collect()))
     }
+}
+
+/// A move can make its target a voter between this check and the stop. A removal instead cancels it.
+fn find_loss_after_move(
+    stopped: &BTreeSet<NodeId>,
+    find_defect: impl Fn(NodeId) -> Option<Defect>,
+    context: &Context,
+) -> Option<MajorityLoss> {
+    context.directory.regions.list_moving_regions().find_map(|region| {
+        let change =
+            region.record.replica_move.as_ref().filter(|it| stopped.contains(&it.to.store))?;
+        let (id, from, to) = (region.record.id, change.from.store, change.to.store);
+        let mut others =
+            region.record.get_stores().into_iter().filter(|it| ![from, to].contains(it));
+        let other =
+            others.find(|store| stopped.contains(store) || find_defect(*store).is_some())?;
+        let defect = find_defect(other).map_or(String::new(), |defect| format!(" ({defect})"));
+        let reason = format!(
+            "region {id} is moving to store {to}, and then has no majority without it and store \
+             {other}{defect}"
+        );
+        Some(MajorityLoss { reason, is_pending: false })
+    })
 }
 
 pub(super) fn make_check_response(losses: Vec<MajorityLoss>) -> Step {

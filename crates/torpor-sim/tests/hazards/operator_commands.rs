@@ -114,6 +114,22 @@ fn stop_is_refused_during_a_joint_move_whose_target_reaches_only_the_leader() {
 }
 
 #[test]
+fn stop_of_the_target_of_a_move_is_refused_while_another_voter_is_down() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (_, [follower, from]) = script.get_roles();
+        let hold = script.hold_all_messages(filters::SNAPSHOT_OFFERS);
+        let to = script.start_move(REGION, from);
+        script.advance(MAX_LAG);
+        assert!(can_stop(script, to));
+        let crash = script.cut_power(follower);
+        script.advance(MAX_LAG);
+        assert!(!can_stop(script, to));
+        script.repair(hold);
+        script.repair(crash);
+    });
+}
+
+#[test]
 fn leadership_transfer_is_complete_only_when_the_target_leads() {
     run_script(|script| {
         let (leader, [to, _]) = script.get_roles();
