@@ -9,9 +9,8 @@
 **Fix.** The interval is at least 10 µs for each replica of an average store. One run on 16 busy cores then served every request, with
 6.9 s of lag. An index by key at the stores would remove the cost, and is untried.
 
-**Cost.** Without a placement majority, a router learns five routes a second at 20,000 replicas per store.
+**A second bug.** At 20,000 replicas per store, a router then learned only five routes a second without a placement majority.
+A model's independent test got answers to 34 of 100 concurrent gets within 10 s, against 100 before the interval and 1 at 26897c9.
+One search now carries the keys of all waiting requests, up to 1,024, and a store finds them in one pass over its replicas.
 
-**Test.** Only that benchmark.
-
-**Still open.** A model's independent test measured that cost: 34 of 100 concurrent gets were answered within 10 s, against 100 before
-this fix and 1 at 26897c9. `tests/processes/operations/route_search_rate_fails_gets.py` is expected to fail.
+**Tests.** `tests/processes/operations/route_search_rate_fails_gets.py`, and the benchmark above for the interval.

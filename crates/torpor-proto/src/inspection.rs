@@ -30,14 +30,16 @@ pub enum Inspection {
     GetActivity,
     /// Gives `Response::Slowest`. Like `GetReport`, it does not wait for a busy worker.
     GetSlowestReplica,
-    /// Gives `PlacementResponse::Regions` with the descriptors of the local replicas that hold this
-    /// key. Its cost follows the store's replica count.
-    LocateKey(Key),
+    /// Gives `PlacementResponse::Regions` with the descriptors of the local replicas that hold any of
+    /// these ascending keys. Its cost follows the store's replica count.
+    LocateKeys(Vec<Key>),
     /// Gives `Response::Survivors` with the local copies of this key, at the same cost.
     ListSurvivors(Key),
     /// Gives `Response::ContendedKeys`.
     GetContendedKeys,
 }
+
+pub const MAX_LOCATED_KEYS: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreActivity {

@@ -97,7 +97,8 @@ impl<N: Network> Router<N> {
         let descriptor = match self.call_placement(request, step_timeout).await {
             Err(error @ Error::Unavailable(_)) => {
                 let deadline = self.compute_deadline(step_timeout);
-                Some(self.locate_key_at_stores(&range.start, deadline).await.ok_or(error)?)
+                let keys = std::slice::from_ref(&range.start);
+                Some(self.locate_keys_at_stores(keys, deadline).await.remove(0).ok_or(error)?)
             }
             result => expect_response!(result?, PlacementResponse::Regions)?.pop(),
         };

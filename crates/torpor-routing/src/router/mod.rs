@@ -25,14 +25,15 @@ mod retry;
 mod scan;
 mod store_routes;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use torpor_flow::RetryBudget;
 use torpor_proto::placement::Topology;
-use torpor_proto::{MonotonicTime, NodeId};
+use torpor_proto::{Key, MonotonicTime, NodeId};
 
 use self::cache::RouteCache;
 pub(crate) use self::call::Target;
@@ -81,6 +82,7 @@ struct Shared<N> {
     discovery_time: AtomicU64,
     route_refresh_time: AtomicU64,
     store_search_time: AtomicU64,
+    queued_search_keys: Mutex<BTreeSet<Key>>,
     retry_budget: RetryBudget,
 }
 
@@ -112,6 +114,7 @@ impl<N: Network> Router<N> {
             address_refresh_time: AtomicU64::new(network.now().0),
             discovery_time: AtomicU64::new(network.now().0),
             route_refresh_time: AtomicU64::new(network.now().0),
+            queued_search_keys: Default::default(),
             store_search_time: AtomicU64::new(network.now().0),
             retry_budget: RetryBudget::default(),
             network,

@@ -13,7 +13,7 @@ use torpor_proto::placement::{
 };
 use torpor_proto::region::{RegionDescriptor, ResolvedBlocker};
 use torpor_proto::request::{Request, Response};
-use torpor_proto::{Error, Key, MonotonicTime, NodeId, Timestamp};
+use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 
 use super::Router;
 use crate::Network;
@@ -165,26 +165,6 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Option<Response> {
         self.get_network().call(store, Request::Inspect(inspection), deadline).await.ok()?.ok()
-    }
-
-    /// Asks every store for its replica of `key`, and returns the newest descriptor.
-    pub(super) async fn locate_key_at_stores(
-        &self,
-        key: &Key,
-        deadline: MonotonicTime,
-    ) -> Option<RegionDescriptor> {
-        let topology = self.get_topology();
-        let calls = topology.list_nodes(NodeRole::Store).map(|store| async move {
-            let inspection = Inspection::LocateKey(key.clone());
-            match self.inspect_store(store.id, inspection, deadline).await? {
-                Response::Placement(response) => match *response {
-                    PlacementResponse::Regions(descriptors) => Some(descriptors),
-                    _ => None,
-                },
-                _ => None,
-            }
-        });
-        join_all(calls).await.into_iter().flatten().flatten().max_by_key(|it| it.epoch)
     }
 
     /// Returns `None` if no store answers. Only the directory knows the under-replicated regions.

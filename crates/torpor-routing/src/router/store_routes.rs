@@ -4,8 +4,12 @@
 
 use std::time::Duration;
 
-use torpor_proto::placement::NodeRole;
-use torpor_proto::{Key, KeyRange};
+use futures::future::join_all;
+use torpor_proto::inspection::{Inspection, MAX_LOCATED_KEYS};
+use torpor_proto::placement::{NodeRole, PlacementResponse};
+use torpor_proto::region::RegionDescriptor;
+use torpor_proto::request::Response;
+use torpor_proto::{Key, KeyRange, MonotonicTime};
 
 use super::Router;
 use super::health::SILENCE_TIMEOUT;
@@ -20,6 +24,8 @@ const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The routes that have been found wait no longer for the next search.
 const MAX_SEARCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_REGIONS_PER_RANGE: usize = 32;
+/// Every store receives the keys of a search. This is their size if they are equally long.
+const MAX_QUEUED_BYTES: usize = 64 << 10;
 
 impl<N: Network> Router<N> {
     /// Returns once the route of `key` is cached, which may be never.
@@ -27,12 +33,22 @@ impl<N: Network> Router<N> {
         let network = self.get_network();
         while self.find_cached(Position::At(key), |_, _| ()).is_none() {
             if !self.claim_search() {
-                network.sleep_until(network.now() + self.get_search_interval()).await;
+                self.queue_search(key);
+                let delay = self.get_search_interval().min(MAX_SEARCH_DELAY);
+                network.sleep_until(network.now() + delay).await;
             } else if let Some(page) = self.find_route_at_stores(key).await {
                 self.shared.routes.write().insert_page(page);
             } else {
                 network.sleep_until(network.now() + SEARCH_RETRY_INTERVAL).await;
             }
+        }
+    }
+
+    /// Lets the next search, whoever makes it, cache the route of `key` too.
+    fn queue_search(&self, key: &[u8]) {
+        let mut keys = self.shared.queued_search_keys.lock();
+        if keys.len() < (MAX_LOCATED_KEYS - 1).min(MAX_QUEUED_BYTES / key.len().max(1)) {
+            keys.insert(Key::copy_from_slice(key));
         }
     }
 
@@ -79,7 +95,50 @@ impl<N: Network> Router<N> {
     }
 
     async fn find_route_at_stores(&self, key: &[u8]) -> Option<RoutePage> {
-        let (key, deadline) = (Key::copy_from_slice(key), self.compute_deadline(SILENCE_TIMEOUT));
-        RoutePage::from_descriptors(&[self.locate_key_at_stores(&key, deadline).await?]).ok()
+        let mut keys = std::mem::take(&mut *self.shared.queued_search_keys.lock());
+        keys.insert(Key::copy_from_slice(key));
+        let (keys, mut own_page) = (Vec::from_iter(keys), None);
+        let descriptors =
+            self.locate_keys_at_stores(&keys, self.compute_deadline(SILENCE_TIMEOUT)).await;
+        for (located_key, descriptor) in keys.iter().zip(descriptors) {
+            let page = descriptor.and_then(|it| RoutePage::from_descriptors(&[it]).ok());
+            if located_key == key {
+                own_page = page;
+            } else if let Some(page) = page
+                && self.find_cached(Position::At(located_key), |_, _| ()).is_none()
+            {
+                self.shared.routes.write().insert_page(page);
+            }
+        }
+        own_page
+    }
+
+    /// Asks every store for its replicas, and returns the newest descriptor of each of the ascending `keys`.
+    pub(super) async fn locate_keys_at_stores(
+        &self,
+        keys: &[Key],
+        deadline: MonotonicTime,
+    ) -> Vec<Option<RegionDescriptor>> {
+        let topology = self.get_topology();
+        let calls = topology.list_nodes(NodeRole::Store).map(|store| async move {
+            let inspection = Inspection::LocateKeys(keys.to_vec());
+            match self.inspect_store(store.id, inspection, deadline).await? {
+                Response::Placement(response) => match *response {
+                    PlacementResponse::Regions(descriptors) => Some(descriptors),
+                    _ => None,
+                },
+                _ => None,
+            }
+        });
+        let mut descriptors = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
+        descriptors.sort_by_key(|descriptor| descriptor.epoch);
+        let mut newest_descriptors = vec![None; keys.len()];
+        for descriptor in &descriptors {
+            let start_index = keys.partition_point(|key| *key < descriptor.range.start);
+            let key_count =
+                keys[start_index..].partition_point(|key| descriptor.range.contains(key));
+            newest_descriptors[start_index..][..key_count].fill(Some(descriptor));
+        }
+        newest_descriptors.into_iter().map(|descriptor| descriptor.cloned()).collect()
     }
 }

@@ -33,7 +33,10 @@ impl Caller {
                 }
                 // The reply holds only the keys that the caller may read.
                 Inspection::GetContendedKeys => self.check_role(Role::ReadOnly),
-                Inspection::LocateKey(key) => self.check_key(Role::ReadOnly, key),
+                Inspection::LocateKeys(keys) => {
+                    self.check_role(Role::ReadOnly)?;
+                    keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
+                }
                 Inspection::GetActivity | Inspection::ListSurvivors(_) => {
                     self.check_role(Role::Admin)
                 }

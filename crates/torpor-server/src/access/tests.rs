@@ -100,8 +100,8 @@ fn masked_range_keeps_only_allowed_boundaries() {
 fn inspection_shows_no_key_outside_the_prefixes() {
     let caller = create_caller("torpor:read-only?prefix=b");
     let is_allowed = |mut request| caller.authorize_request(&mut request).is_ok();
-    assert!(is_allowed(Request::Inspect(Inspection::LocateKey("b5".into()))));
-    assert!(!is_allowed(Request::Inspect(Inspection::LocateKey("a5".into()))));
+    assert!(is_allowed(Request::Inspect(Inspection::LocateKeys(vec!["b5".into()]))));
+    assert!(!is_allowed(Request::Inspect(Inspection::LocateKeys(vec!["a5".into(), "b5".into()]))));
     assert!(!is_allowed(Request::Inspect(Inspection::GetActivity)));
     assert!(!is_allowed(Request::Placement(PlacementRequest::GetRegionSpans.into())));
     assert!(caller.check_http_path("/status.json").is_err());

@@ -68,7 +68,7 @@ enum Command {
 pub(super) enum StoreCommand {
     CallWorker { worker_index: usize, request: RegionRequest, sender: oneshot::Sender<Reply> },
     PollWorker { worker_index: usize, poll: Box<FeedPoll>, sender: oneshot::Sender<Reply> },
-    LocateKey(Key, oneshot::Sender<Vec<RegionDescriptor>>),
+    LocateKeys(Vec<Key>, oneshot::Sender<Vec<RegionDescriptor>>),
     ListSurvivors(Key, oneshot::Sender<Vec<Survivor>>),
     GetTimestamp(oneshot::Sender<Option<Timestamp>>),
     Decide(DecisionRequest, oneshot::Sender<Option<Decision>>),
@@ -157,8 +157,8 @@ impl Host for Runtime {
 
     async fn inspect_store(&self, inspection: Inspection) -> Reply {
         match inspection {
-            Inspection::LocateKey(key) => {
-                let create = |sender| Command::Store(StoreCommand::LocateKey(key, sender));
+            Inspection::LocateKeys(keys) => {
+                let create = |sender| Command::Store(StoreCommand::LocateKeys(keys, sender));
                 let descriptors = self.await_command(create).await;
                 Ok(Response::Placement(PlacementResponse::Regions(descriptors).into()))
             }

@@ -436,10 +436,9 @@ impl StoreDriver {
                     let thread = &mut self.worker_threads[worker_index];
                     thread.push_input(context, WorkerInput::Request { token, request });
                 }
-                StoreCommand::LocateKey(key, sender) => {
-                    let descriptors = self.workers.iter().flat_map(Worker::list_descriptors);
+                StoreCommand::LocateKeys(keys, sender) => {
                     _ = sender
-                        .send(descriptors.filter(|it| it.range.contains(&key)).cloned().collect());
+                        .send(self.workers.iter().flat_map(|it| it.locate_keys(&keys)).collect());
                     context.schedule_after(Duration::ZERO, LocalEvent::RuntimeTimer(0));
                 }
                 StoreCommand::ListSurvivors(key, sender) => {

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
-use torpor_proto::{MonotonicTime, RegionId, Timestamp};
+use torpor_proto::{Key, MonotonicTime, RegionId, Timestamp};
 
 pub(crate) use self::admission::AdmittedWork;
 use self::admission::PendingRequest;
@@ -71,6 +71,15 @@ impl Worker {
     /// Lists the applied descriptor of every replica, at a cost that follows their number.
     pub fn list_descriptors(&self) -> impl Iterator<Item = &RegionDescriptor> {
         self.replicas.values().map(|replica| &replica.state.descriptor)
+    }
+
+    /// Returns the descriptors of the replicas that hold any of the ascending `keys`.
+    pub fn locate_keys(&self, keys: &[Key]) -> Vec<RegionDescriptor> {
+        let has_key = |descriptor: &&RegionDescriptor| {
+            let index = keys.partition_point(|key| *key < descriptor.range.start);
+            keys.get(index).is_some_and(|key| descriptor.range.contains(key))
+        };
+        self.list_descriptors().filter(has_key).cloned().collect()
     }
 
     /// Lists every replica that has its data, with a timestamp up to which it holds every version.

@@ -194,7 +194,7 @@ impl<N: Network> Router<N> {
         store: NodeId,
         timeout: Duration,
     ) -> Result<Vec<RegionDescriptor>, Error> {
-        let request = Request::Inspect(Inspection::LocateKey(key.clone()));
+        let request = Request::Inspect(Inspection::LocateKeys(vec![key.clone()]));
         let response = self.call_survivor(store, request, timeout).await?;
         let response = *expect_response!(response, Response::Placement)?;
         expect_response!(response, PlacementResponse::Regions)
