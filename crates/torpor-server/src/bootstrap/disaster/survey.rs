@@ -102,13 +102,17 @@ fn check_rollback_is_needed(reports: &Reports, known: &Topology) -> Result<(), E
     if answers.clone().any(|report| report.has_old_disk) {
         return Ok(());
     }
-    check_majority_is_lost(reports, known).map_err(|_| match answers.find(|it| !it.is_serving) {
-        Some(NodeReport { addresses, .. }) => {
-            Error::Unavailable(format!("the node at {} is starting", addresses.client))
+    check_majority_is_lost(reports, known).map_err(|error| {
+        match answers.find(|it| !it.is_serving) {
+            // The members are gone, and a store has not noticed that yet.
+            _ if error.is_retryable() => error,
+            Some(NodeReport { addresses, .. }) => {
+                Error::Unavailable(format!("the node at {} is starting", addresses.client))
+            }
+            None => Error::InvalidArgument(
+                "no node waits with an old data directory, so no recovery is needed".into(),
+            ),
         }
-        None => Error::InvalidArgument(
-            "no node waits with an old data directory, so no recovery is needed".into(),
-        ),
     })
 }
 
