@@ -13,6 +13,10 @@ treats a request to abort as a query, and keeps its collection point at or below
 leader's memory, because losing it costs only an attempt. If the coordinator dies, the lease and one query interval add up
 to the usual 2 s.
 
+`recover --lost` relied on every attempt ending within 10 s, which the lease first overlooked: a transaction could have committed after
+the gap, without its lost lock. The recovery now checks the collection point instead, and waits
+(`recovery_waits_until_an_attempt_with_a_lease_can_no_longer_commit`).
+
 **Options that lost.** The first fix added 1 ms, and then 2 ms, to the timeouts for each part beyond 1,000. With 60 ms between
 zones it committed in 10.8 s, where the old code failed after 81 s. But with about 0.6 cores for all six nodes it took only 700
 locks a second, and every attempt timed out. A dead coordinator's keys stayed locked for longer than the promised 2 s. It

@@ -156,7 +156,7 @@ impl Leadership {
             raft.propose(Command::StartStrictTimeline(timeline).encode());
         }
         if can_propose && let Some(timestamp_bound) = allocator.take_renewal() {
-            let current_ts = allocator.get_last_issued();
+            let current_ts = allocator.get_current_ts();
             let point = current_ts.saturating_sub(config.tuning.decision_retention);
             let collection_point = self.decisions.leases.limit_collection_point(point, current_ts);
             raft.propose(Command::Advance { timestamp_bound, collection_point }.encode());

@@ -261,6 +261,7 @@ impl Member {
         let mut context = Context {
             now,
             current_ts: leadership.get_current_ts(),
+            attempt_expiry_ts: self.state.decisions.get_collection_point(),
             links: &self.links,
             caught_up_members: std::array::from_fn(move |_| caught_up_members.next()),
             directory: &self.state.directory,

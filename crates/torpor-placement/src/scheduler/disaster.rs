@@ -15,8 +15,8 @@ use super::node_requests::find_store;
 use super::{Context, Scheduler, make_response};
 use crate::directory::{DirectoryCommand, RegionUpdate, Step, StoreState};
 
-/// Longer than an attempt can stay undecided, so that no transaction whose lock was lost can commit
-/// after the end of the gap. The lost stores have also stopped confirming reads by then: the margin
+/// Longer than an attempt without a lease can stay undecided, so that no transaction whose lock was lost
+/// can commit after the end of the gap. The lost stores have also stopped confirming reads by then: the margin
 /// covers the interval of their reports, and a slow clock.
 const MIN_DOWN_DURATION: Duration =
     PLACEMENT_CONTACT_TIMEOUT.saturating_add(Duration::from_secs(5));
@@ -43,6 +43,15 @@ impl Scheduler {
                 let is_first_run = lost.iter().copied().all(is_present);
                 let gaps = if is_first_run { Vec::new() } else { context.directory.gaps.to_vec() };
                 Ok(make_response(OperatorResponse::Gaps(gaps)))
+            }
+            // Only a lease keeps an attempt that old from expiring.
+            RecoveryStep::RemoveStores
+                if context.attempt_expiry_ts
+                    < context.current_ts.saturating_sub(MIN_DOWN_DURATION) =>
+            {
+                let message =
+                    "a transaction that may have locks on the lost stores is still running";
+                Err(Error::Unavailable(message.into()))
             }
             RecoveryStep::RemoveStores => {
                 for store in lost {

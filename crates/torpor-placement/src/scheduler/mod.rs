@@ -72,6 +72,8 @@ pub(crate) struct Context<'a> {
     pub now: RunningTime,
     /// The cluster's time. No issued timestamp is above it.
     pub current_ts: Timestamp,
+    /// No attempt with a lower `begin_ts` can commit any more.
+    pub attempt_expiry_ts: Timestamp,
     /// It reflects every entry of earlier terms.
     pub directory: &'a Directory,
     pub liveness: Liveness<'a>,

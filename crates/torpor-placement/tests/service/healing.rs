@@ -5,11 +5,14 @@ use std::time::Duration;
 use torpor_placement::{Counter, Tuning};
 use torpor_proto::disaster::RecoveryStep;
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, Setting};
-use torpor_proto::placement::{PlacementResponse, ToPlacement};
+use torpor_proto::placement::{DecisionIntent, PlacementResponse, ToPlacement};
+use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, NodeId};
 
 use crate::balancing::{assert_balanced, start_loaded_cluster};
+use crate::decisions::send_intent;
 use crate::mock_stores::MockCluster;
+use crate::timestamps::get_timestamp;
 
 fn start_with_down_timeout(stores_per_zone: usize, region_count: u64) -> MockCluster {
     let mut mock = MockCluster::start(1, Tuning::default(), stores_per_zone, region_count);
@@ -246,6 +249,23 @@ fn recovery_admits_the_stores_that_wait_at_the_lost_addresses() {
     assert!(matches!(mock.send_operator_request(removal.clone()), Err(Error::Unavailable(_))));
     assert_eq!(join_stores(&mut mock), [true; 2]);
     mock.run_for_seconds(2);
+    mock.send_operator_request(removal).unwrap();
+}
+
+#[test]
+fn recovery_waits_until_an_attempt_with_a_lease_can_no_longer_commit() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 10);
+    let leader = mock.cluster.get_roles()[0];
+    let attempt = AttemptId { begin_ts: get_timestamp(&mut mock.cluster, leader), nonce: 1 };
+    [5, 6].into_iter().for_each(|store| mock.get_store(store).is_down = true);
+    for _ in 0..40 {
+        send_intent(&mut mock.cluster, leader, attempt, DecisionIntent::Renew);
+        mock.run_for_ms(500);
+    }
+    let (lost, step) = (vec![NodeId(5), NodeId(6)], RecoveryStep::RemoveStores);
+    let removal = OperatorRequest::Recover { lost, step };
+    assert!(matches!(mock.send_operator_request(removal.clone()), Err(Error::Unavailable(_))));
+    mock.run_for_seconds(3);
     mock.send_operator_request(removal).unwrap();
 }
 
