@@ -14,11 +14,15 @@ queued or locked there, or confirms with an empty entry that there is none. If i
 
 **Cost.** Each refusal of a commit with an identity takes one more request and one empty log entry.
 
-**Still open.** A first try can wait in a socket, for example at a paused store, and commit after its resend was
-refused. Both have the same bytes, so the leader cannot tell the delayed try from a further resend, which `overloaded`
-and `disk_full` must allow. Only a final refusal would close that, and it would break every program that resends after
-`overloaded`. A refusal before the message is decoded (connection and memory limits) cannot look anything up either.
-Within one call, the Rust and Python clients remember the unanswered try, and report an unknown outcome.
+**What has no fix.** A first try can wait in a socket or in the network, and commit after its resend was refused. Take two runs.
+In the first, a try is delayed, its resend is refused, and then the delayed try arrives. In the second, a try is refused, and its
+caller sends it again, as the manual asks after `overloaded`. The cluster receives the same bytes at the same times in both, from
+a caller that still waits. In the second run the last message must commit, so it commits in the first too. The refusal could only
+be final, which breaks every program that resends, or always be `outcome_unknown`, which hides `disk_full` and `overloaded` from
+every caller with an identity. A refusal before the message is decoded (connection and memory limits) cannot look anything up either.
+
+The caller can tell the runs apart, because its first try has no answer. Within one call, the Rust and Python clients do that, and
+report an unknown outcome.
 
 **Tests.** The two `resend_to_a_full_disk_*` scripts, and
 `resend_to_an_overloaded_store_returns_the_first_outcome_and_a_new_transaction_is_refused`.
