@@ -10,4 +10,8 @@
 line break or padding is refused too. A file of two columns that is cut inside its last value cannot be recognized,
 since CSV needs no final line break.
 
+**A regression.** That rule also refused rows that omit an ignored last column, which 26897c9 accepted. A short row is now
+refused only if it lacks the key or the value, or if the input ends within its used columns and no earlier row is as short
+(`row_can_omit_its_unused_last_columns_unless_it_may_be_truncated`).
+
 **Test.** `truncated_export_gives_no_wrong_row` cuts an export at every byte.

@@ -88,6 +88,18 @@ impl HistoryHold {
         self.keep_newest_leases(0).await;
     }
 
+    /// Ends the leases that began after `min_ts`, and fails if one of them remains.
+    pub async fn end_leases_after(&self, min_ts: Timestamp) -> Result<(), Error> {
+        for feed in self.list_feeds().await?.iter().filter(|feed| feed.created_ts > min_ts) {
+            if let Err(error) = self.client.drop_feed(&feed.name).await
+                && self.list_feeds().await?.iter().any(|other| other.name == feed.name)
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
     pub async fn keep_newest_leases(&self, lease_count: usize) {
         let mut feeds = self.list_feeds().await.unwrap_or_default();
         feeds.sort_by_key(|feed| feed.created_ts);

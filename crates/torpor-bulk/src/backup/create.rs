@@ -7,7 +7,7 @@ use std::fs::{File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -106,19 +106,29 @@ pub async fn create_backup(
         hold.undo_renewals().await;
     }
     let chunks = result?;
-    if let Some(lease) = options.keep_history {
-        let family = format!("keep-{}", &compute_sha256(manifest_id.as_bytes())[..12]);
-        let next_hold = HistoryHold::new(client, &format!("{family}-{directory_id}"), lease);
+    let family = format!("keep-{}", &compute_sha256(manifest_id.as_bytes())[..12]);
+    let lease = options.keep_history.unwrap_or_default();
+    let next_hold = HistoryHold::new(client, &format!("{family}-{directory_id}"), lease);
+    // The clusters of earlier releases store one hold for all copies of a directory.
+    let shared_hold = HistoryHold::new(client, &format!("backup-{manifest_id}"), lease);
+    if lease.as_secs() > 0 {
         let failure = "the backup is complete, but the cluster does not keep the later history";
-        match lease.as_secs() {
-            0 => next_hold.release_history().await,
-            _ => next_hold.renew_lease(timestamp).await.context(failure)?,
-        }
+        next_hold.renew_lease(timestamp).await.context(failure)?;
         HistoryHold::new(client, &family, lease).keep_newest_leases(MAX_HELD_COPIES).await;
-        // The clusters of earlier releases store the directory's hold under this name.
-        HistoryHold::new(client, &format!("backup-{manifest_id}"), lease).release_history().await;
+        // A hold that is older than this directory belongs to its original.
+        _ = shared_hold
+            .end_leases_after(read_creation_ts(directory).unwrap_or(Timestamp::MAX))
+            .await;
     }
     hold.release_history().await;
+    if options.keep_history.is_some() && lease.as_secs() == 0 {
+        let failure = "the backup is complete, but the cluster still keeps the history";
+        next_hold.end_leases_after(Timestamp::ZERO).await.context(failure)?;
+        shared_hold
+            .end_leases_after(read_creation_ts(directory).unwrap_or_default())
+            .await
+            .context(failure)?;
+    }
     Ok(BackupSummary {
         kind,
         is_resumed,
@@ -134,6 +144,12 @@ fn identify_directory(directory: &Path, manifest: &Manifest) -> Result<String> {
     let (path, inode) = (directory.canonicalize()?, directory.metadata()?.ino());
     let parts = [manifest.id.as_bytes(), &inode.to_le_bytes(), path.as_os_str().as_encoded_bytes()];
     Ok(compute_sha256(&parts.concat())[..16].into())
+}
+
+/// Returns `None` if the file system does not record it.
+fn read_creation_ts(directory: &Path) -> Option<Timestamp> {
+    let creation_time = directory.metadata().and_then(|metadata| metadata.created()).ok()?;
+    Some(Timestamp::ZERO.saturating_add(creation_time.duration_since(UNIX_EPOCH).ok()?))
 }
 
 fn count_saved_chunks(directory: &Path) -> Option<usize> {

@@ -15,6 +15,7 @@ use torpor_client::{
 use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::txn::{ReadSet, TxnHeader};
 
+use super::chunk::compute_sha256;
 use super::manifest::Manifest;
 use super::run::{
     RESTORE_ORIGIN, RestoreRun, SHARED_ID_BYTES, create_replaced_error, is_from_same_restore,
@@ -37,6 +38,9 @@ struct MarkerState {
     timestamp: String,
     /// The chunks with lower numbers are restored.
     chunk_count: u64,
+    /// Two copies of an interrupted backup can divide the same rows into different chunks. `None` in
+    /// a marker of an earlier release.
+    chunks_sha256: Option<String>,
     /// Up to this timestamp, no other writer has changed a restored row or added one. Zero in a
     /// marker of release 0.1.0.
     #[serde(default)]
@@ -64,10 +68,13 @@ impl Marker {
             ));
         }
         let row = client.get(RESTORE_MARKER_KEY).await?;
+        let checksums =
+            String::from_iter(manifest.list_chunks().map(|chunk| chunk.sha256.as_str()));
         let mut state = MarkerState {
             backup_id: manifest.id.clone(),
             timestamp: manifest.get_last_layer().timestamp.to_string(),
             chunk_count: 0,
+            chunks_sha256: Some(compute_sha256(checksums.as_bytes())),
             checked_ts: client.get_timestamp().await?,
             id_prefix: None,
         };
@@ -80,7 +87,8 @@ impl Marker {
                 checked_ts => checked_ts,
             };
             writes = previous.classify_foreign_writes(client, from_ts, state.checked_ts).await?;
-            if writes == ForeignWrites::None {
+            // Other chunks hold the same changes, so writing all of them gives the same rows.
+            if writes == ForeignWrites::None && previous.chunks_sha256 == state.chunks_sha256 {
                 state.chunk_count = previous.chunk_count;
             }
             if let Some(previous_prefix) = previous.id_prefix {

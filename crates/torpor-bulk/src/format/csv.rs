@@ -41,10 +41,33 @@ struct Layout {
     names: Vec<String>,
     /// The header has spaces around its names, so those around unquoted fields are not data.
     is_padded: bool,
+    /// Of the first rows. Some programs omit empty fields, and some end each row with a delimiter.
+    min_field_count: Option<usize>,
 }
 
 fn normalize_name(name: &str) -> String {
     name.trim_start_matches('\u{feff}').trim().to_lowercase()
+}
+
+fn is_blank(cell: &Cell) -> bool {
+    cell.text.is_empty() || !cell.is_quoted && cell.text.trim().is_empty()
+}
+
+fn create_surplus_error(index: usize) -> anyhow::Error {
+    invalid_argument(format!(
+        "field {} belongs to no column; quote a field that contains the delimiter",
+        index + 1
+    ))
+}
+
+/// Returns the fewest fields of the rows in `text` that end with a line break.
+fn find_min_field_count(text: &[u8], delimiter: u8) -> Option<usize> {
+    let mut records = RecordReader::new(text, delimiter);
+    let read_count = || {
+        let cells = records.read_record().ok()??;
+        Some((!cells.iter().all(is_blank) && !cells.last()?.ends_input).then_some(cells.len()))
+    };
+    std::iter::from_fn(read_count).flatten().min()
 }
 
 impl Layout {
@@ -63,7 +86,7 @@ impl Layout {
         let key = find_columns(options.key_column.as_deref().unwrap_or("key"))?;
         let value = find_columns(options.value_column.as_deref().unwrap_or("value"))?;
         let is_padded = cells.iter().any(|cell| !cell.is_quoted && cell.text != cell.text.trim());
-        Some(Self { key, value, names, is_padded })
+        Some(Self { key, value, names, is_padded, min_field_count: None })
     }
 
     fn report_unused_columns(&self, notices: &mut Vec<String>) -> Result<()> {
@@ -95,15 +118,31 @@ impl Layout {
 
     /// Refuses a row that may have been cut off, or whose fields may have shifted.
     fn check_complete(&self, cells: &[Cell]) -> Result<()> {
-        let expected_count =
-            self.names.iter().rposition(|it| !it.is_empty()).map_or(0, |it| it + 1);
-        if cells.len() < expected_count {
+        let Self { key, value, names, .. } = self;
+        let first_columns = [key, value].map(|it| it.text.into_iter().chain(it.base64).min());
+        let last_column = [key.text, key.base64, value.text, value.base64].into_iter().max();
+        // A line break shows that the fields were left out, and so does the file's habit.
+        let may_be_truncated = cells.last().is_some_and(|cell| cell.ends_input)
+            && Some(cells.len() - 1) <= last_column.flatten()
+            && self.min_field_count.is_none_or(|count| cells.len() < count);
+        let required_column = match may_be_truncated {
+            true => names.iter().rposition(|name| !name.is_empty()),
+            false => first_columns.into_iter().max().flatten(),
+        };
+        if let Some(index) = required_column.filter(|it| (cells.len()..names.len()).contains(it)) {
             return Err(invalid_argument(format!(
-                "the row has no value for the column {:?}: it has {} of {expected_count} fields, \
-                 and may be truncated",
-                self.names[expected_count - 1],
-                cells.len()
+                "the row has no value for the column {:?}: it has {} of {} fields, and may be \
+                 truncated",
+                names[index],
+                cells.len(),
+                names.len()
             )));
+        }
+        // An empty surplus field can be the last column's, after a delimiter inside another field.
+        if cells.len() > names.len().max(self.min_field_count.unwrap_or_default())
+            && cells.iter().take(names.len()).filter(|cell| !is_blank(cell)).count() > 2
+        {
+            return Err(create_surplus_error(names.len()));
         }
         // An export ends with a line break, and any four characters are valid base64.
         if let [_, Cell { text: "", .. }, _, Cell { text, ends_input: true, .. }] = cells
@@ -147,10 +186,7 @@ impl Layout {
         if let Some((index, _)) =
             later_cells.find(|(index, cell)| is_unnamed(*index) && !cell.text.trim().is_empty())
         {
-            return Err(invalid_argument(format!(
-                "field {} belongs to no column; quote a field that contains the delimiter",
-                index + 1
-            )));
+            return Err(create_surplus_error(index));
         }
         build_put(self.get_field(cells, self.key), self.get_field(cells, self.value))
     }
@@ -171,7 +207,8 @@ impl<R: BufRead> CsvReader<R> {
     ) -> Result<Self> {
         if options.is_headerless {
             let [key, value] = [0, 1].map(|index| Columns { text: Some(index), base64: None });
-            let layout = Layout { key, value, names: Vec::new(), is_padded: false };
+            let layout =
+                Layout { key, value, names: Vec::new(), is_padded: false, min_field_count: None };
             if preamble.iter().take(2).any(|byte| *byte == 0) {
                 return Err(invalid_argument(
                     "line 1: the text has a zero byte; if it is UTF-16, pass --encoding utf-16le or \
@@ -182,7 +219,8 @@ impl<R: BufRead> CsvReader<R> {
             let records = RecordReader::new(input, delimiter);
             return Ok(Self { records, layout });
         }
-        let (header_end, delimiter, layout) = find_header(preamble, options, notices)?;
+        let (header_end, delimiter, mut layout) = find_header(preamble, options, notices)?;
+        layout.min_field_count = find_min_field_count(&preamble[header_end..], delimiter);
         layout.report_unused_columns(notices)?;
         let mut records = RecordReader::new(input, delimiter);
         records.skip_text(&preamble[..header_end])?;
@@ -195,9 +233,6 @@ impl<R: BufRead> CsvReader<R> {
 
     pub fn read_row(&mut self) -> Result<Option<Mutation>> {
         while let Some(cells) = self.records.read_record()? {
-            let is_blank = |cell: &Cell| {
-                cell.text.is_empty() || !cell.is_quoted && cell.text.trim().is_empty()
-            };
             if !cells.iter().all(is_blank) {
                 return self.layout.parse_row(&cells).map(Some);
             }

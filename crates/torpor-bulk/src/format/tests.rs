@@ -127,6 +127,30 @@ fn delimiter_without_a_header_is_recognized_or_requested() {
 }
 
 #[test]
+fn row_can_omit_its_unused_last_columns_unless_it_may_be_truncated() {
+    for input in [
+        "key,value,note\na,1\né,x y,n\n",
+        "key,value,note\na,1\né,x y",
+        "key,value,note,date\na,1,n,d\né,x y,n",
+        "key,value,key_base64,value_base64\na,,,MQ==\né,x y\n",
+    ] {
+        assert_eq!(parse(input), build_expected_rows(), "{input:?}");
+    }
+    for input in ["key,value,note\na,1,n\nb,2", "key,note,value\na,n,1\nb,n\n"] {
+        assert!(parse(input).unwrap_err().starts_with("line 3: the row has no value"), "{input:?}");
+    }
+}
+
+#[test]
+fn empty_surplus_field_is_refused_if_it_can_hide_a_delimiter() {
+    for input in ["key,value,note\na,1,n,\né,x y,n,", "key,value\na,1\né,x y,,\n"] {
+        assert_eq!(parse(input), build_expected_rows(), "{input:?}");
+    }
+    let error = parse("key,value,note\na,1,250.00,\nb,Bremen,late\n").unwrap_err();
+    assert!(error.starts_with("line 2: field 4 belongs to no column"), "{error}");
+}
+
+#[test]
 fn quote_after_a_space_is_refused() {
     for input in ["key, value\na, \"Oslo\"\n", "key,value,note\na, \"Oslo, Norway\"\n"] {
         assert!(parse(input).unwrap_err().starts_with("line 2: field 2 has a space before"));

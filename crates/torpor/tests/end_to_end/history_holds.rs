@@ -1,7 +1,7 @@
 //! The history that backups, exports and restores hold, across failures and signals.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use torpor_bulk::{Progress, RestoreOptions, restore_backup};
@@ -73,5 +73,30 @@ async fn restore_holds_the_history_of_its_marker_after_a_slow_verification() {
         let marker = client.get(&b"\xff\xfftorpor/restore"[..]).await.unwrap().unwrap();
         let marker: serde_json::Value = serde_json::from_slice(&marker.value).unwrap();
         assert!(hold.shards[0].retained_ts.0 <= marker["checked_ts"].as_u64().unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_of_an_earlier_release_is_ended_by_its_directory_and_not_by_a_copy() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let [original, copy] = ["original", "copy"].map(|name| cluster.directory.path().join(name));
+    cluster.run_json(&format!("backup {}", original.display())).await;
+    let manifest = std::fs::read(original.join("manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let name = format!("torpor-hold-backup-{}-0", manifest["backup"]["id"].as_str().unwrap());
+    let created_ms =
+        client.create_feed(&name, Default::default()).await.unwrap().created_ts.physical_ms();
+    // A new cluster's timestamps can be ahead of the clock, and the file system's are behind it.
+    let copy_time = Duration::from_millis(created_ms + 100);
+    tokio::time::sleep(copy_time.saturating_sub(UNIX_EPOCH.elapsed().unwrap())).await;
+    std::fs::create_dir(&copy).unwrap();
+    for entry in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+    }
+    for (directory, lease, is_kept) in [(copy, "1h", true), (original, "0s", false)] {
+        cluster.run_json(&format!("backup {} --keep-history {lease}", directory.display())).await;
+        let feeds = client.list_feeds().await.unwrap();
+        assert_eq!(feeds.iter().any(|feed| feed.name == name), is_kept);
     }
 }
