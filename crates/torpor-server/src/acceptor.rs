@@ -59,6 +59,12 @@ impl Acceptor {
             self.report_refusal();
         }
         let Some(counter) = counter else { return };
+        #[cfg(target_os = "linux")]
+        if is_grpc {
+            // A client's keepalive fails if the answer to its PING waits behind a full send buffer.
+            const MAX_UNSENT_BYTES: u32 = 32 << 10;
+            _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        }
         let credentials = self.process.credentials.clone();
         self.handshakes.spawn(async move {
             let start = Connection::start_server(socket, service, credentials.as_ref());

@@ -28,8 +28,9 @@ use super::http2::STALL_TIMEOUT;
 use super::{ClientConnection, StreamExtension};
 
 const MIN_CHARGED_CHUNK_BYTES: usize = 4 << 10;
-/// A stream claims at most this much of its connection's window at a time.
-const MAX_CLAIMED_WINDOW_BYTES: usize = 256 << 10;
+/// A stream claims at most this much of its connection's window at a time. That is also the largest
+/// frame, which a PING on a slow link waits for.
+const MAX_CLAIMED_WINDOW_BYTES: usize = 32 << 10;
 const SCARCITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// An extension of a response: the account of its chunks, by default [`ClientConnection::memory`].
