@@ -13,16 +13,9 @@ older than the record of a drop can be is refused too. The rule is in a new log 
 applied.
 
 **Other options.** An acknowledgement has no `request_ts`, and its position says nothing about its time while the
-consumer is behind. So the leader dates it. Comparing that date exactly would refuse most seeks beside a busy consumer,
-so one within 250 ms counts as concurrent. The clients repeat a refused drop or seek with a new timestamp, since they
-are still waiting.
+consumer is behind. So the leader dates it. A window of 250 ms for acknowledgements that count as concurrent
+[refused slow seeks](bug-seek-refused-with-zone-delay.md), and is gone.
 
-**Cost.** Placement format 4. A create of an existing feed writes a log entry. A gRPC program whose seek or drop takes
-over 250 ms beside an acknowledging consumer gets `conflict`.
+**Cost.** Placement format 4. A create of an existing feed writes a log entry.
 
-**Still open.** A model's independent test of the fix showed that cost in Python too: with 180 ms between zones, 6 of 6 seeks beside an
-acknowledging consumer failed, since each repetition is as slow (`tests/processes/timing/seek_refused_with_zone_delay.py`). A longer window
-would let a late seek undo more acknowledgements. Fencing the consumers in a first request, and moving them in a second, is untried.
-
-**Test.** `feeds::tests::late_requests` in torpor-placement, and
-`test_slow_seek_is_refused_after_an_acknowledgement_and_repeated`.
+**Test.** `feeds::tests::late_requests` in torpor-placement.

@@ -1,7 +1,5 @@
 //! The client's operations on named feeds. [`Client::subscribe`] consumes one.
 
-use std::time::{Duration, Instant};
-
 use crate::{Checkpoint, Client, CreateFeedOptions, Error, FeedStart, FeedStatus, NamedFeed};
 
 impl Client {
@@ -59,30 +57,11 @@ impl Client {
         shard_index: Option<u32>,
         target: FeedStart,
     ) -> Result<NamedFeed, Error> {
-        let router = self.get_router();
-        self.repeat_if_superseded(|timeout| {
-            router.seek_feed(name, shard_index, target.clone(), None, timeout)
-        })
-        .await
+        self.get_router().seek_feed(name, shard_index, target, None, self.get_timeout()).await
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.
     pub async fn drop_feed(&self, name: &str) -> Result<(), Error> {
-        self.repeat_if_superseded(|timeout| self.get_router().drop_feed(name, None, timeout)).await
-    }
-
-    /// The cluster cannot tell a slow request from an abandoned one. This caller is still waiting,
-    /// so it sends a new one.
-    async fn repeat_if_superseded<T, F: Future<Output = Result<T, Error>>>(
-        &self,
-        send_request: impl Fn(Duration) -> F,
-    ) -> Result<T, Error> {
-        let (start_time, timeout) = (Instant::now(), self.get_timeout());
-        loop {
-            match send_request(timeout.saturating_sub(start_time.elapsed())).await {
-                Err(Error::Superseded(_)) if start_time.elapsed() < timeout => {}
-                result => return result,
-            }
-        }
+        self.get_router().drop_feed(name, None, self.get_timeout()).await
     }
 }

@@ -235,8 +235,17 @@ pub enum FeedResponse {
     Done,
     Feed(NamedFeed),
     Feeds(Vec<NamedFeed>),
-    Attached { definition: Arc<FeedDefinition>, consumer: ConsumerId, acknowledged: FeedPosition },
-    Status { feed: NamedFeed, progress: Vec<Option<ConsumerProgress>> },
+    Attached {
+        definition: Arc<FeedDefinition>,
+        consumer: ConsumerId,
+        acknowledged: FeedPosition,
+    },
+    Status {
+        feed: NamedFeed,
+        progress: Vec<Option<ConsumerProgress>>,
+    },
+    /// A consumer's request has had no effect, because a seek or a drop goes first. Send it again.
+    Deferred,
 }
 
 impl FeedRequest {

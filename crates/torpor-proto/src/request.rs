@@ -102,6 +102,9 @@ pub struct RegionRequest {
     /// How much longer the caller waits.
     pub timeout_ms: u32,
     pub client: ClientId,
+    /// A `Commit` gives `Error::Conflict` unless its transaction still has its reservation. It then
+    /// follows only the writes that the leader received before it granted that.
+    pub needs_reservation: bool,
 }
 
 /// The connection that a request arrived on, at its first store. Stores share their capacity by it.
@@ -112,7 +115,13 @@ pub struct ClientId(pub u64);
 
 impl RegionRequest {
     pub fn new(region: RegionId, operation: RegionOperation) -> Self {
-        Self { region, operation, timeout_ms: u32::MAX, client: ClientId::default() }
+        Self {
+            region,
+            operation,
+            timeout_ms: u32::MAX,
+            client: ClientId::default(),
+            needs_reservation: false,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-"""DeletePrefix, called again after each failure as documented, never deletes a key that is overwritten 50 times a second.
+"""DeletePrefix succeeds beside a key that is overwritten 50 times a second.
 
 No fault. --control overwrites a key outside the prefix. --request-ts sets a new request_ts in each call.
 """

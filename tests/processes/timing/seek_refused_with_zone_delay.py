@@ -1,4 +1,4 @@
-"""With 180 ms between zones, a seek fails with `conflict` at every store while a consumer acknowledges.
+"""With 180 ms between zones, a seek succeeds at every store while a consumer acknowledges.
 
 No fault. --control uses 10 ms.
 """

@@ -68,6 +68,7 @@ impl ImportRun {
     pub async fn commit_batch(&self, mutations: Vec<Mutation>) -> Result<usize, Error> {
         let (mut parts, mut is_retry, mut written_count) = (vec![mutations], false, 0);
         while let Some(part) = parts.pop() {
+            let resume_time = self.pause_detector.get_resume_time();
             let (request, follows_pause) = self.build_request(part, is_retry).await?;
             if request.mutations.is_empty() {
                 continue;
@@ -86,6 +87,9 @@ impl ImportRun {
                 }
                 // The first try's range can include keys between the prefixes of a certificate.
                 Ok(_) | Err(Error::PermissionDenied(_)) if !is_retry => parts.push(txn.mutations),
+                Ok(_) if self.try_put_in_turn(&txn.mutations, resume_time).await? => {
+                    written_count += 1
+                }
                 // Halving isolates the keys that change too often.
                 Ok(_) => parts
                     .extend(txn.mutations.chunks(txn.mutations.len().div_ceil(2)).map(Vec::from)),
@@ -94,6 +98,24 @@ impl ImportRun {
             is_retry = true;
         }
         Ok(written_count)
+    }
+
+    /// Returns whether it has written a single key that changes too often for a read set. The key was
+    /// examined after the pause that ended at `resume_time`.
+    async fn try_put_in_turn(
+        &self,
+        mutations: &[Mutation],
+        resume_time: Option<Instant>,
+    ) -> Result<bool, Error> {
+        let ([put], false) = (mutations, self.is_if_absent) else { return Ok(false) };
+        let (router, timeout) = (self.client.get_router(), self.client.get_timeout());
+        let has_no_new_pause = || self.pause_detector.get_resume_time() == resume_time;
+        let write =
+            router.try_write_in_turn(put.clone(), IMPORT_ORIGIN.into(), has_no_new_pause, timeout);
+        Ok(write
+            .await?
+            .inspect(|commit_ts| self.state.lock().own_commits.push(*commit_ts))
+            .is_some())
     }
 
     /// Also returns whether the request's read set is at the start of a pause.

@@ -3,24 +3,19 @@
 //! A paused store or a partition can delay a request for any time. Its `request_ts` tells when it
 //! was issued.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use torpor_proto::named_feed::FeedUpdate;
 use torpor_proto::{Error, Timestamp};
 
 use super::{DROP_RECORD_RETENTION, FeedTable, History, select_shards};
 
-/// An acknowledgement that is received up to this long after a `request_ts` counts as concurrent
-/// with that request. Otherwise no seek or drop could pass a consumer that acknowledges often.
-const CONCURRENCY_WINDOW: Duration = Duration::from_millis(250);
-
 /// The latest requests that rely on a feed, and whose timestamps its shards do not record.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct FeedUsage {
     /// The `request_ts` of the latest successful `Create`, also if the feed existed before.
     create_ts: Timestamp,
-    /// By shard index: when the leader received the latest acknowledgement that changed the shard.
+    /// By shard index: the last timestamp that was issued before the leader received the latest
+    /// acknowledgement that changed the shard.
     acknowledgement_ts: Vec<Timestamp>,
 }
 
@@ -95,12 +90,14 @@ impl FeedTable {
         // A seek leaves a shard as it is if the same seek, or a later one, has moved it.
         let mut changed_indexes = (select_shards(feed, shard_index)?.map(|index| index as usize))
             .filter(|index| is_drop || feed.shards[*index].seek_ts < request_ts);
-        if changed_indexes.clone().any(|index| feed.shards[index].session > request_ts) {
-            return Err(Error::InvalidArgument(describe_event("got a new consumer or a seek")));
+        if changed_indexes.clone().any(|index| feed.shards[index].seek_ts > request_ts) {
+            return Err(Error::InvalidArgument(describe_event("was moved by a seek")));
         }
-        let max_ts = request_ts.saturating_add(CONCURRENCY_WINDOW);
+        if changed_indexes.clone().any(|index| feed.shards[index].session > request_ts) {
+            return Err(Error::Fenced(describe_event("got a new consumer")));
+        }
         let timestamps = usage.map_or(&[][..], |usage| &usage.acknowledgement_ts);
-        if changed_indexes.any(|index| timestamps.get(index) > Some(&max_ts)) {
+        if changed_indexes.any(|index| timestamps.get(index) >= Some(&request_ts)) {
             return Err(Error::Superseded(describe_event("was acknowledged")));
         }
         Ok(())

@@ -2,6 +2,7 @@
 //! when it is applied.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use torpor_proto::named_feed::{
     ConsumerProgress, FeedRequest, FeedResponse, FeedUpdate, NamedFeed,
@@ -15,12 +16,17 @@ use crate::feeds::{check_consumer, identify_consumer};
 use crate::message::BatchResult;
 use crate::state::{Command, State};
 
+/// How long consumers wait for the repetition of a refused seek or drop. No order depends on it.
+const MAX_DEFERRAL: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct FeedPipeline {
     /// Each request with the log index that it waits for.
     queue: JobQueue<(FeedRequest, LogIndex)>,
     /// By feed name and shard index.
     progress: BTreeMap<(String, u32), ConsumerProgress>,
+    /// By feed name and the request's shard index: when a consumer last made a seek or a drop fail.
+    refusals: BTreeMap<(String, Option<u32>), Timestamp>,
 }
 
 impl FeedPipeline {
@@ -36,6 +42,7 @@ impl FeedPipeline {
         last_issued: Timestamp,
         answers: &mut Vec<Answer>,
     ) {
+        self.refusals.retain(|_, refused_ts| last_issued < refused_ts.saturating_add(MAX_DEFERRAL));
         let mut waiting = VecDeque::new();
         while let Some((origin, (request, mut index))) = self.queue.0.pop_front() {
             if index <= raft.get_applied().index {
@@ -91,12 +98,17 @@ impl FeedPipeline {
             }
             FeedRequest::Consume { name, request } => {
                 feeds.admit_consumer(name, request, &state.get_history())?;
-                return self.try_finish_update(name, &request.build_attachment(), state);
+                return self.try_finish_update(
+                    name,
+                    &request.build_attachment(),
+                    state,
+                    last_issued,
+                );
             }
             FeedRequest::Update { name, update, readable_ranges } => {
                 // A feed that is created again before the entry applies has none of this one's sessions.
                 feeds.check_read_access(name, readable_ranges.as_deref())?;
-                return self.try_finish_update(name, update, state);
+                return self.try_finish_update(name, update, state, last_issued);
             }
         }))
     }
@@ -106,10 +118,13 @@ impl FeedPipeline {
         name: &str,
         update: &FeedUpdate,
         state: &State,
+        last_issued: Timestamp,
     ) -> Result<Option<FeedResponse>, Error> {
         let feeds = &state.feeds;
-        if feeds.is_update_pending(name, update, &state.get_history())? {
-            return Ok(None);
+        let is_pending = feeds.is_update_pending(name, update, &state.get_history());
+        self.track_refusal(name, update, &is_pending, last_issued);
+        if is_pending? {
+            return Ok(self.is_deferred(name, update).then_some(FeedResponse::Deferred));
         }
         Ok(Some(match update {
             FeedUpdate::Create { .. } | FeedUpdate::Seek { .. } => {
@@ -131,6 +146,35 @@ impl FeedPipeline {
             }
             FeedUpdate::Acknowledge { .. } => FeedResponse::Done,
         }))
+    }
+
+    fn track_refusal(
+        &mut self,
+        name: &str,
+        update: &FeedUpdate,
+        is_pending: &Result<bool, Error>,
+        last_issued: Timestamp,
+    ) {
+        let key = match update {
+            FeedUpdate::Seek { shard_index, .. } => (name.into(), *shard_index),
+            FeedUpdate::Drop { .. } => (name.into(), None),
+            _ => return,
+        };
+        match is_pending {
+            Ok(true) => None,
+            Err(Error::Fenced(_) | Error::Superseded(_)) => self.refusals.insert(key, last_issued),
+            _ => self.refusals.remove(&key),
+        };
+    }
+
+    /// Returns whether `update` would make the repetition of a refused seek or drop fail too.
+    fn is_deferred(&self, name: &str, update: &FeedUpdate) -> bool {
+        let index = match update {
+            FeedUpdate::Attach { shard_index, .. } => shard_index.unwrap_or(0),
+            FeedUpdate::Acknowledge { consumer, .. } => consumer.shard.index,
+            _ => return false,
+        };
+        [None, Some(index)].into_iter().any(|it| self.refusals.contains_key(&(name.into(), it)))
     }
 }
 

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use torpor_placement::{Input, Tuning};
+use torpor_proto::feed::Shard;
+use torpor_proto::named_feed::{ConsumerId, FeedRequest, FeedResponse, FeedUpdate};
 use torpor_proto::operator::{OperatorRequest, OperatorResponse, RequestTime, Setting};
 use torpor_proto::placement::{PlacementRequest, PlacementResponse};
-use torpor_proto::{Error, Key, NodeId};
+use torpor_proto::{Error, ErrorCode, Key, NodeId};
 
 use crate::mock_stores::{MockCluster, make_key};
 use crate::timestamps::get_timestamp;
@@ -99,4 +101,43 @@ fn repeated_merge_removes_no_other_boundary_after_a_restart_or_a_split() {
         merge_region(&mut mock, make_key(key + 1));
         assert_eq!(mock.regions.len(), 8);
     }
+}
+
+fn update_feed(mock: &mut MockCluster, update: FeedUpdate) -> Result<FeedResponse, ErrorCode> {
+    let request = FeedRequest::Update { name: "billing".into(), update, readable_ranges: None };
+    match mock.send_request(PlacementRequest::Feed(request)).map_err(|error| error.get_code())? {
+        PlacementResponse::Feed(response) => Ok(response),
+        response => panic!("{response:?}"),
+    }
+}
+
+#[test]
+fn refused_drop_defers_acknowledgements_until_its_repetition_or_briefly() {
+    let mock = &mut MockCluster::start(1, Tuning::default(), 1, 10);
+    let [start_ts, session, late_ts] = [(); 3].map(|()| fetch_request_time(mock, 1).issued_ts);
+    let (request_ts, definition) = (start_ts, Default::default());
+    update_feed(
+        mock,
+        FeedUpdate::Create { request_ts, definition, start_ts, allows_existing: false },
+    )
+    .unwrap();
+    update_feed(mock, FeedUpdate::Attach { request_ts: session, shard_index: None, start: None })
+        .unwrap();
+    let acknowledge_now = |mock: &mut MockCluster| {
+        let position = fetch_request_time(mock, 1).issued_ts.into();
+        let consumer = ConsumerId { shard: Shard::ALL, session };
+        update_feed(mock, FeedUpdate::Acknowledge { consumer, position })
+    };
+    for _ in 0..2 {
+        mock.run_for_seconds(3);
+        assert_eq!(acknowledge_now(mock), Ok(FeedResponse::Done));
+        assert_eq!(
+            update_feed(mock, FeedUpdate::Drop { request_ts: late_ts }),
+            Err(ErrorCode::Conflict)
+        );
+        assert_eq!(acknowledge_now(mock), Ok(FeedResponse::Deferred));
+    }
+    let request_ts = fetch_request_time(mock, 1).issued_ts;
+    assert_eq!(acknowledge_now(mock), Ok(FeedResponse::Deferred));
+    assert_eq!(update_feed(mock, FeedUpdate::Drop { request_ts }), Ok(FeedResponse::Done));
 }

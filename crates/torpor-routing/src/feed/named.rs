@@ -15,6 +15,8 @@ use super::{Checkpoint, FeedStart};
 use crate::network::expect_response;
 use crate::{Network, Router};
 
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CreateFeedOptions {
     pub definition: FeedDefinition,
@@ -34,9 +36,10 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<Timestamp, Error> {
         let fresh_ts = self.get_timestamp(timeout).await?;
-        match request_ts.unwrap_or(fresh_ts) {
-            request_ts if request_ts <= fresh_ts => Ok(request_ts),
-            request_ts => Err(Error::InvalidArgument(format!(
+        match request_ts {
+            None => self.confirm_dated_request(timeout).await.map(|()| fresh_ts),
+            Some(request_ts) if request_ts <= fresh_ts => Ok(request_ts),
+            Some(request_ts) => Err(Error::InvalidArgument(format!(
                 "request_ts {request_ts} is in the future; pass a timestamp from GetTimestamp"
             ))),
         }
@@ -155,14 +158,22 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<NamedFeed, Error> {
         let deadline = self.compute_deadline(timeout);
-        let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
         if let FeedStart::Checkpoint(checkpoint) = &target {
             checkpoint.check_has_one_timestamp()?;
         }
-        let target = (self.resolve_start(&target, deadline).await?.0)
-            .unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
-        let update = FeedUpdate::Seek { request_ts, shard_index, target };
-        expect_response!(self.update_feed(name, update, deadline).await?, FeedResponse::Feed)
+        let (first_ts, (target, _)) = futures::try_join!(
+            self.resolve_request_ts(request_ts, timeout),
+            self.resolve_start(&target, deadline)
+        )?;
+        let build_update = |request_ts: Timestamp| {
+            let target =
+                target.clone().unwrap_or(FeedTarget { position: request_ts.into(), shard: None });
+            FeedUpdate::Seek { request_ts, shard_index, target }
+        };
+        let response = self
+            .override_consumers(name, first_ts, request_ts.is_some(), build_update, deadline)
+            .await?;
+        expect_response!(response, FeedResponse::Feed)
     }
 
     /// Deletes the feed, which ends its consumers and releases its history.
@@ -173,8 +184,38 @@ impl<N: Network> Router<N> {
         timeout: Duration,
     ) -> Result<(), Error> {
         let deadline = self.compute_deadline(timeout);
-        let request_ts = self.resolve_request_ts(request_ts, timeout).await?;
-        self.update_feed(name, FeedUpdate::Drop { request_ts }, deadline).await.map(drop)
+        let first_ts = self.resolve_request_ts(request_ts, timeout).await?;
+        let build_update = |request_ts| FeedUpdate::Drop { request_ts };
+        self.override_consumers(name, first_ts, request_ts.is_some(), build_update, deadline)
+            .await
+            .map(drop)
+    }
+
+    /// Sends a seek or a drop. The leader refuses it if a consumer has acted since `request_ts`, and
+    /// then defers the consumers. So a repetition succeeds, which only a caller that still waits gets.
+    /// One that has set the timestamp itself decides whether to override a *new* consumer.
+    async fn override_consumers(
+        &self,
+        name: &str,
+        mut request_ts: Timestamp,
+        is_dated_by_caller: bool,
+        build_update: impl Fn(Timestamp) -> FeedUpdate,
+        deadline: MonotonicTime,
+    ) -> Result<FeedResponse, Error> {
+        loop {
+            let reason = match self.update_feed(name, build_update(request_ts), deadline).await {
+                Err(Error::Fenced(reason)) if is_dated_by_caller => {
+                    return Err(Error::Superseded(reason));
+                }
+                Err(Error::Fenced(reason) | Error::Superseded(reason)) => reason,
+                result => return result,
+            };
+            let result = self.resolve_request_ts(None, deadline - self.get_network().now()).await;
+            if self.get_network().now() >= deadline {
+                return Err(Error::Unavailable(reason));
+            }
+            request_ts = result?;
+        }
     }
 
     /// Returns whether `consumer`'s shard has an initial scan of which nothing is acknowledged.
@@ -242,9 +283,21 @@ impl<N: Network> Router<N> {
         deadline: MonotonicTime,
     ) -> Result<FeedResponse, Error> {
         request.validate()?;
-        let timeout = deadline - self.get_network().now();
-        let response = self.call_placement(PlacementRequest::Feed(request), timeout).await?;
-        expect_response!(response, PlacementResponse::Feed)
+        let (request, network) = (PlacementRequest::Feed(request), self.get_network());
+        loop {
+            let response = self.call_placement(request.clone(), deadline - network.now()).await?;
+            match expect_response!(response, PlacementResponse::Feed)? {
+                FeedResponse::Deferred => {}
+                response => return Ok(response),
+            }
+            let retry_time = self.compute_deadline(DEFERRAL_POLL_INTERVAL);
+            if retry_time >= deadline {
+                return Err(Error::Unavailable(
+                    "a seek or a drop of the feed is in progress; send the request again".into(),
+                ));
+            }
+            network.sleep_until(retry_time).await;
+        }
     }
 }
 

@@ -182,6 +182,9 @@ impl<N: Network> Router<N> {
             },
         };
         if let Some(NamedShard { name, shard_index }) = options.named {
+            if options.resumed_session.or(options.request_ts).is_none() {
+                self.confirm_dated_request(deadline - self.get_network().now()).await?;
+            }
             let request = ConsumeRequest {
                 session: options.resumed_session.or(options.request_ts).unwrap_or(fresh_ts),
                 is_resumed: options.resumed_session.is_some(),

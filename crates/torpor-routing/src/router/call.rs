@@ -327,6 +327,9 @@ impl<N: Network> Router<N> {
         let silence_timeout = retry.scale_timeout(path, health.get_silence_timeout());
         let try_deadline = send_time + silence_timeout;
         request.set_client(self.caller.client);
+        if let Request::Region(request) = &mut request {
+            request.needs_reservation = self.caller.needs_reservation;
+        }
         request.set_timeout(retry.deadline - send_time);
         let result = if matches!(request, Request::Region(_) | Request::Coordinate(_)) {
             let loss_timeout =

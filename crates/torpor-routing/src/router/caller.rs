@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use torpor_flow::{MemoryCharge, measure_response};
 use torpor_proto::read::ReadResponse;
 use torpor_proto::request::ClientId;
@@ -10,11 +11,18 @@ use torpor_proto::{Error, MonotonicTime};
 
 use super::Router;
 use crate::Network;
+use crate::network::run_until;
+
+/// Makes a round trip to a remote caller. The future completes only if that caller still waits.
+type CallerProbe = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub(super) struct CallerSettings {
     pub client: ClientId,
     memory: Option<Arc<MemoryCharge>>,
+    /// A local caller needs none, since it drops the calls that it abandons.
+    probe: Option<CallerProbe>,
+    pub needs_reservation: bool,
     /// If set, overload fails no call, and a call has this long after each refusal.
     pub timeout_after_refusal: Option<Duration>,
 }
@@ -31,7 +39,43 @@ impl<N: Network> Router<N> {
     /// Returns a clone whose requests count as those of `client`. The rows that it reads are added to
     /// `memory`, and a read gives `Overloaded` if they do not fit.
     pub fn with_client(&self, client: ClientId, memory: Option<Arc<MemoryCharge>>) -> Self {
-        Self::from_parts(self.shared.clone(), CallerSettings { client, memory, ..self.caller })
+        let probe = self.caller.probe.clone();
+        Self::from_parts(
+            self.shared.clone(),
+            CallerSettings { client, memory, probe, ..self.caller },
+        )
+    }
+
+    /// Returns a clone whose one-region commits give `Conflict` unless their reservation still holds.
+    pub(super) fn with_required_reservation(&self) -> Self {
+        let mut router = self.clone();
+        router.caller.needs_reservation = true;
+        router
+    }
+
+    pub fn set_caller_probe(&mut self, probe: CallerProbe) {
+        self.caller.probe = Some(probe);
+    }
+
+    /// Proves that the caller had not given up when this was called. So no earlier write or request
+    /// can be one that it sent afterwards.
+    pub(super) async fn confirm_caller(&self, deadline: MonotonicTime) -> Result<(), Error> {
+        let Some(probe) = &self.caller.probe else { return Ok(()) };
+        run_until(self.get_network(), deadline, probe()).await.ok_or_else(|| {
+            Error::Unavailable(
+                "the caller has not answered an HTTP/2 PING within the timeout, so it may have \
+                 abandoned the call; send it again"
+                    .into(),
+            )
+        })
+    }
+
+    /// Follows the choice of a request's timestamp. The first answer can pass a cancellation that is
+    /// queued behind the backlog of a pause, so it takes two round trips.
+    pub async fn confirm_dated_request(&self, timeout: Duration) -> Result<(), Error> {
+        let deadline = self.compute_deadline(timeout);
+        self.confirm_caller(deadline).await?;
+        self.confirm_caller(deadline).await
     }
 
     /// Returns the deadline of a call that a store has just answered.

@@ -47,7 +47,9 @@ impl<N: Network> OperatorCall<N> {
                 Some(issued) => issued,
                 None => {
                     let issued_ts = router.fetch_member_timestamp(&mut retry).await?;
-                    *self.issued.insert((issued_ts, network.now()))
+                    let issued_at = network.now();
+                    router.confirm_dated_request(retry.deadline - issued_at).await?;
+                    *self.issued.insert((issued_ts, issued_at))
                 }
             };
             let deadline_ts = issued_ts.saturating_add(retry.deadline - issued_at);

@@ -4,16 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use torpor_proto::limits::{MAX_LOCK_WAIT, MAX_READ_KEYS, check_key, check_limit};
 use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::txn::TxnIdentity;
-use torpor_proto::{Error, Key, MonotonicTime, TxnId};
+use torpor_proto::txn::{Mutation, Outcome, TxnIdentity};
+use torpor_proto::{Error, Key, MonotonicTime, Timestamp, TxnId};
 
 use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
-use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target};
+use super::{
+    CommitRequest, Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target,
+};
 use crate::Network;
 use crate::network::expect_response;
 use crate::route_page::Position;
@@ -84,8 +87,46 @@ impl<N: Network> Router<N> {
         Ok(MultiGetResult { results, read_ts })
     }
 
+    /// Is [`Self::try_reserve_key`] without the snapshot, whose round trips shorten the reservation.
+    pub(super) async fn try_reserve_unread_key(
+        &self,
+        key: &Key,
+        timeout: Duration,
+    ) -> Result<Option<TxnId>, Error> {
+        let (owner, keys) = (self.create_identity(), [key.clone()].into_iter().collect());
+        let request = ReserveRequest { owner, keys, holds_other_keys: false, needs_read: false };
+        match self.reserve_region(key, request, self.compute_deadline(timeout)).await {
+            Err(Error::Busy(_) | Error::Contended(_) | Error::Overloaded(_)) => Ok(None),
+            result => result.map(|_| Some(owner.id)),
+        }
+    }
+
+    /// Writes a contended key, and replaces no write that follows the caller's departure. It reserves
+    /// the key, and commits only if that reservation still holds, which takes one round trip.
+    /// `is_still_needed` is asked after the grant. After `None`, the write may have committed.
+    pub async fn try_write_in_turn(
+        &self,
+        mutation: Mutation,
+        origin: Bytes,
+        is_still_needed: impl FnOnce() -> bool,
+        timeout: Duration,
+    ) -> Result<Option<Timestamp>, Error> {
+        let id = self.try_reserve_unread_key(mutation.key(), timeout).await?;
+        if id.is_none() || !is_still_needed() {
+            return Ok(None);
+        }
+        self.confirm_caller(self.compute_deadline(timeout)).await?;
+        let request = CommitRequest { mutations: vec![mutation], origin, id, ..Default::default() };
+        match self.with_required_reservation().commit(request, timeout).await {
+            Ok(Outcome::Committed(commit_ts)) => Ok(Some(commit_ts)),
+            // A resend after a lost reply finds no reservation either.
+            Ok(_) | Err(Error::Conflict | Error::OutcomeUnknown(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Reserves those keys of `request` that are in the region of `key`, and returns them. If those
-    /// are all of its keys, it also reads them.
+    /// are all of its keys, it also makes the read of `request`.
     async fn reserve_region(
         &self,
         key: &Key,
@@ -98,7 +139,7 @@ impl<N: Network> Router<N> {
             let (route, range) = self.locate_region(Position::At(key), deadline).await?;
             let mut part = request.clone();
             part.keys.retain(|key| range.contains(key));
-            part.needs_read = part.keys.len() == request.keys.len();
+            part.needs_read &= part.keys.len() == request.keys.len();
             let build_request = || {
                 Request::Region(RegionRequest::new(
                     route.region,

@@ -20,9 +20,13 @@ impl Caller {
     /// Checks `request`, and narrows a request for routes to the caller's keys.
     pub fn authorize_request(&self, request: &mut Request) -> Result<(), Error> {
         match request {
-            Request::Region(RegionRequest { region: _, operation, timeout_ms: _, client: _ }) => {
-                self.check_operation(operation)
-            }
+            Request::Region(RegionRequest {
+                region: _,
+                operation,
+                timeout_ms: _,
+                client: _,
+                needs_reservation: _,
+            }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
             Request::Ping => Ok(()),
             Request::PollFeed(poll) => self.check_poll(poll),

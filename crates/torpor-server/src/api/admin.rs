@@ -1,7 +1,5 @@
 //! The public `torpor.v1.Admin` gRPC service.
 
-use std::time::Instant;
-
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status};
@@ -21,8 +19,7 @@ impl<N: Network> PublicService<N> {
         &self,
         request: Request<impl Into<ClusterChange>>,
     ) -> GrpcResult<ProgressStream> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        self.clock.check_not_abandoned(Instant::now()).await.map_err(to_status)?;
+        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
         let progress = router.follow_change(request.into(), timeout);
         Ok(Response::new(progress.map_ok(Into::into).map_err(to_status).boxed()))
     }
@@ -108,8 +105,8 @@ impl<N: Network> Admin for PublicService<N> {
         &self,
         request: Request<v1::RecoverRegionsRequest>,
     ) -> GrpcResult<v1::RecoverRegionsResponse> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        self.clock.check_not_abandoned(Instant::now()).await.map_err(to_status)?;
+        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
+        router.confirm_dated_request(timeout).await.map_err(to_status)?;
         let lost = Vec::from_iter(request.lost_store_ids.into_iter().map(NodeId));
         build_response(match request.confirm {
             true => router.recover_regions(&lost, timeout).await.map(Into::into),
@@ -133,8 +130,7 @@ impl<N: Network> Admin for PublicService<N> {
     }
 
     async fn update_settings(&self, request: Request<v1::Settings>) -> GrpcResult<v1::Settings> {
-        let (Operations { router, timeout, .. }, request) = self.begin_call(request);
-        self.clock.check_not_abandoned(Instant::now()).await.map_err(to_status)?;
+        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
         build_response(router.update_settings(request.into(), timeout).await.map(Into::into))
     }
 }

@@ -5,26 +5,25 @@ mod batch;
 mod feed_encoding;
 mod feed_source;
 mod operations;
-mod request_clock;
 mod streams;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{self, BoxStream};
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use torpor_api::error::to_status;
-use torpor_api::named_feed::{parse_seek_target, parse_start_checkpoint};
+use torpor_api::named_feed::{parse_request_ts, parse_seek_target, parse_start_checkpoint};
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::{MAX_MESSAGE_BYTES, v1};
 use torpor_flow::MemoryCharge;
-use torpor_proto::{Error, Timestamp};
+use torpor_proto::Error;
 use torpor_routing::{Network, Router};
 
 use self::operations::{DecodedSize, Operations};
-use self::request_clock::RequestClock;
 use crate::access::Caller;
 use crate::grpc::{ClientConnection, EncodedMessages, ResponseAccount, StreamExtension};
 
@@ -33,7 +32,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
-    let service = Arc::new(PublicService { router, clock: RequestClock::start() });
+    let service = Arc::new(PublicService { router });
     let routes = routes.add_service(AdminServer::from_arc(service.clone()));
     let service = TorporServer::from_arc(service);
     routes.add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
@@ -41,7 +40,6 @@ pub fn add_services<N: Network>(routes: Routes, router: Router<N>) -> Routes {
 
 struct PublicService<N: Network> {
     router: Router<N>,
-    clock: RequestClock,
 }
 
 impl<N: Network> PublicService<N> {
@@ -65,12 +63,15 @@ impl<N: Network> PublicService<N> {
         (operations, message)
     }
 
-    async fn date_call(
-        &self,
-        operations: &Operations<N>,
-        request_ts: u64,
-    ) -> Result<Timestamp, Status> {
-        self.clock.resolve_request_ts(operations, request_ts).await.map_err(to_status)
+    /// Is [`Self::begin_call`] for a call that could undo later work if it outlasted its caller.
+    fn begin_change<T>(&self, request: Request<T>) -> (Operations<N>, T) {
+        let (mut operations, message) = self.begin_call(request);
+        let client = operations.client.clone();
+        operations.router.set_caller_probe(Arc::new(move || {
+            let client = client.clone();
+            async move { client.pinger.wait_for_round_trip().await }.boxed()
+        }));
+        (operations, message)
     }
 }
 
@@ -143,9 +144,8 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DeletePrefixRequest>,
     ) -> GrpcResult<Self::DeletePrefixStream> {
-        let (operations, request) = self.begin_call(request);
-        let request_ts = self.date_call(&operations, request.request_ts).await?;
-        build_response(streams::serve_delete_prefix(&operations, &request, request_ts))
+        let (operations, request) = self.begin_change(request);
+        build_response(streams::serve_delete_prefix(&operations, &request))
     }
 
     async fn commit(&self, request: Request<v1::CommitRequest>) -> GrpcResult<v1::CommitResponse> {
@@ -182,10 +182,7 @@ impl<N: Network> Torpor for PublicService<N> {
 
     async fn feed(&self, request: Request<v1::FeedRequest>) -> GrpcResult<Self::FeedStream> {
         let request_bytes = get_call_charge(&request).get_bytes();
-        let (operations, mut request) = self.begin_call(request);
-        if !request.name.is_empty() && request.session == 0 {
-            request.request_ts = self.date_call(&operations, request.request_ts).await?.0;
-        }
+        let (operations, request) = self.begin_change(request);
         let extensions =
             streams::serve_feed(operations, request, request_bytes).await.map_err(to_status)?;
         Ok(Response::from_parts(Default::default(), stream::empty(), extensions))
@@ -195,9 +192,8 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::CreateFeedRequest>,
     ) -> GrpcResult<v1::NamedFeed> {
-        let (operations, mut request) = self.begin_call(request);
-        let request_ts = Some(self.date_call(&operations, request.request_ts).await?);
-        let (Operations { router, timeout, .. }, name) = (operations, request.name.clone());
+        let (Operations { router, timeout, .. }, mut request) = self.begin_change(request);
+        let (name, request_ts) = (request.name.clone(), parse_request_ts(request.request_ts));
         if let Some(checkpoint) = parse_start_checkpoint(&request).map_err(to_status)? {
             let start_ts = router.resolve_feed_start(&checkpoint, timeout).await;
             request.from_ts = Some(start_ts.map_err(to_status)?.0);
@@ -241,10 +237,9 @@ impl<N: Network> Torpor for PublicService<N> {
     }
 
     async fn seek_feed(&self, request: Request<v1::SeekFeedRequest>) -> GrpcResult<v1::NamedFeed> {
-        let (operations, request) = self.begin_call(request);
+        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
         let target = parse_seek_target(request.to).map_err(to_status)?;
-        let request_ts = Some(self.date_call(&operations, request.request_ts).await?);
-        let Operations { router, timeout, .. } = operations;
+        let request_ts = parse_request_ts(request.request_ts);
         let result =
             router.seek_feed(&request.name, request.shard, target, request_ts, timeout).await;
         build_response(result.map(Into::into))
@@ -254,9 +249,8 @@ impl<N: Network> Torpor for PublicService<N> {
         &self,
         request: Request<v1::DropFeedRequest>,
     ) -> GrpcResult<v1::DropFeedResponse> {
-        let (operations, request) = self.begin_call(request);
-        let request_ts = Some(self.date_call(&operations, request.request_ts).await?);
-        let Operations { router, timeout, .. } = operations;
+        let (Operations { router, timeout, .. }, request) = self.begin_change(request);
+        let request_ts = parse_request_ts(request.request_ts);
         let result = router.drop_feed(&request.name, request_ts, timeout).await;
         build_response(result.map(|()| v1::DropFeedResponse {}))
     }

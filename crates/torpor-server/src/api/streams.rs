@@ -11,9 +11,10 @@ use tonic::{Extensions, Status};
 use torpor_api::error::to_status;
 use torpor_api::feed::{convert_feed, parse_feed_request};
 use torpor_api::feed_delivery::{DeliveryRecorder, record_delivery};
+use torpor_api::named_feed::parse_request_ts;
 use torpor_api::v1;
 use torpor_proto::limits::MAX_READ_KEYS;
-use torpor_proto::{Error, KeyRange, Timestamp};
+use torpor_proto::{Error, KeyRange};
 use torpor_routing::{DeletePrefixOptions, FeedStart, Network};
 
 use super::feed_encoding::FeedEncoder;
@@ -101,15 +102,18 @@ pub fn spawn_stream<T: Send + 'static>(
         .boxed()
 }
 
+/// Runs in the call's own task, so that a cancellation ends it at once. It holds nothing between items.
 pub fn serve_delete_prefix<N: Network>(
     operations: &Operations<N>,
     request: &v1::DeletePrefixRequest,
-    request_ts: Timestamp,
 ) -> Result<BoxStream<'static, Result<v1::DeletePrefixResponse, Status>>, Error> {
     operations.caller.check_range(Role::ReadWrite, &KeyRange::from_prefix(&request.prefix))?;
     let key_counts = operations.router.delete_prefix(
         &request.prefix,
-        DeletePrefixOptions { origin: request.origin.clone(), request_ts: Some(request_ts) },
+        DeletePrefixOptions {
+            origin: request.origin.clone(),
+            request_ts: parse_request_ts(request.request_ts),
+        },
         operations.timeout,
     )?;
     let mut deleted_count = 0;
@@ -117,7 +121,7 @@ pub fn serve_delete_prefix<N: Network>(
         deleted_count += key_count;
         v1::DeletePrefixResponse { deleted_count }
     };
-    Ok(spawn_stream(key_counts.map_ok(build_response).map_err(to_status).boxed()))
+    Ok(key_counts.map_ok(build_response).map_err(to_status).boxed())
 }
 
 /// Splits `items` into chunks that pass `TARGET_MESSAGE_BYTES` only if they hold a single item.

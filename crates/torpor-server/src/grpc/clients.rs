@@ -11,6 +11,7 @@ use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
 
 use super::pacing::TurnQueue;
+use super::pings::Pinger;
 use super::window::ReceiveWindow;
 use crate::options::NodeOptions;
 
@@ -53,6 +54,7 @@ pub struct ClientConnection {
     /// The messages whose operations have not all started.
     pub(super) batch_input_memory: Arc<MemoryAccount>,
     pub(super) window: ReceiveWindow,
+    pub pinger: Pinger,
     reserving_calls: Semaphore,
     /// Each public call holds a clone until its response begins.
     pub(super) pending_calls: Arc<()>,
@@ -104,6 +106,7 @@ impl SharedLimits {
                 self.memory.get_limit_bytes(),
                 self.window_memory.open_account(),
             ),
+            pinger: Pinger::default(),
             reserving_calls: Semaphore::new(MAX_RESERVING_CALLS),
             pending_calls: Arc::default(),
             is_feed: AtomicBool::new(false),

@@ -12,8 +12,8 @@ use axum::http::Request;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
-use h2::{Ping, PingPong, RecvStream};
 use torpor_api::direct::FEED_HEADER;
 use tower::ServiceExt;
 
@@ -31,7 +31,6 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const FRAME_BUDGET_PER_WINDOW_BYTE: usize = 32;
 /// The holder of a reservation finds a stream for its commit, however many callers wait for it.
 const MAX_STREAMS: usize = MAX_RESERVING_CALLS + 256;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn serve_connection(
@@ -86,16 +85,8 @@ async fn accept_calls(
     };
     tokio::select! {
         result = accept => result,
-        result = send_pings(pings) => result,
+        result = client.pinger.send_pings(pings) => result,
         () = wait_for_stall(&client) => Ok(()),
-    }
-}
-
-/// The answers keep an idle connection open. That of a client that has vanished ends for its silence.
-async fn send_pings(mut pings: PingPong) -> Result<(), h2::Error> {
-    loop {
-        tokio::time::sleep(KEEPALIVE_INTERVAL).await;
-        pings.ping(Ping::opaque()).await?;
     }
 }
 

@@ -7,6 +7,7 @@ mod cluster_check;
 mod direct;
 mod http2;
 mod pacing;
+mod pings;
 mod redirect;
 mod reply_queue;
 mod response;

@@ -217,6 +217,10 @@ impl Replica {
         }
     }
 
+    pub(crate) fn has_reservation(&mut self, owner: TxnId) -> bool {
+        self.get_pipeline().is_some_and(|pipeline| pipeline.table.is_reserved(owner))
+    }
+
     pub(crate) fn release_reservation(
         &mut self,
         token: Token,

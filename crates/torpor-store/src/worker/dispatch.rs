@@ -58,6 +58,13 @@ impl Worker {
                 let response = survivor.map(Box::new).map(Response::Survivor);
                 context.output.reply(token, response.ok_or(Error::StaleRoute(request.region)));
             }
+            RegionOperation::Commit(txn)
+                if request.needs_reservation
+                    && replica.is_leader()
+                    && !replica.has_reservation(txn.header.id) =>
+            {
+                context.output.reply(token, Err(Error::Conflict))
+            }
             RegionOperation::Commit(txn) => {
                 replica.submit(create_submission(Proposal::Commit(txn)), context)
             }

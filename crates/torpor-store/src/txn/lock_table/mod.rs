@@ -180,6 +180,10 @@ impl<T> LockTable<T> {
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
     }
 
+    pub fn is_reserved(&self, owner: TxnId) -> bool {
+        self.entries.get(&owner).is_some_and(|entry| matches!(entry.state, State::Reserved { .. }))
+    }
+
     /// Returns whether a coordinator's attempt of `owner` has an entry.
     pub fn is_held_by_attempt(&self, owner: TxnId) -> bool {
         self.entries.get(&owner).is_some_and(|entry| entry.reserving_client.is_none())

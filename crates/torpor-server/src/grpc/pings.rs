@@ -1,0 +1,47 @@
+//! The PING frames of one connection, which keep it open and prove that its callers still wait.
+
+use std::time::Duration;
+
+use h2::{Ping, PingPong};
+use tokio::sync::{Notify, watch};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// A client can put an answer just ahead of the cancellations in the same write.
+const REORDERING_DELAY: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Pinger {
+    is_requested: Notify,
+    counts: watch::Sender<PingCounts>,
+}
+
+#[derive(Default)]
+struct PingCounts {
+    sent_count: u64,
+    answered_count: u64,
+}
+
+impl Pinger {
+    /// The answers keep an idle connection open. That of a client that has vanished ends for its
+    /// silence.
+    pub(super) async fn send_pings(&self, mut pings: PingPong) -> Result<(), h2::Error> {
+        loop {
+            _ = tokio::time::timeout(KEEPALIVE_INTERVAL, self.is_requested.notified()).await;
+            self.counts.send_modify(|counts| counts.sent_count += 1);
+            pings.ping(Ping::opaque()).await?;
+            self.counts.send_modify(|counts| counts.answered_count += 1);
+        }
+    }
+
+    /// Waits for the answer to a new PING. A cancellation that the client sent before it precedes
+    /// the answer, and drops the call. So this must run in the call's own task.
+    pub async fn wait_for_round_trip(&self) {
+        let mut counts = self.counts.subscribe();
+        let sent_count = counts.borrow().sent_count;
+        self.is_requested.notify_one();
+        _ = counts.wait_for(|counts| counts.answered_count > sent_count).await;
+        // The yield makes the call's task look for a cancellation, however late it is scheduled.
+        tokio::time::sleep(REORDERING_DELAY).await;
+        tokio::task::yield_now().await;
+    }
+}

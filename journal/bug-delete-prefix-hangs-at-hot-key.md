@@ -1,0 +1,22 @@
+# A deletion or an import never passed a hot key
+
+**Found by.** A model's independent test of the bulk commands, and a test of `DeletePrefix` with 180 ms between zones.
+
+**How it showed.** With 60 ms between the command and the cluster, and one key written every 10 ms, `delete --prefix` had no
+result after 45 s. An import did the same at 300 ms.
+
+**Cause.** Both reserved the key, and then needed a timestamp, reads and a commit. That outlasted the reservation's 0.5 s, so
+a waiting writer came first every time.
+
+**Fix.** After such a failure they use a commit that the leader refuses unless its reservation still holds. It needs no read:
+it replaces only writes that arrived before the grant, when the caller was still there. A deletion examines the key's history
+before that reservation, at most 5 s earlier. A key that others delete and create again in between counts as overwritten.
+
+**Options that failed.** With 180 ms between zones, a reserved read took 0.55 s at every store, and a timestamp up to 0.8 s. A
+reservation followed by a timestamp for a read set succeeded at one store of three. The first version of the check also ran at
+followers, which answered `conflict` instead of naming the leader.
+
+**Limit.** One round trip to the leader, and for gRPC one to the caller, must fit in the reservation. Otherwise a deletion ends
+with `conflict` at its timeout, and an import waits for a pause in the writes.
+
+**Test.** `tests/processes/timing/delete_prefix_with_zone_delay.py` and `tests/processes/bulk/distant_import_of_hot_key.py`.
