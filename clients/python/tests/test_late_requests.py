@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import time
 
 import grpc
 import pytest
@@ -64,15 +63,18 @@ def test_future_request_ts_is_refused(client):
         client._connection.get_endpoint().stub.CreateFeed(request, timeout=TIMEOUT_S)
 
 
-def test_slow_seek_is_refused_after_an_acknowledgement_and_repeated(client, prefix):
+def test_slow_seek_is_refused_after_a_new_consumer_and_repeated(client, prefix):
     start_ts = client.create_feed("slow-seek", [prefix]).created_ts
     stub, request_timestamps = client._connection.get_endpoint().stub, set()
-    send_seek = stub.SeekFeed
+    send_seek, consumers = stub.SeekFeed, []
 
     def delay_first_seek(request, **options):
         if not request_timestamps:
-            time.sleep(0.5)
-            consumer.acknowledge()
+            with client.consume_feed("slow-seek") as successor:
+                next(successor)
+            consumers.append(successor)
+        else:
+            consumers[0].acknowledge()
         request_timestamps.add(request.request_ts)
         return send_seek(request, **options)
 

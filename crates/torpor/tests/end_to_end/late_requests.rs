@@ -21,7 +21,7 @@ use crate::harness::{Output, RunningCommand, TEST_TIMEOUT, TestCluster, limit_ti
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 
 #[tokio::test(flavor = "multi_thread")]
-async fn delete_prefix_call_keeps_what_is_written_after_its_request_ts() {
+async fn delete_prefix_call_keeps_what_is_created_after_its_request_ts() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     let stub = TorporClient::new(open_channel(&cluster, 0).await);
@@ -35,10 +35,28 @@ async fn delete_prefix_call_keeps_what_is_written_after_its_request_ts() {
     client.put("a/new", "1").await.unwrap();
     assert_eq!(delete_prefix(request_ts).await.unwrap().last().unwrap().deleted_count, 1);
 
-    let request_ts = client.get_timestamp().await.unwrap().0;
-    client.put("a/new", "2").await.unwrap();
-    assert_eq!(delete_prefix(request_ts).await.unwrap_err().code(), tonic::Code::Aborted);
-    assert_rows(&client, &Rows::from([("a/new".into(), "2".into())])).await;
+    assert_rows(&client, &Rows::from([("a/new".into(), "1".into())])).await;
+
+    for key_count in [1, 100] {
+        let build_rows = |kind| {
+            Rows::from_iter(
+                (0..key_count).map(|index| (format!("a/{index}/{kind}").into(), "".into())),
+            )
+        };
+        let [overwritten, recreated, mut kept] =
+            ["overwritten", "recreated", "new"].map(build_rows);
+        load_rows(&client, &overwritten).await;
+        load_rows(&client, &recreated).await;
+        let request_ts = client.get_timestamp().await.unwrap().0;
+        kept.extend(recreated);
+        for key in kept.keys() {
+            client.delete(key.clone()).await.unwrap();
+        }
+        load_rows(&client, &kept).await;
+        load_rows(&client, &overwritten).await;
+        delete_prefix(request_ts).await.unwrap();
+        assert_rows(&client, &kept).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -59,6 +77,27 @@ async fn suspended_prefix_delete_keeps_recreated_keys_and_deletes_overwritten_on
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn overwritten_keys_are_deleted_in_one_transaction() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    load_rows(&client, &generate_rows(400, "old")).await;
+    let request_ts = client.get_timestamp().await.unwrap().0;
+    for key in generate_rows(400, "new").into_keys().take(100) {
+        client.put(key, "new").await.unwrap();
+    }
+    client.delete("a/00000200").await.unwrap();
+    client.put("a/00000200", "recreated").await.unwrap();
+    let request = v1::DeletePrefixRequest { prefix: "a/".into(), request_ts, ..Default::default() };
+    let call = TorporClient::new(open_channel(&cluster, 0).await).delete_prefix(request).await;
+    let responses: Vec<_> = call.unwrap().into_inner().try_collect().await.unwrap();
+    assert_eq!(responses, [v1::DeletePrefixResponse { deleted_count: 99 }]);
+    let until_ts = client.get_timestamp().await.unwrap();
+    let lines = cluster.run_json(&format!("feed --from {request_ts} --until {until_ts}")).await;
+    let last_txn = lines.iter().rfind(|line| line["type"] == "txn").unwrap();
+    assert_eq!(last_txn["changes"].as_array().unwrap().len(), 99);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn prefix_delete_completes_beside_writers_of_its_keys() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
@@ -73,27 +112,6 @@ async fn prefix_delete_completes_beside_writers_of_its_keys() {
         key_counts = deletion => assert_eq!(key_counts.unwrap().iter().sum::<u64>(), 100),
         _ = writers => unreachable!("the writers never end"),
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn resumed_store_refuses_a_waiting_call_without_request_ts() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.connect().await;
-    let mut stub = TorporClient::new(open_channel(&cluster, 0).await);
-    cluster.local.pause_node("store-1").unwrap();
-    let deletion = async {
-        tokio::time::sleep(PAUSE_DURATION / 2).await;
-        stub.delete_prefix(v1::DeletePrefixRequest { prefix: "a".into(), ..Default::default() })
-            .await
-    };
-    let later_write = async {
-        tokio::time::sleep(PAUSE_DURATION).await;
-        client.put("a", "later").await.unwrap();
-        cluster.local.resume_node("store-1").unwrap();
-    };
-    let status = tokio::join!(deletion, later_write).0.unwrap_err();
-    assert_eq!(status.code(), tonic::Code::Unavailable, "{status}");
-    assert!(client.get("a").await.unwrap().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,7 +17,7 @@ fn late_drop_or_seek_keeps_a_later_consumer() {
     let (mut fixture, _, late_updates) = issue_drop_and_seek();
     let consumer = fixture.attach_consumer(Shard::ALL, None).unwrap();
     for update in late_updates {
-        assert_eq!(fixture.apply_update(&update), Err(ErrorCode::InvalidArgument));
+        assert_eq!(fixture.apply_update(&update), Err(ErrorCode::Fenced));
     }
     assert_eq!(fixture.acknowledge_ts(consumer, 300), Ok(()));
 }
@@ -25,7 +25,6 @@ fn late_drop_or_seek_keeps_a_later_consumer() {
 #[test]
 fn late_drop_or_seek_keeps_a_later_acknowledgement_of_an_earlier_consumer() {
     let (mut fixture, consumer, late_updates) = issue_drop_and_seek();
-    fixture.last_request_ts = build_ts(1000);
     fixture.acknowledge_ts(consumer, 300).unwrap();
     fixture.reload_image();
     for update in late_updates {
@@ -35,10 +34,12 @@ fn late_drop_or_seek_keeps_a_later_acknowledgement_of_an_earlier_consumer() {
 }
 
 #[test]
-fn concurrent_acknowledgement_refuses_no_drop_or_seek() {
+fn earlier_acknowledgement_refuses_no_drop_or_seek() {
     for index in 0..2 {
-        let (mut fixture, consumer, updates) = issue_drop_and_seek();
+        let (mut fixture, consumer, _) = issue_drop_and_seek();
         fixture.acknowledge_ts(consumer, 300).unwrap();
+        let updates =
+            [FeedUpdate::Drop { request_ts: fixture.issue_request_ts() }, fixture.build_seek(150)];
         assert_eq!(fixture.apply_update(&updates[index]), Ok(()));
         assert!(fixture.acknowledge_ts(consumer, 400).is_err());
     }
