@@ -7,8 +7,7 @@
 **Cause.** The program tested `scanning`, which stays true until the last page. The API did not say where a scan
 resumes.
 
-**Fix.** The first response of a `Feed` call has `starts_with_full_scan`, which a database without a checkpoint
-requires.
+**Fix.** With a database without a checkpoint, the `Feed` call sets `needs_full_scan`.
 
 **Other options.** A field in `NamedFeed` would not reach a certificate with prefixes.
 

@@ -82,6 +82,10 @@ class BillingError(Exception):
     """Continuing would give wrong totals."""
 
 
+class AcknowledgedScanError(Exception):
+    """The database had no checkpoint, but the feed no longer has its whole initial scan."""
+
+
 class StalePositionError(Exception):
     """A rebuild or a predecessor has moved the database away from the open feed's position."""
 
@@ -247,11 +251,7 @@ class Ledger:
 
     def _record_scan(self, scan_ts: int) -> None:
         """The shards' scans hold each charge once only if they read the same snapshot."""
-        self._connection.execute(
-            "UPDATE source SET scan_ts = ? WHERE scan_ts IS NULL "
-            "AND NOT EXISTS (SELECT 1 FROM checkpoints WHERE checkpoint IS NOT NULL)",
-            [scan_ts],
-        )
+        self._connection.execute("UPDATE source SET scan_ts = ? WHERE scan_ts IS NULL", [scan_ts])
         if self._connection.execute("SELECT scan_ts FROM source").fetchall() != [(scan_ts,)]:
             raise BillingError(
                 "the database holds the totals of an earlier feed; start again with a new --feed "
@@ -310,6 +310,7 @@ def open_feed(
     request = torpor_pb2.FeedRequest(
         name=shard.name,
         shard=shard.index,
+        expected_shard_count=shard.count,
         session=shard.session,
         request_ts=shard.request_ts,
         old_values=True,
@@ -321,7 +322,17 @@ def open_feed(
         request.from_checkpoint = start.checkpoint
     elif start.snapshot_ts is not None:
         request.from_ts = start.snapshot_ts
-    return stub.Feed(request)
+    else:
+        request.needs_full_scan = True
+    try:
+        yield from stub.Feed(request)
+    except grpc.RpcError as error:
+        if (
+            error.code() == grpc.StatusCode.INVALID_ARGUMENT
+            and "needs_full_scan" in error.details()
+        ):
+            raise AcknowledgedScanError from None
+        raise
 
 
 def fetch_timestamp(stub: torpor_pb2_grpc.TorporStub) -> int:
@@ -347,14 +358,11 @@ def create_feed(stub: torpor_pb2_grpc.TorporStub, shard: FeedShard) -> None:
         request_ts=fetch_timestamp(stub),
     )
     try:
-        feed = stub.CreateFeed(definition, timeout=CALL_TIMEOUT_S)
+        stub.CreateFeed(definition, timeout=CALL_TIMEOUT_S)
     except grpc.RpcError as error:
         # A certificate below `admin` consumes a feed that an administrator has created.
-        if error.code() == grpc.StatusCode.PERMISSION_DENIED:
-            return
-        raise
-    if not feed.shards[shard.index].scanning:
-        raise BillingError(describe_lost_database(shard))
+        if error.code() != grpc.StatusCode.PERMISSION_DENIED:
+            raise
 
 
 def consume_feed(
@@ -363,9 +371,8 @@ def consume_feed(
     """An error discards the events after the last checkpoint, and the next call gets them again."""
     batch, next_commit_time = Batch(), 0.0
     start = ledger.read_position()
-    needs_scan = start == Position(None, None)
     if not shard.request_ts:
-        if needs_scan:
+        if start == Position(None, None):
             create_feed(stub, shard)
         shard.request_ts = fetch_timestamp(stub)
         ledger.check_no_successor()
@@ -376,9 +383,6 @@ def consume_feed(
             shard.session = response.session
             if ledger.read_position() != start:
                 raise StalePositionError
-        if needs_scan and not response.starts_with_full_scan:
-            raise BillingError(describe_lost_database(shard))
-        needs_scan = False
         for event in response.events:
             match event.WhichOneof("event"):
                 case "row":
@@ -419,6 +423,9 @@ def open_channel(endpoint: str, tls_directory: Path | None) -> grpc.Channel:
     if tls_directory is None:
         return grpc.insecure_channel(endpoint, CHANNEL_OPTIONS)
     files = [(tls_directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+    if not all(files):
+        # gRPC aborts on an empty key. Without a certificate the call fails, and is repeated.
+        files = [files[0], None, None]
     return grpc.secure_channel(endpoint, grpc.ssl_channel_credentials(*files), CHANNEL_OPTIONS)
 
 
@@ -430,6 +437,10 @@ def run_consumer(
         try:
             with open_channel(endpoint, options.tls_directory) as channel:
                 return consume_feed(torpor_pb2_grpc.TorporStub(channel), ledger, shard, options)
+        except AcknowledgedScanError:
+            # A predecessor can have stored its first checkpoint meanwhile.
+            if ledger.read_position() == Position(None, None):
+                raise BillingError(describe_lost_database(shard)) from None
         except StalePositionError:
             logging.warning("the database has a new position, resuming from there")
         except grpc.RpcError as error:

@@ -386,6 +386,37 @@ def test_database_of_other_shards_or_of_an_earlier_feed_is_refused(cluster):
         assert "the database holds the totals of" in process.stderr.read()
 
 
+def test_refused_start_without_the_right_to_create_fences_nobody(cluster, monkeypatch):
+    monkeypatch.setattr(billing, "create_feed", lambda *_: None)
+    running_process = cluster.start_billing(0)
+    cluster.wait_for_acknowledgement(0, 1)
+    for shard_count, message in [(1, "has 2 shards"), (2, "the database has no checkpoint")]:
+        shard = billing.FeedShard("billing", 0, shard_count)
+        ledger = billing.Ledger(cluster.directory / f"{shard_count}.sqlite", shard)
+        with pytest.raises(billing.BillingError, match=message):
+            billing.run_consumer(cluster.endpoints, ledger, shard, billing.Options(0, [], None))
+    cluster.wait_for_acknowledgement(0, billing.fetch_timestamp(cluster.stub))
+    assert running_process.poll() is None
+
+
+def test_database_without_a_scan_timestamp_accepts_the_scan_of_another_shard(tmp_path):
+    for index, scan_ts in enumerate([None, 7]):
+        ledger = billing.Ledger(tmp_path / "billing.sqlite", billing.FeedShard("billing", index, 2))
+        ledger.take_shard(1)
+        ledger.commit_batch(ledger.read_position(), billing.Batch(), "checkpoint", scan_ts)
+        assert ledger.read_position().checkpoint == "checkpoint"
+
+
+def test_empty_key_file_fails_the_call_and_not_the_process(cluster, tmp_path):
+    for name, text in [("ca.crt", "x"), ("tls.crt", "x"), ("tls.key", "")]:
+        (tmp_path / name).write_text(text)
+    with (
+        billing.open_channel(cluster.endpoints[0], tmp_path) as channel,
+        pytest.raises(grpc.RpcError),
+    ):
+        billing.fetch_timestamp(torpor_pb2_grpc.TorporStub(channel))
+
+
 def test_partly_acknowledged_scan_is_refused(cluster):
     for batch_index in range(11):
         request = torpor_pb2.CommitRequest()
@@ -412,9 +443,7 @@ def test_slow_acknowledgements_skip_the_checkpoints_that_arrive_meanwhile(cluste
     shard = billing.FeedShard("billing", 0, 1)
     stub = torpor_pb2_grpc.TorporStub(grpc.insecure_channel(cluster.endpoints[0]))
     events = [{"resolved": {"ts": ts, "checkpoint": str(ts)}} for ts in range(1, 11)]
-    stub.Feed = lambda _: [
-        torpor_pb2.FeedResponse(events=events, session=1, starts_with_full_scan=True)
-    ]
+    stub.Feed = lambda _: [torpor_pb2.FeedResponse(events=events, session=1)]
     checkpoints = []
 
     def acknowledge_slowly(request, timeout):

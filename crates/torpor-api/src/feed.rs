@@ -67,6 +67,8 @@ pub fn parse_feed_request(request: v1::FeedRequest) -> Result<(FeedOptions, Feed
         named: Some(named).filter(|named| !named.name.is_empty()),
         resumed_session: (request.session != 0).then_some(Timestamp(request.session)),
         request_ts: parse_request_ts(request.request_ts),
+        expected_shard_count: Some(request.expected_shard_count).filter(|count| *count != 0),
+        needs_full_scan: request.needs_full_scan,
         max_txn_bytes: Some(max_txn_bytes),
         until_ts: (request.until_ts != 0).then_some(Timestamp(request.until_ts)),
     };

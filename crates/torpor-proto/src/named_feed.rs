@@ -178,6 +178,10 @@ pub struct ConsumeRequest {
     pub start: Option<FeedTarget>,
     /// Where the consumer ends. One that would end before its start is refused.
     pub until_ts: Option<Timestamp>,
+    /// A consumer of a feed with another shard count is refused.
+    pub expected_shard_count: Option<u32>,
+    /// So is one that would not receive the whole initial scan.
+    pub needs_full_scan: bool,
     /// Set by the node that receives the request, for a caller that may not read every key.
     pub readable_ranges: Option<Vec<KeyRange>>,
 }

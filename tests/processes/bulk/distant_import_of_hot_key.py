@@ -66,9 +66,11 @@ def overwrite_key():
 
 enter_network_namespace()
 threading.Thread(target=asyncio.run, args=(run_proxy(),), daemon=True).start()
-config, stop_event = tempfile.NamedTemporaryFile("w", suffix=".toml"), threading.Event()
-print('advertise = "127.0.0.2"', file=config, flush=True)
-with Cluster(3, 1, ("--memory", "256MB", "--workers", "1", "--config", config.name)) as cluster:
+stop_event = threading.Event()
+with tempfile.NamedTemporaryFile("w", suffix=".toml") as config, contextlib.ExitStack() as stack:
+    print('advertise = "127.0.0.2"', file=config, flush=True)
+    options = ("--memory", "256MB", "--workers", "1", "--config", config.name)
+    cluster = stack.enter_context(Cluster(3, 1, options))
     cluster.run_command("put", "k/00005", "x")
     writer_thread, exit_statuses = threading.Thread(target=overwrite_key), []
     writer_thread.start()

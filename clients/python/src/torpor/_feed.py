@@ -126,14 +126,12 @@ class Feed:
 
     def _receive_batches(self) -> Iterator[FeedBatch]:
         """Yields the batches of one call."""
+        if self._request.name and not self._request.request_ts:
+            # Otherwise a first call that a paused store runs late would fence this consumer.
+            self._request.request_ts = self._connection.fetch_timestamp().timestamp
         endpoint = self._connection.get_endpoint()
         call = None
         try:
-            if self._request.name and not self._request.request_ts:
-                # Otherwise a first call that a paused store runs late would fence this consumer.
-                self._request.request_ts = endpoint.stub.GetTimestamp(
-                    torpor_pb2.GetTimestampRequest(), timeout=self._connection.timeout
-                ).timestamp
             with self._lock:
                 if self._is_closed:
                     return

@@ -115,11 +115,21 @@ impl FeedTable {
         if request.is_resumed {
             check_consumer(feed, identify_consumer(feed, request.shard_index, request.session)?)?;
         }
-        if let Some(until_ts) = request.until_ts {
-            let index = identify_consumer(feed, request.shard_index, request.session)?.shard.index;
-            let acknowledged = &feed.shards[index as usize].acknowledged;
-            let start = request.start.as_ref().map_or(acknowledged, |start| &start.position);
-            check_feed_end(start.timestamp, until_ts)?;
+        let shard_count = feed.definition.shard_count;
+        if let Some(expected) = request.expected_shard_count.filter(|it| *it != shard_count) {
+            return Err(Error::InvalidArgument(format!(
+                "feed {name:?} has {shard_count} shards, but the consumer expects {expected}"
+            )));
+        }
+        let index = identify_consumer(feed, request.shard_index, request.session)?.shard.index;
+        let acknowledged = &feed.shards[index as usize].acknowledged;
+        let start = request.start.as_ref().map_or(acknowledged, |start| &start.position);
+        request.until_ts.map_or(Ok(()), |until_ts| check_feed_end(start.timestamp, until_ts))?;
+        if request.needs_full_scan && start.scan_key.as_deref() != Some(&[]) {
+            return Err(Error::InvalidArgument(format!(
+                "needs_full_scan is set, but shard {index} of feed {name:?} has no initial scan, or \
+                 would skip a part of it"
+            )));
         }
         // A session in the future would fence every later consumer.
         history.check_issued(request.session)

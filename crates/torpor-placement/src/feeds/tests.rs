@@ -229,6 +229,8 @@ fn admit_consumer(fixture: &Fixture, request: &ConsumeRequest) -> Result<(), Err
 
 fn build_consume_request(session: Timestamp, is_resumed: bool) -> ConsumeRequest {
     ConsumeRequest {
+        expected_shard_count: None,
+        needs_full_scan: false,
         session,
         is_resumed,
         shard_index: None,

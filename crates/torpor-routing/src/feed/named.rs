@@ -218,23 +218,6 @@ impl<N: Network> Router<N> {
         }
     }
 
-    /// Returns whether `consumer`'s shard has an initial scan of which nothing is acknowledged.
-    pub async fn has_full_scan(
-        &self,
-        name: &str,
-        consumer: ConsumerId,
-        timeout: Duration,
-    ) -> Result<bool, Error> {
-        let request = FeedRequest::GetStatus { name: name.into() };
-        let FeedResponse::Status { feed, .. } =
-            self.call_feeds(request, self.compute_deadline(timeout)).await?
-        else {
-            return Err(Error::Unavailable("a node's response is not the expected Status".into()));
-        };
-        let shard = feed.shards.get(consumer.shard.index as usize);
-        Ok(shard.is_some_and(|shard| shard.acknowledged.scan_key.as_deref() == Some(&[])))
-    }
-
     /// Starts or resumes a session, and makes `subscription` follow the named feed.
     pub(super) async fn attach_consumer(
         &self,

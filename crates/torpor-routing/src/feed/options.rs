@@ -42,6 +42,10 @@ pub struct FeedOptions {
     /// The session of a new consumer, by default a fresh timestamp. Calls with the same one do not
     /// fence each other.
     pub request_ts: Option<Timestamp>,
+    /// Refuses a consumer, before it fences another, if its named feed has another shard count.
+    pub expected_shard_count: Option<u32>,
+    /// The same unless it receives the feed's whole initial scan.
+    pub needs_full_scan: bool,
     /// The `to_ts` of each gap whose spans the feed rescans. It ends at any other gap.
     pub accepted_gaps: Vec<Timestamp>,
     /// Divides a transaction with more bytes of keys, values and old values into
@@ -191,6 +195,8 @@ impl<N: Network> Router<N> {
                 shard_index,
                 start: target,
                 until_ts: options.until_ts,
+                expected_shard_count: options.expected_shard_count,
+                needs_full_scan: options.needs_full_scan,
                 readable_ranges,
             };
             self.attach_consumer(name, request, &mut subscription, deadline).await?;

@@ -22,7 +22,6 @@ const TXN_TAG: u32 = 1;
 pub struct FeedEncoder<N> {
     pub router: Router<N>,
     pub session: u64,
-    pub starts_with_full_scan: bool,
 }
 
 impl<N: Network> FeedEncoder<N> {
@@ -48,11 +47,7 @@ impl<N: Network> FeedEncoder<N> {
                 self.replace_placeholders(&mut txn.changes, Timestamp(txn.commit_ts)).await?;
             }
         }
-        let response = v1::FeedResponse {
-            events,
-            session: self.session,
-            starts_with_full_scan: self.starts_with_full_scan,
-        };
+        let response = v1::FeedResponse { events, session: self.session };
         let length = response.encoded_len();
         let mut output = encode_prefix(length).to_vec();
         output.reserve_exact(length);

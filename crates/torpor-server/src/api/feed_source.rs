@@ -22,8 +22,10 @@ const MAX_LIVE_LAG_MS: u64 = 1000;
 const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
 /// A read that takes longer has stalled, and a client that takes longer has paused.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The check takes another 0.5 s.
+const ISOLATION_CHECK_DELAY: Duration = Duration::from_millis(1500);
 const ISOLATION_MESSAGE: &str =
-    "the store reaches no store of another zone; resume the feed at another store";
+    "the store is cut off from the stores of the other zones; resume the feed at another store";
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 
@@ -106,12 +108,14 @@ pub async fn run_unless_isolated<N: Network, T>(
     read: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
     let isolation = async {
-        loop {
-            tokio::time::sleep(STEP_TIMEOUT).await;
-            if Box::pin(router.is_isolated()).await {
-                return Err(Error::Unavailable(ISOLATION_MESSAGE.into()));
-            }
+        // A consumer that has left an isolated store must soon leave its neighbor too.
+        if clock::find_confirmed_cluster_ms().is_some() {
+            tokio::time::sleep(ISOLATION_CHECK_DELAY).await;
         }
+        while !Box::pin(router.is_isolated()).await {
+            tokio::time::sleep(STEP_TIMEOUT).await;
+        }
+        Err(Error::Unavailable(ISOLATION_MESSAGE.into()))
     };
     tokio::select! {
         biased;

@@ -15,10 +15,10 @@ use torpor_api::named_feed::parse_request_ts;
 use torpor_api::v1;
 use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::{Error, KeyRange};
-use torpor_routing::{DeletePrefixOptions, FeedStart, Network};
+use torpor_routing::{DeletePrefixOptions, Network};
 
 use super::feed_encoding::FeedEncoder;
-use super::feed_source::FeedSource;
+use super::feed_source::{FeedSource, run_unless_isolated};
 use super::operations::Operations;
 use crate::access::Role;
 use crate::grpc::{EncodedMessages, ResponseAccount};
@@ -42,27 +42,20 @@ pub async fn serve_feed<N: Network>(
     let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
     let range_count = options.ranges.len().min(MAX_READ_KEYS);
     request_charge.try_add_bytes(request_bytes + range_count * FEED_RANGE_BYTES)?;
-    let has_default_start = options.start == FeedStart::Now;
     let name = options.named.as_ref().map(|named| named.name.clone());
     match &name {
         Some(name) => caller.check_named_feed_consumer(name)?,
         None => caller.check_feed(&options.ranges)?,
     }
-    let mut feed =
-        router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout).await?;
+    let subscribe = router.subscribe_within(options, caller.get_ranges().map(Vec::from), timeout);
+    let mut feed = run_unless_isolated(&router, subscribe).await?;
     feed.defer_old_values();
     let recorder =
         name.map(|name| DeliveryRecorder { router: router.clone(), name, is_auto_ack, timeout });
     let checkpoints = feed.get_checkpoint_table();
     let start = feed.get_checkpoint(feed.get_start_ts());
     let session = start.consumer.map_or(0, |consumer| consumer.session.0);
-    let starts_with_full_scan = match (&recorder, start.consumer) {
-        (Some(recorder), Some(consumer)) if has_default_start => {
-            router.has_full_scan(&recorder.name, consumer, timeout).await?
-        }
-        _ => false,
-    };
-    let encoder = Arc::new(FeedEncoder { router: router.clone(), session, starts_with_full_scan });
+    let encoder = Arc::new(FeedEncoder { router: router.clone(), session });
     // A consumer needs its session even if the call fails before the first checkpoint.
     let empty_response = encoder.clone().encode_response(Vec::new()).await;
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
