@@ -117,7 +117,7 @@ impl HistoryHold {
 
     /// Returns this hold's feeds, the oldest first. It drops the expired feeds of every hold, which
     /// would otherwise count toward the limit for ever.
-    async fn list_feeds(&self) -> Result<Vec<NamedFeed>, Error> {
+    pub async fn list_feeds(&self) -> Result<Vec<NamedFeed>, Error> {
         let (expired_feeds, mut feeds): (Vec<_>, Vec<_>) =
             self.client.list_feeds().await?.into_iter().partition(|feed| {
                 is_hold_name(&feed.name) && feed.shards.iter().all(|it| it.failed_ts.is_some())

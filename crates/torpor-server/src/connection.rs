@@ -33,8 +33,9 @@ pub struct AcceptedConnection {
     pub is_refused: bool,
     pub read_pacer: Option<ReadPacer>,
     timer: Pin<Box<Sleep>>,
-    /// Bytes have arrived since `timer` was set.
+    /// Bytes have arrived since `timer` was set, or the peer has made room for a blocked write.
     has_received: bool,
+    is_write_blocked: bool,
     _counter: ConnectionCounter,
 }
 
@@ -48,12 +49,37 @@ impl AcceptedConnection {
             read_pacer: None,
             timer,
             has_received: false,
+            is_write_blocked: false,
             _counter: counter,
         }
     }
 
     pub fn get_peer(&self) -> Peer {
         self.connection.get_peer()
+    }
+
+    fn poll_timeout<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
+        while self.timer.as_mut().poll(context).is_ready() {
+            if self.is_refused || !std::mem::take(&mut self.has_received) {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            self.timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
+        }
+        Poll::Pending
+    }
+
+    /// An HTTP/2 server reads nothing while a write is blocked, so that write must time out itself.
+    fn observe_write<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        write: Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let was_blocked = std::mem::replace(&mut self.is_write_blocked, write.is_pending());
+        if write.is_pending() {
+            return self.poll_timeout(context);
+        }
+        self.has_received |= was_blocked;
+        write
     }
 }
 
@@ -72,13 +98,7 @@ impl AsyncRead for AcceptedConnection {
             self.has_received = true;
             return Poll::Ready(result);
         }
-        while self.timer.as_mut().poll(context).is_ready() {
-            if self.is_refused || !std::mem::take(&mut self.has_received) {
-                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-            }
-            self.timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
-        }
-        Poll::Pending
+        self.poll_timeout(context)
     }
 }
 
@@ -88,7 +108,8 @@ impl AsyncWrite for AcceptedConnection {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.connection).poll_write(context, bytes)
+        let write = Pin::new(&mut self.connection).poll_write(context, bytes);
+        self.observe_write(context, write)
     }
 
     fn poll_write_vectored(
@@ -96,7 +117,8 @@ impl AsyncWrite for AcceptedConnection {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.connection).poll_write_vectored(context, slices)
+        let write = Pin::new(&mut self.connection).poll_write_vectored(context, slices);
+        self.observe_write(context, write)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -104,10 +126,32 @@ impl AsyncWrite for AcceptedConnection {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.connection).poll_flush(context)
+        let write = Pin::new(&mut self.connection).poll_flush(context);
+        self.observe_write(context, write)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.connection).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocked_write_ends_at_the_idle_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _frozen_client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = Connection::Plaintext(listener.accept().await.unwrap().0);
+        let mut connection = AcceptedConnection::new(socket, ConnectionCounter::default(), false);
+        connection.timer.as_mut().reset(Instant::now());
+        connection.timer.as_mut().await;
+        let response = vec![0; 64 << 20];
+        let write = tokio::time::timeout(Duration::from_secs(60), connection.write_all(&response));
+        assert_eq!(write.await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }

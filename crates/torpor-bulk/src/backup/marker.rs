@@ -9,8 +9,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use torpor_client::{
-    Client, Condition, Error, Expected, Feed, FeedEvent, FeedOptions, FeedStart, Key, KeyRange,
-    Mutation, ScanOptions, Timestamp,
+    Client, Condition, Error, Expected, Feed, FeedEvent, FeedOptions, FeedStart, Freshness, Key,
+    KeyRange, Mutation, ReadOptions, ScanOptions, Timestamp,
 };
 use torpor_proto::feed::TxnIdPrefix;
 use torpor_proto::txn::{ReadSet, TxnHeader};
@@ -227,6 +227,27 @@ impl MarkerState {
             }
         }
     }
+}
+
+/// Returns whether the restore that was running at `running_ts` has restored `manifest` completely, and
+/// nothing else has written since.
+pub(super) async fn is_restore_complete(
+    client: &Client,
+    manifest: &Manifest,
+    running_ts: Timestamp,
+) -> Result<bool> {
+    let options = ReadOptions { freshness: Freshness::At(running_ts), store: None };
+    let mut snapshot = client.get_many(&[RESTORE_MARKER_KEY.into()], options).await?;
+    let (Some(row), None) = (snapshot.results.remove(0).row, client.get(RESTORE_MARKER_KEY).await?)
+    else {
+        return Ok(false);
+    };
+    let state: MarkerState = serde_json::from_slice(&row.value)?;
+    let writes =
+        state.classify_foreign_writes(client, state.checked_ts, client.get_timestamp().await?);
+    Ok(state.backup_id == manifest.id
+        && state.timestamp == manifest.get_last_layer().timestamp.to_string()
+        && writes.await? == ForeignWrites::None)
 }
 
 /// Returns the ID prefix of the run that holds the marker.

@@ -13,7 +13,7 @@ use torpor_client::{Client, Timestamp};
 use super::RESTORE_MARKER_KEY;
 use super::chunk::{Chunk, verify_chunks};
 use super::manifest::Manifest;
-use super::marker::Marker;
+use super::marker::{Marker, is_restore_complete};
 use crate::hold::HistoryHold;
 use crate::loader::split_before;
 use crate::writer::{Committer, Run, Writer};
@@ -82,6 +82,12 @@ async fn run_restore(
     progress: &Progress,
 ) -> Result<RestoreSummary> {
     const INTERRUPTION: &str = "the restore is incomplete; run it again to resume";
+    // A run that was interrupted after its last commit has left only its hold.
+    if let Some(lease) = hold.list_feeds().await.unwrap_or_default().last()
+        && matches!(is_restore_complete(client, manifest, lease.created_ts).await, Ok(true))
+    {
+        return Ok(summarize_layers(manifest, true));
+    }
     // This only refuses a wrong cluster early. The verification can outlast the history retention.
     Marker::read(client, manifest).await?;
     verify_chunks(directory, manifest.list_chunks().cloned().collect(), progress).await?;

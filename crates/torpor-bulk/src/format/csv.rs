@@ -175,6 +175,11 @@ impl Layout {
                 index + 1
             )));
         }
+        if self.names.is_empty() && !cells[0].is_quoted && cells[0].text.starts_with('\u{feff}') {
+            return Err(invalid_argument(
+                "the row begins with a byte-order mark; import joined files one by one, or quote the key",
+            ));
+        }
         self.check_complete(cells)?;
         let column_count = self.names.len().max(2);
         let is_unnamed = |index: usize| {
@@ -242,7 +247,7 @@ impl<R: BufRead> CsvReader<R> {
 }
 
 /// Returns the delimiter of an input without a header. If several divide the first row, only a comma
-/// that precedes the others is taken.
+/// that precedes the others is taken, and only if a tab or a semicolon does not divide every row.
 fn find_delimiter(preamble: &[u8]) -> Result<u8> {
     let mut line_number = 1;
     let mut candidates = Vec::from_iter(DELIMITERS.into_iter().filter_map(|delimiter| {
@@ -262,8 +267,14 @@ fn find_delimiter(preamble: &[u8]) -> Result<u8> {
         Some((key_bytes, delimiter))
     }));
     candidates.sort();
+    if let [(_, b','), ..] = candidates[..] {
+        candidates.retain(|&(_, delimiter)| match delimiter {
+            b'\t' | b';' => find_min_field_count(preamble, delimiter) != Some(1),
+            _ => delimiter == b',',
+        });
+    }
     match candidates[..] {
-        [] | [(_, b','), ..] => Ok(b','),
+        [] => Ok(b','),
         [(_, delimiter)] => Ok(delimiter),
         [(_, first), (_, second), ..] => Err(invalid_argument(format!(
             "line {line_number}: the delimiter can be {:?} or {:?}; name it with --delimiter",

@@ -119,6 +119,8 @@ fn delimiter_without_a_header_is_recognized_or_requested() {
     for (input, expected) in [
         ("a\tOslo, Norway\n", "line 1: the delimiter can be '\\t' or ','"),
         ("\na;1,5\n", "line 2: the delimiter can be ';' or ','"),
+        ("Meier, Eva;6\n", "line 1: the delimiter can be ',' or ';'"),
+        ("a,1;2\n\u{feff}b,2\n", "line 2: the row begins with a byte-order mark"),
         ("a\0,\0x\0", "line 1: the text has a zero byte"),
     ] {
         let error = parse_with(input.as_bytes(), &options).unwrap_err();

@@ -100,3 +100,27 @@ async fn hold_of_an_earlier_release_is_ended_by_its_directory_and_not_by_a_copy(
         assert_eq!(feeds.iter().any(|feed| feed.name == name), is_kept);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_was_interrupted_after_its_last_commit_can_be_repeated() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, directory) = (target.connect().await, source.directory.path().join("backup"));
+    source.put("a", "restored").await;
+    source.run_json(&format!("backup {}", directory.display())).await;
+    let (restore_client, progress) = (target.connect().await, Progress::default());
+    let mut restore =
+        Box::pin(restore_backup(&restore_client, &directory, RestoreOptions::default(), &progress));
+    // The release of the hold takes several polls after the last commit.
+    let keys = [&b"a"[..], b"\xff\xfftorpor/restore"].map(Into::into);
+    loop {
+        assert!(futures::poll!(&mut restore).is_pending());
+        let rows = client.get_many(&keys, Default::default()).await.unwrap().results;
+        if rows[0].row.is_some() && rows[1].row.is_none() {
+            break;
+        }
+    }
+    drop(restore);
+    let command = format!("restore {}", directory.display());
+    target.run(&command).await.assert_success();
+    target.run(&command).await.assert_error(&["not empty"]);
+}
