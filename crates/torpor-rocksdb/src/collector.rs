@@ -109,13 +109,26 @@ impl Collector {
             position = self.remove_deletions(&start, point.history_ts, &mut remaining_bytes);
         }
         self.has_postponed_deletions |= position.is_some();
-        for (family, emptied) in INDEX_FAMILIES.into_iter().zip(&mut self.emptied_flush_numbers) {
-            if *emptied < summary.flush_number && is_fully_expired(family, summary, point) {
+        for (index, family) in INDEX_FAMILIES.into_iter().enumerate() {
+            if self.emptied_flush_numbers[index] < summary.flush_number
+                && is_fully_expired(family, summary, point)
+            {
+                self.request_space();
                 storage.database.compact_family(family);
-                *emptied = summary.flush_number;
+                self.emptied_flush_numbers[index] = summary.flush_number;
             }
         }
         self.compact_garbage(point.history_ts, deleted_version_count);
+        storage.is_collecting.store(self.retry_time.is_some(), Relaxed);
+    }
+
+    /// The owner of a full disk polls for this, and then releases its reserve.
+    fn request_space(&self) {
+        const RELEASE_DELAY: Duration = Duration::from_millis(50);
+        let is_disk_full = self.storage.full_disk_bytes.lock().is_some();
+        if !self.storage.is_collecting.swap(true, Relaxed) && is_disk_full {
+            std::thread::sleep(RELEASE_DELAY);
+        }
     }
 
     /// The count says nothing about sizes, so on a full disk any garbage is worth a compaction.
@@ -123,7 +136,8 @@ impl Collector {
         let database = &self.storage.database;
         // The output is smaller than the input, and a compaction that finds no space only fails.
         let can_compact = |bytes| bytes > database.estimate_compaction_bytes() / 4;
-        self.garbage.version_count > database.estimate_version_count() / GARBAGE_DIVISOR
+        self.retry_time.is_some()
+            || self.garbage.version_count > database.estimate_version_count() / GARBAGE_DIVISOR
             || (self.garbage.bounds.is_some()
                 && self.storage.full_disk_bytes.lock().is_some_and(can_compact))
     }
@@ -148,6 +162,7 @@ impl Collector {
             && self.retry_time.is_none_or(|time| Instant::now() >= time)
             && let Some(bounds) = &self.garbage.bounds
         {
+            self.request_space();
             // The compaction's own flush of the removals can return before it has ended.
             let state = self.storage.pause_flushes();
             if state.is_closing {
@@ -196,6 +211,7 @@ impl Collector {
         let mut removed_keys = Vec::new();
         for _ in 0..DELETIONS_PER_BATCH {
             let Some((key, _)) = cursor.get_entry().filter(|_| *remaining_bytes > 0) else { break };
+            self.request_space();
             let bounds = Bounds::from_version(get_deleted_version_key(key));
             match self.remove_history(&bounds, &buffers, &mut updater) {
                 Some(version_count) => {

@@ -338,6 +338,13 @@ impl Database {
         self.get_property(family, properties::LIVE_SST_FILES_SIZE)
     }
 
+    pub fn has_unfinished_compactions(&self) -> bool {
+        self.get_property(Family::Versions, properties::NUM_RUNNING_COMPACTIONS) > 0
+            || Family::VARIANTS
+                .iter()
+                .any(|&it| self.get_property(it, properties::COMPACTION_PENDING) > 0)
+    }
+
     /// Rises with each failed flush or compaction.
     pub fn count_background_errors(&self) -> u64 {
         self.get_property(Family::Versions, properties::BACKGROUND_ERRORS)

@@ -71,6 +71,8 @@ pub struct SpaceUse {
     pub compaction_bytes: u64,
     /// A flush has found no space, and has not succeeded since.
     pub is_waiting_for_space: bool,
+    /// A flush or a compaction is running or due.
+    pub is_writing: bool,
 }
 
 /// Dropping it discards the write buffer, and so has the effect of a crash.
@@ -159,6 +161,10 @@ impl RocksEngine {
             buffered_bytes: layers.buffers.iter().map(|it| it.get_memory_bytes() as u64).sum(),
             compaction_bytes: self.budget.get_compaction_space_bytes(),
             is_waiting_for_space: database.is_waiting_for_space(),
+            is_writing: layers.buffers.len() > 1
+                || self.storage.is_collecting.load(Ordering::Relaxed)
+                || database.is_waiting_for_space()
+                || database.has_unfinished_compactions(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The layers of the engine, and the operations that move or remove data across them.
 
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -35,6 +36,8 @@ pub struct Storage {
     pub span_points: SharedSpanPoints,
     /// The available bytes of the disk, while that counts as full.
     pub full_disk_bytes: Mutex<Option<u64>>,
+    /// The collector writes tombstones or compacts, or will repeat a compaction.
+    pub is_collecting: AtomicBool,
     /// Keeps the collection point from rising in [`Self::store_marker`], and so for the collector,
     /// between the comparison and the insertion of [`Self::insert_unless_collected`].
     point_lock: RwLock<()>,
@@ -76,6 +79,7 @@ impl Storage {
             collection_point,
             span_points,
             full_disk_bytes: Mutex::default(),
+            is_collecting: AtomicBool::new(false),
             point_lock: RwLock::default(),
             flush_state: Mutex::default(),
             deletion_lock: Mutex::default(),

@@ -8,7 +8,7 @@ import grpc
 from harness import wait_until
 from support import Cluster, build_delete, build_put, finish, pb
 
-BATCH_COUNT, TIMEOUT_S = 150, 240
+BATCH_COUNT, TIMEOUT_S = 100, 240
 
 with Cluster(memory="2GiB", store_disk_size="120M") as cluster:
     stub, deadline = cluster.create_stub(), time.time() + TIMEOUT_S
@@ -25,6 +25,10 @@ with Cluster(memory="2GiB", store_disk_size="120M") as cluster:
     batches = [[os.urandom(41) for _ in range(2000)] for _ in range(BATCH_COUNT)]
     for keys in batches:
         assert commit_mutations(build_put(key, os.urandom(10)) for key in keys)
+    # A slow program must not get the reserves of idle stores.
+    for _ in range(20):
+        cluster.fill_disks()
+        time.sleep(0.05)
     cluster.kill_nodes()
     assert wait_until(lambda: len(cluster.list_stopped_nodes()) == len(cluster.list_nodes()), 30)
     cluster.fill_disks()

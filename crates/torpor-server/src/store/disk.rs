@@ -24,6 +24,8 @@ const LOW_SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const RECOVERY_MARGIN_PERCENT: f64 = 1.0;
 /// A failed compaction takes the last byte for a moment, and RocksDB resumes about 5 s after it.
 const OUT_OF_SPACE_DELAY: Duration = Duration::from_secs(10);
+/// Another program that has just filled the disk may still be writing, and would take a released reserve.
+const RELEASE_DELAY: Duration = Duration::from_secs(3);
 /// A truncated log is smaller, although its file is extended ahead of the writes.
 const MIN_TRUNCATED_LOG_BYTES: u64 = 512 << 10;
 
@@ -32,6 +34,7 @@ const MIN_TRUNCATED_LOG_BYTES: u64 = 512 << 10;
 pub struct DiskUse {
     pub percent: f64,
     pub available_bytes: u64,
+    /// With the reserve.
     engine_available_bytes: u64,
     log_bytes: u64,
     /// Follows from the available bytes alone, whatever the percentage.
@@ -44,8 +47,11 @@ impl Store {
         let directory = &self.process.data_directory;
         let mut state = DiskState::Normal;
         let (mut last_space_time, mut checkpoint_time) = (Instant::now(), Instant::now());
+        let mut release_time = Instant::now();
         loop {
-            let disk = update_volumes(directory, engine.get_space_use(), limit, memory_bytes);
+            let mut engine_use = engine.get_space_use();
+            engine_use.is_writing &= Instant::now() >= release_time;
+            let disk = update_volumes(directory, engine_use, limit, memory_bytes);
             let disk = disk.unwrap_or_else(|error| {
                 fatal::stop_with_error(format!("cannot measure the disk use: {error}"))
             });
@@ -60,6 +66,9 @@ impl Store {
             if disk.percent >= limit.full_percent - margin {
                 state = state.max(DiskState::Full);
             }
+            if !state.is_full() {
+                release_time = Instant::now() + RELEASE_DELAY;
+            }
             if state != previous_state {
                 self.run_control([ControlInput::SetDiskState(state)]);
                 report_state(state, disk);
@@ -73,8 +82,7 @@ impl Store {
                 self.checkpointer.request_checkpoint();
             }
             self.engine.set_full_disk(state.is_full().then_some(disk.engine_available_bytes));
-            let is_space_low =
-                state < DiskState::OutOfSpace && disk.available_bytes < LOW_SPACE_BYTES;
+            let is_space_low = disk.available_bytes < LOW_SPACE_BYTES;
             thread::sleep(if is_space_low { LOW_SPACE_CHECK_INTERVAL } else { CHECK_INTERVAL });
         }
     }
@@ -93,7 +101,7 @@ fn report_state(state: DiskState, disk: DiskUse) {
 pub fn release_reserves_if_full(directory: &DataDirectory) {
     for path in [directory.get_path(), &directory.get_log_path(), &directory.get_engine_path()] {
         if let Ok(volume) = Volume::measure(path) {
-            apply_budget(path, volume, SpaceBudget::for_reserve(volume.reserve_bytes));
+            apply_budget(path, volume, SpaceBudget::for_start(volume));
         }
     }
 }
@@ -118,7 +126,7 @@ fn update_volumes(
     let paths = [directory.get_path(), &directory.get_log_path(), &directory.get_engine_path()];
     let [root_path, log_path, engine_path] = paths;
     let [root, log, engine] = paths.map(Volume::measure);
-    let volumes @ [root, log, engine] = [root?, log?, engine?];
+    let [root, log, engine] = [root?, log?, engine?];
     let find_reserve = |path, volume: Volume| match volume.device == root.device {
         true => (root_path, root),
         false => (path, volume),
@@ -142,13 +150,18 @@ fn update_volumes(
     if ![log.device, engine.device].contains(&root.device) {
         apply_budget(root_path, root, SpaceBudget::for_metadata(root));
     }
-    let fractions = volumes.map(|it| it.used_bytes as f64 / it.get_total_bytes() as f64);
+    // New data must not take a released reserve, so that still counts as used.
+    let released_bytes =
+        budget.reserve_bytes.saturating_sub(volume.reserve_bytes).min(volume.available_bytes);
+    let fractions = [(root, 0), (log, 0), (volume, released_bytes)].map(|(it, extra_bytes)| {
+        (it.used_bytes + extra_bytes) as f64 / it.get_total_bytes() as f64
+    });
     let capacity_fraction = (limit.capacity_bytes)
         .map_or(0.0, |bytes| measure_file_bytes(root_path) as f64 / bytes as f64);
     Ok(DiskUse {
         percent: 100.0 * fractions.into_iter().fold(capacity_fraction, f64::max),
         available_bytes: log.available_bytes.min(engine.available_bytes),
-        engine_available_bytes: engine.available_bytes,
+        engine_available_bytes: budget.get_usable_bytes(volume),
         log_bytes,
         min_state,
     })

@@ -18,9 +18,11 @@ const MIN_AVAILABLE_BYTES: u64 = MIB;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SpaceBudget {
-    /// What the reserve file holds while space is plentiful. One half is for deletions, and the other
+    /// The size of the whole reserve. One half is for deletions, and the other
     /// for the compaction that frees their rows.
     pub reserve_bytes: u64,
+    /// The reserve shrinks to keep this available. Another program can take it, so it is 0 without work.
+    pub working_bytes: u64,
     /// Writes that add data are refused below this.
     spare_bytes: u64,
     /// What the accepted writes will still take, before a collection frees anything.
@@ -28,13 +30,17 @@ pub struct SpaceBudget {
 }
 
 impl SpaceBudget {
-    pub fn for_reserve(reserve_bytes: u64) -> Self {
-        Self { reserve_bytes, ..Self::default() }
+    /// For a start, whose recovery may need all of the existing reserve.
+    pub fn for_start(Volume { reserve_bytes, .. }: Volume) -> Self {
+        Self { reserve_bytes, working_bytes: reserve_bytes, ..Self::default() }
     }
 
     /// For a file system with only the small files of the data directory.
     pub fn for_metadata(volume: Volume) -> Self {
-        Self::for_reserve(MIN_RESERVE_BYTES.min(volume.get_total_bytes() / 4))
+        Self {
+            reserve_bytes: MIN_RESERVE_BYTES.min(volume.get_total_bytes() / 4),
+            ..Self::default()
+        }
     }
 
     /// For a file system with the log and without the engine.
@@ -42,6 +48,7 @@ impl SpaceBudget {
         let total_bytes = volume.get_total_bytes();
         Self {
             reserve_bytes: (4 * MIN_RESERVE_BYTES).min(total_bytes / 4),
+            working_bytes: 0,
             spare_bytes: (2 * MAX_SLACK_BYTES).min(total_bytes / 2),
             pending_bytes: log_bytes.min(MAX_SLACK_BYTES),
         }
@@ -58,7 +65,11 @@ impl SpaceBudget {
         let copied_bytes = KEY_COPY_COUNT * (engine.buffered_bytes + engine.deletion_bytes);
         Self {
             reserve_bytes,
-            spare_bytes: log_bytes + memory_bytes.min(data_bytes).max(reserve_bytes),
+            working_bytes: match engine.is_writing {
+                true => reserve_bytes,
+                false => (KEY_COPY_COUNT * engine.buffered_bytes).next_multiple_of(MIB),
+            },
+            spare_bytes: log_bytes + memory_bytes.min(data_bytes).max(reserve_bytes / 2 * 3),
             pending_bytes: copied_bytes
                 .min(engine.buffered_bytes + MAX_SLACK_BYTES.max(reserve_bytes / 2)),
         }
@@ -70,16 +81,18 @@ impl SpaceBudget {
     }
 
     /// Returns what the store can use without the emergency part.
-    fn get_usable_bytes(self, volume: Volume) -> u64 {
+    pub fn get_usable_bytes(self, volume: Volume) -> u64 {
         (volume.available_bytes + volume.reserve_bytes).saturating_sub(self.get_emergency_bytes())
     }
 
-    /// Returns the size of the reserve file. It shrinks so that `reserve_bytes` stay available.
+    /// Returns the size of the reserve file.
     pub fn get_file_bytes(self, volume: Volume) -> u64 {
         let free_bytes = volume.available_bytes + volume.reserve_bytes;
-        // What a waiting write has released is not taken back from it.
-        let kept_bytes = volume.reserve_bytes.max(free_bytes / 2).min(self.get_emergency_bytes());
-        free_bytes.saturating_sub(self.reserve_bytes).clamp(kept_bytes, self.reserve_bytes)
+        // Growth does not take back what a waiting write has just released.
+        let max_bytes = free_bytes.saturating_sub(MIN_AVAILABLE_BYTES).max(volume.reserve_bytes);
+        let file_bytes =
+            free_bytes.saturating_sub(self.working_bytes).max(self.get_emergency_bytes());
+        file_bytes.min(max_bytes).min(self.reserve_bytes)
     }
 
     pub fn get_state(self, volume: Volume) -> DiskState {
@@ -116,7 +129,9 @@ mod tests {
 
             volume.reserve_bytes = budget.reserve_bytes;
             assert_eq!(budget.get_state(volume), DiskState::Full);
-            let file_bytes = budget.get_file_bytes(volume);
+            assert_eq!(budget.get_file_bytes(volume), budget.reserve_bytes);
+            let file_bytes =
+                create_budget(SpaceUse { is_writing: true, ..engine }).get_file_bytes(volume);
             assert!(file_bytes > 0 && volume.reserve_bytes - file_bytes > compaction_bytes);
             let budget = create_budget(SpaceUse { deletion_bytes: compaction_bytes / 3, ..engine });
             assert_eq!(budget.get_state(volume), DiskState::Exhausted);
