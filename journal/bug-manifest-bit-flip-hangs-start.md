@@ -12,3 +12,6 @@ lengths and checksums to RocksDB, which accepts a torn last record. The test is
 A model's independent test of the fix found that types 11 and 131 loop too. The list now equals `is_recyclable_type` in RocksDB's reader, the only
 branch there that returns without consuming a byte. Refusing every unknown type was rejected, since a torn last record can have one.
 `no_manifest_record_type_hangs_the_start` tries all 256 types, and `tests/processes/operations/manifest_type_11_hangs_start.py` those two.
+
+A stopped store was then started 1,086 times, each with one random byte of one of its files changed (268 in that MANIFEST, 544 in tables).
+Every start exited or finished its recovery within 15 s.

@@ -7,4 +7,15 @@ hides a stall that may be real, because a healthy worker can be 3 s late.
 Scripted delays now run to their end; random ones still end early. `blocked_snapshot_does_not_wait_for_a_late_worker` delays a worker by
 10 s, and is expected to fail: the replica is not created within 3 s, and its leader exceeds the silence budget.
 
-It has not been shown on processes, and no fix has been tried.
+It has not been shown on processes. There, a worker gets checkpoints and rounds through one queue, so it can be late for a checkpoint alone only
+during a large failover, for at most 3 s. A slow flush has the same effect, though. A majority that needs the replica does not wait, because that
+becomes log-only first: `majority_that_needs_a_blocked_snapshot_does_not_wait_for_a_late_worker`, with a delay of 3 s. With 6 s or 10 s, its put
+commits as early, but the region exceeds the silence budget too.
+
+Three fixes were worked out on paper, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Delete once the release is synced, and let recovery skip earlier writes to the range | Another worker can have given up its hold without having logged that, and its tasks can still read the range. So the deletion must hear from every worker anyway, and it needs a flush too |
+| Import over the released rows | Nothing records how complete they are. A version whose deletion the source has collected, or one of a history that `recover` has abandoned, would return |
+| End the wait for a failover | It delays elections, which a majority does need |

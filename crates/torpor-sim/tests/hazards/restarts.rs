@@ -192,3 +192,22 @@ fn check_snapshot_behind_late_worker(skew: Duration) {
         assert!(script.get_count("replicas_created") > 0, "the snapshot is blocked after MAX_LAG");
     });
 }
+
+#[test]
+fn majority_that_needs_a_blocked_snapshot_does_not_wait_for_a_late_worker() {
+    run_script_with_config(create_snapshot_config(), |script| {
+        let [lagging, other] = script.followers;
+        script.put(&get_key(NEXT_REGION, 0), "source").unwrap();
+        let held = script.merge_without_telling(lagging);
+        let cut = script.make_snapshot_necessary(lagging);
+        let checkpoint_time = script.get_time() + MAX_LAG;
+        script.start_skewed_checkpoint(lagging, CHILD_WORKER, MAX_LAG);
+        script.repair(held);
+        script.repair(cut);
+        script.wait_for_count("snapshots_blocked", MAX_LAG);
+        script.inject(Fault::Crash { node: other, is_power_loss: false });
+        script.put(&get_key(REGION, 0), "newer").unwrap();
+        assert!(script.get_time() < checkpoint_time, "the put has waited for the checkpoint");
+        assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG);
+    });
+}
