@@ -165,6 +165,10 @@ impl DataDirectory {
     pub fn set_old_files_aside(&self, identity: Identity) -> Result<Identity> {
         let Some(name) = &identity.set_aside_name else { return Ok(identity) };
         let destination = self.path.join(name);
+        // The new node makes its own reserves, and the move may need their space.
+        for directory in [&self.path, &self.get_log_path(), &self.get_engine_path()] {
+            let _ = fs::remove_file(directory.join(torpor_files::RESERVE_FILE));
+        }
         let move_files = || {
             fs::create_dir_all(&destination)?;
             for directory_name in [LOG_DIRECTORY, ENGINE_DIRECTORY] {
@@ -175,7 +179,8 @@ impl DataDirectory {
             File::open(&destination)?.sync_all()?;
             self.handle.sync_all()
         };
-        move_files().with_context(|| format!("cannot move files to {}", destination.display()))?;
+        retry_until_space(&self.path, move_files)
+            .with_context(|| format!("cannot move files to {}", destination.display()))?;
         tracing::warn!("the old files are in {}; delete them to free space", destination.display());
         let mut new = Identity::new(identity.role, &identity.zone, identity.membership);
         if let Some(Successor { token, membership, founders, topology }) = identity.successor {
