@@ -23,5 +23,8 @@ So the writer must never leave that state.
 A torn batch then has no valid header, which recovery already cuts off. The format and the reader are unchanged. On such a mount, every batch above
 32 KiB and about one in 64 smaller ones costs a second sync. The mount is recognized at the start, from `/proc/fs/ext4`.
 
-The tests are `crashes_that_expose_stale_blocks_keep_all_synced_records`, `torn_batch_with_stale_blocks_is_cut_off` and
+RocksDB appends to its MANIFEST too, and its writer cannot be changed. On such a mount, the engine cuts off an invalid record that no valid one
+follows. That is safe there, because the marker's flush number exposes a lost flush: `stale_tail_is_cut_off_and_a_damaged_flush_is_refused`.
+
+The log's tests are `crashes_that_expose_stale_blocks_keep_all_synced_records`, `torn_batch_with_stale_blocks_is_cut_off` and
 `foreign_sector_in_a_synced_batch_without_its_marker_is_reported`.

@@ -53,6 +53,19 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Returns whether a crash can leave arbitrary bytes where a file in `directory` has grown, as on ext4
+/// with `data=writeback`. The mount table would omit an option that the superblock sets.
+pub fn exposes_stale_blocks(directory: &Path) -> bool {
+    let read_ext4_options = || {
+        let device = rustix::fs::stat(directory)?.st_dev;
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let device_path = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
+        let device_name = device_path.file_name().unwrap_or_default();
+        fs::read_to_string(Path::new("/proc/fs/ext4").join(device_name).join("options"))
+    };
+    read_ext4_options().is_ok_and(|options| options.lines().any(|it| it == "data=writeback"))
+}
+
 pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }

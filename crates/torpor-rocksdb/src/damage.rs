@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use rocksdb::DB;
 
 const CURRENT_FILE: &str = "CURRENT";
+/// No record of a MANIFEST crosses the boundary of a block.
+pub const BLOCK_BYTES: usize = 32 << 10;
 
 /// Returns the path that the file `CURRENT` names.
 pub fn find_manifest_path(directory: &Path) -> Option<PathBuf> {
@@ -37,8 +39,6 @@ pub fn find_damaged_file(directory: &Path, message: &str) -> Option<PathBuf> {
 /// Refuses a record of a recyclable type, on which RocksDB's reader loops for ever. RocksDB writes
 /// none to a MANIFEST. It reports all other damage itself, including an unreadable file.
 pub fn check_manifest_record_types(path: &Path) -> Result<(), crate::OpenError> {
-    /// No record crosses the boundary of a block.
-    const BLOCK_BYTES: usize = 32 << 10;
     /// Only for these does `log::Reader::ReadPhysicalRecord` return without consuming a byte.
     const RECYCLABLE_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
     for mut block in fs::read(path).unwrap_or_default().chunks(BLOCK_BYTES) {

@@ -16,7 +16,7 @@ use rocksdb::{
 };
 use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantArray};
-use torpor_files::{SPACE_RETRY_INTERVAL, retry_until_space};
+use torpor_files::{SPACE_RETRY_INTERVAL, exposes_stale_blocks, retry_until_space};
 use torpor_proto::{Timestamp, codec};
 use torpor_store::engine::{CacheMiss, Version};
 
@@ -33,6 +33,7 @@ use crate::format::{
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
 use crate::pack::PackWriter;
+use crate::torn_manifest::cut_torn_record;
 
 const SUMMARY_KEY: &[u8] = b"summary";
 /// Is present while RocksDB has only the start of the flush that the [`Summary`] names.
@@ -107,6 +108,10 @@ impl Database {
         });
         // Opening the database replaces its MANIFEST.
         let manifest_path = find_manifest_path(directory).unwrap_or_else(path);
+        if exposes_stale_blocks(directory) && manifest_path.is_file() {
+            cut_torn_record(&manifest_path)
+                .map_err(|source| OpenError::Io { path: manifest_path.clone(), source })?;
+        }
         check_manifest_record_types(&manifest_path)?;
         let open_db = || match DB::open_cf_descriptors(&options, directory, families.clone()) {
             Err(error) if is_out_of_space(&error) => {

@@ -24,6 +24,7 @@ mod read_tracker;
 mod row_cache;
 mod span_points;
 mod storage;
+mod torn_manifest;
 mod view;
 
 use std::path::Path;

@@ -45,7 +45,7 @@ impl FileDisk {
             .map_err(|error| LogError::Io { path: path.clone(), error })?;
         match directory.try_lock() {
             Ok(()) => Ok(Self {
-                exposes_stale_blocks: is_writeback_mount(&directory).unwrap_or(false),
+                exposes_stale_blocks: torpor_files::exposes_stale_blocks(&path),
                 path,
                 directory,
             }),
@@ -53,17 +53,6 @@ impl FileDisk {
             Err(TryLockError::Error(error)) => Err(LogError::Io { path, error }),
         }
     }
-}
-
-/// Returns whether `directory` is on ext4 with `data=writeback`, and fails on another file system.
-/// The mount table omits the options that the superblock sets.
-fn is_writeback_mount(directory: &File) -> io::Result<bool> {
-    let device = directory.metadata()?.dev();
-    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-    let device_path = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
-    let device_name = device_path.file_name().unwrap_or_default();
-    let options = fs::read_to_string(Path::new("/proc/fs/ext4").join(device_name).join("options"))?;
-    Ok(options.lines().any(|option| option == "data=writeback"))
 }
 
 /// Frees the blocks of an unlinked file in steps. A file system that discards freed blocks stalls
