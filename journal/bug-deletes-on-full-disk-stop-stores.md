@@ -26,6 +26,8 @@ one rewrote all data. And a small row's deletion stores its key three times, and
 The first attempt repeated a failed flush every 100 ms, and the store never resumed: RocksDB spends 1 s on each refused flush, and resumes
 only while idle. It now polls with an empty write. That attempt also released the reserve as soon as space was short. It passed on tmpfs, but on ext4 a
 slower program took all of it, and no delete committed. The reserve is now released only while the engine writes, and not in the first 3 s of a full disk.
+Keeping room for an unflushed buffer drained it in the same way. The store that had lost it then held back the others' bulk deletes by
+its congestion, so a flush that waits for space now counts as stalled.
 A program that keeps writing can still take it then, and the store waits until that program's files are removed.
 
 **Cost.** The reserve's space, so that a store is full at up to 6% less data; smaller write buffers on a file system below about 15 times `--memory`; one more copy of each 64 KiB batch of a flush.

@@ -122,12 +122,9 @@ impl Collector {
         storage.is_collecting.store(self.retry_time.is_some(), Relaxed);
     }
 
-    /// The owner of a full disk polls for this, and then releases its reserve.
     fn request_space(&self) {
-        const RELEASE_DELAY: Duration = Duration::from_millis(50);
-        let is_disk_full = self.storage.full_disk_bytes.lock().is_some();
-        if !self.storage.is_collecting.swap(true, Relaxed) && is_disk_full {
-            std::thread::sleep(RELEASE_DELAY);
+        if !self.storage.is_collecting.swap(true, Relaxed) {
+            self.storage.wait_for_reserve();
         }
     }
 

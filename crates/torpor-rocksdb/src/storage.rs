@@ -151,6 +151,14 @@ impl Storage {
         }
     }
 
+    /// The owner of a full disk polls [`SpaceUse::is_writing`](crate::SpaceUse), and then releases its reserve.
+    pub fn wait_for_reserve(&self) {
+        const RELEASE_DELAY: Duration = Duration::from_millis(50);
+        if self.full_disk_bytes.lock().is_some() {
+            thread::sleep(RELEASE_DELAY);
+        }
+    }
+
     pub fn pause_flushes(&self) -> MutexGuard<'_, FlushState> {
         self.flush_state.lock()
     }
@@ -169,6 +177,7 @@ impl Storage {
         let buffers = vec![active.clone(), frozen.clone()];
         *self.layers.write() = Arc::new(Layers { buffers, summary });
         let summary = frozen.extend_summary(summary);
+        self.wait_for_reserve();
         self.database.store_buffer(&frozen, summary);
         *self.layers.write() = Arc::new(Layers { buffers: vec![active], summary });
         self.store_marker(&state);

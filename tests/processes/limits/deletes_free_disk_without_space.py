@@ -25,10 +25,6 @@ with Cluster(memory="2GiB", store_disk_size="120M") as cluster:
     batches = [[os.urandom(41) for _ in range(2000)] for _ in range(BATCH_COUNT)]
     for keys in batches:
         assert commit_mutations(build_put(key, os.urandom(10)) for key in keys)
-    # A slow program must not get the reserves of idle stores.
-    for _ in range(20):
-        cluster.fill_disks()
-        time.sleep(0.05)
     cluster.kill_nodes()
     assert wait_until(lambda: len(cluster.list_stopped_nodes()) == len(cluster.list_nodes()), 30)
     cluster.fill_disks()

@@ -80,7 +80,9 @@ impl Store {
             probed_engine.get_flush_backlog() == FlushBacklog::Small || {
                 let progress =
                     (probed_engine.count_applied_batches(), measure_file_bytes(&engine_path));
+                // While a flush waits for space, RocksDB's own log grows.
                 std::mem::replace(&mut previous_progress, progress) != progress
+                    && !probed_engine.get_space_use().is_waiting_for_space
             }
         };
         let mut probes = vec![Probe::spawn(FLUSH_STALL_TIMEOUT, is_flush_progressing)?];

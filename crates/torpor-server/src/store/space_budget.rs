@@ -65,10 +65,7 @@ impl SpaceBudget {
         let copied_bytes = KEY_COPY_COUNT * (engine.buffered_bytes + engine.deletion_bytes);
         Self {
             reserve_bytes,
-            working_bytes: match engine.is_writing {
-                true => reserve_bytes,
-                false => (KEY_COPY_COUNT * engine.buffered_bytes).next_multiple_of(MIB),
-            },
+            working_bytes: if engine.is_writing { reserve_bytes } else { 0 },
             spare_bytes: log_bytes + memory_bytes.min(data_bytes).max(reserve_bytes / 2 * 3),
             pending_bytes: copied_bytes
                 .min(engine.buffered_bytes + MAX_SLACK_BYTES.max(reserve_bytes / 2)),
