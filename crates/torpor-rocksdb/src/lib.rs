@@ -76,6 +76,10 @@ pub struct SpaceUse {
     pub is_writing: bool,
 }
 
+/// Imports stop this far below [`FlushBacklog::Critical`]. That leaves room for the chunks that have
+/// already passed their wait, and then for the clients' writes.
+const IMPORT_MARGIN_BYTES: usize = 8 << 20;
+
 /// Dropping it discards the write buffer, and so has the effect of a crash.
 pub struct RocksEngine {
     storage: Arc<Storage>,
@@ -145,6 +149,11 @@ impl RocksEngine {
     /// Returns whether [`Engine::write`] is about to block until a flush ends.
     pub fn is_buffer_exhausted(&self) -> bool {
         self.storage.get_active_bytes() >= self.get_blocking_bytes() / 10 * 9
+    }
+
+    /// With this much behind a flush, the store admits no write.
+    fn get_critical_bytes(&self) -> usize {
+        (self.budget.buffer_bytes / 8 * 9).max(IMPORT_MARGIN_BYTES / 2 * 3)
     }
 
     fn get_blocking_bytes(&self) -> usize {
@@ -244,7 +253,7 @@ impl Engine for RocksEngine {
         let MemoryBudget { buffer_bytes, max_buffer_bytes, .. } = self.budget;
         let moderate_bytes = max_buffer_bytes.saturating_sub(INBOUND_BYTES).max(buffer_bytes / 8);
         match self.storage.get_bytes_behind_flush() {
-            bytes if bytes >= buffer_bytes / 8 * 9 => FlushBacklog::Critical,
+            bytes if bytes >= self.get_critical_bytes() => FlushBacklog::Critical,
             bytes if bytes >= buffer_bytes / 3 * 2 => FlushBacklog::Large,
             bytes if bytes >= moderate_bytes => FlushBacklog::Moderate,
             _ => FlushBacklog::Small,
@@ -255,6 +264,11 @@ impl Engine for RocksEngine {
         /// The wait ends, because the deletions that can free space wait for the caller's task.
         const FULL_DISK_DELAY: Duration = Duration::from_millis(500);
         self.limit_buffer(self.budget.buffer_bytes);
+        while self.storage.get_bytes_behind_flush() + IMPORT_MARGIN_BYTES
+            >= self.get_critical_bytes()
+        {
+            thread::sleep(Duration::from_millis(1));
+        }
         if !self.has_import_space() {
             thread::sleep(FULL_DISK_DELAY);
         }

@@ -243,3 +243,56 @@ impl Storage {
         state.future_garbage.push((Timestamp::ZERO, garbage));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_proto::txn::{CommittedWrite, Mutation};
+    use torpor_store::engine::{Engine, FlushBacklog};
+
+    use super::*;
+    use crate::RocksEngine;
+
+    const MIB: usize = 1 << 20;
+
+    fn create_batch(index: u64) -> WriteBatch {
+        let put = Mutation::Put { key: index.to_string().into(), value: vec![1; MIB].into() };
+        let write = CommittedWrite::new(Timestamp(1 + index), Default::default(), vec![put]);
+        WriteBatch { writes: vec![write.into()], ..WriteBatch::default() }
+    }
+
+    #[test]
+    fn imports_behind_a_slow_flush_leave_room_for_writes() {
+        for memory_mib in [13, 66, 200] {
+            let directory = tempfile::tempdir().unwrap();
+            let engine = RocksEngine::open(directory.path(), memory_mib * MIB).unwrap();
+            let set_buffers = |buffers| {
+                let mut layers = engine.storage.layers.write();
+                *layers = Arc::new(Layers { buffers, summary: layers.summary });
+            };
+            let frozen = engine.storage.layers.read().buffers[0].clone();
+            let active = Arc::new(frozen.create_successor());
+            set_buffers(vec![active.clone(), frozen]);
+            // Four threads pass the wait together, until it blocks.
+            let backlog = thread::scope(|scope| {
+                let _paused_flushes = engine.storage.pause_flushes();
+                for round in 0.. {
+                    let (sender, receiver) = std::sync::mpsc::channel();
+                    let engine = &engine;
+                    scope.spawn(move || {
+                        engine.wait_for_capacity();
+                        sender.send(())
+                    });
+                    if receiver.recv_timeout(Duration::from_millis(300)).is_err() {
+                        break;
+                    }
+                    (0..4).for_each(|index| engine.write(create_batch(4 * round + index)));
+                }
+                engine.write(create_batch(1000));
+                let backlog = engine.get_flush_backlog();
+                set_buffers(vec![active]);
+                backlog
+            });
+            assert!(backlog != FlushBacklog::Critical, "memory_mib {memory_mib}");
+        }
+    }
+}
