@@ -25,14 +25,17 @@ Every disk, clock and message of a and c is equal in both runs, so any protocol 
 runs, and must serve. So it serves in run 1, without the write. To avoid that, the write would have to wait for zone c, and no write
 would survive the loss of a zone. What is left is to [make it visible](bug-silent-divergence.md).
 
-For one store alone the window is not provably necessary, and it is not zero. It needs a snapshot from within one report interval
-of the crash, or a link to the members that fails in that instant, and the other replica must fail at the same time.
+A second reading looked for evidence outside that argument. The boot ID and the clocks change alike in both runs. A volume's serial
+number changes with some restores, but not with a rollback in place, and also when a current disk is moved. A client could present
+its last commit timestamp, but none need run at the start. So the proof stands for a restore that keeps every block.
+
+For one store alone the window was not necessary, and is [closed](bug-snapshot-of-last-write.md).
 
 ## Options
 
 | Option | Result |
 | --- | --- |
-| Wait for two members before each acknowledgement | Not built. It closes the single store's window, and adds a round trip between zones and a member's sync to every commit. Doing so only with two live voters misses a third that is slow or has just failed. Votes would need the members, so regions could elect nobody during their outage |
+| Wait for two members before each acknowledgement | Built later, for replies only. For every sync, it closes the single store's window, and adds a round trip between zones and a member's sync to every commit. Doing so only with two live voters misses a third that is slow or has just failed. Votes would need the members, so regions could elect nobody during their outage |
 | A copied store waits for every neighbor | Not built. Among 300 stores one is usually down, so no directory could be moved. The rule for members needs only two answers |
 | Inode numbers or change times as the mark of a copy | Not used. Inode numbers are reused after a deletion, and a recursive `chown` changes the times |
 | One rate limit for all reports | Failed a test: the report of the periodic record delayed that of a write just after it |

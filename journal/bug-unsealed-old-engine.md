@@ -8,4 +8,7 @@ after the copy, and has been idle since. The log says nothing about it, and 0.1.
 could as well be those of a store that never received those writes, and that store must start.
 
 Two bounds were considered. The number of the first segment does not bound the flush number, because an interrupted checkpoint adds a
-segment without a flush. File times do not survive a copy. The case needs an operator to mix two copies just before the upgrade.
+segment without a flush. A second reading found that too strong: each start interrupts at most one checkpoint, and the log lists
+its starts, so a weaker bound exists. But full buffers and range deletions raise the flush number too, and each such flush or restart
+hides one missing checkpoint. So some old engine always equals a current one. File times do not survive a copy.
+The case needs an operator to mix two copies just before the upgrade.

@@ -61,7 +61,7 @@ impl LogWriter {
             self.node.take_log_commands(&mut commands);
             let start_time = Instant::now();
             let result = commands.drain(..).try_for_each(|command| self.run_command(command));
-            if let Err(error) = result.and_then(|()| self.sync_log()) {
+            if let Err(error) = result.and_then(|()| self.sync_log(true)) {
                 fatal::stop_with_error(error);
             }
             self.node.transport.batch_intervals.wait_for_next_batch(BatchKind::LogSync, start_time);
@@ -81,7 +81,7 @@ impl LogWriter {
                 self.node.get_core().inspect(|core| core.handle_segment_started());
             }
             LogCommand::DeleteOldSegments => {
-                self.sync_log()?;
+                self.sync_log(false)?;
                 let segment = self.newest_segment.take().expect("a checkpoint starts a segment");
                 self.log.delete_segments_before(segment)?;
                 self.node.metrics.add(Metric::LogTruncations, 1);
@@ -103,8 +103,10 @@ impl LogWriter {
         self.node.metrics.add(Metric::LogRecordBytes, record.len() as u64);
     }
 
-    fn sync_log(&mut self) -> Result<(), LogError> {
+    fn sync_log(&mut self, ends_batch: bool) -> Result<(), LogError> {
         if self.log.get_pending_bytes() == 0 && self.unsynced_positions.is_empty() {
+            // The batch may have ended with a command that has synced it.
+            self.node.advance_stamp(self.log.get_synced_position(), false, ends_batch);
             return Ok(());
         }
         let start = Instant::now();
@@ -114,7 +116,7 @@ impl LogWriter {
         self.node.metrics.add(Metric::LogSyncMicroseconds, duration.as_micros() as u64);
         self.node.metrics.latencies.record_log_sync(duration);
         // The stamp moves first, so a frame that acknowledges these records carries their position.
-        self.node.advance_stamp(synced_position, !self.unsynced_positions.is_empty());
+        self.node.advance_stamp(synced_position, !self.unsynced_positions.is_empty(), ends_batch);
         if let Some(core) = self.node.get_core() {
             let is_checkpointing = self.newest_segment.is_some();
             let segment_bytes = if is_checkpointing { 0 } else { self.log.get_total_bytes() };

@@ -58,6 +58,9 @@ pub trait Core: Send + Sync {
 
     fn handle_segments_deleted(&self) {}
 
+    /// Answers [`Node::request_certification`]. The witness is locked meanwhile.
+    fn handle_witnessed_positions(&self, _position: AppendPosition) {}
+
     fn handle_refused_connection(&self, _peer: NodeId) {}
 
     /// Hands over leadership. The future ends within a few seconds, also if that is impossible.
@@ -275,9 +278,18 @@ impl Node {
         commands.extend(record.map(|record| LogCommand::AppendWitness { record }));
     }
 
-    pub fn advance_stamp(&self, synced_position: SyncPosition, has_data: bool) {
+    pub fn request_certification(&self, writer_index: usize, sequence: u64, stores: Vec<NodeId>) {
+        self.update_witness(|it| {
+            it.request_certification(clock::get_time(), writer_index, sequence, stores)
+        });
+    }
+
+    pub fn advance_stamp(&self, synced_position: SyncPosition, has_data: bool, ends_batch: bool) {
         self.update_witness(|witness| {
             witness.handle_log_synced(synced_position);
+            if ends_batch {
+                witness.handle_batch_synced();
+            }
             witness.report_position(clock::get_time(), has_data);
         });
     }
@@ -333,6 +345,10 @@ impl Node {
                             outbox.add_message(to, lane, &message);
                         }
                     }
+                }
+                Action::PositionsWitnessed { writer_index, sequence } => {
+                    let position = AppendPosition { writer_index, sequence };
+                    self.get_core().inspect(|core| core.handle_witnessed_positions(position));
                 }
                 Action::AppendLog { record } => {
                     self.log_commands.push_items([(LogCommand::AppendWitness { record }, 0)]);

@@ -46,6 +46,10 @@ pub enum WorkerInput {
     LogSynced {
         sequence: u64,
     },
+    /// Answers every [`WorkerAction::WitnessPositions`] up to `sequence`.
+    PositionsWitnessed {
+        sequence: u64,
+    },
     TaskFinished(TaskResult),
     /// Starts a checkpoint, which truncates the log. One at a time, the driver:
     ///
@@ -80,6 +84,11 @@ pub enum WorkerAction {
     AppendLog {
         sequence: u64,
         record: Vec<u8>,
+    },
+    /// Has two placement members log the positions of this store and of `stores`, as it knows them now.
+    WitnessPositions {
+        sequence: u64,
+        stores: Vec<NodeId>,
     },
     /// Runs [`Task::run`] on a thread that may block.
     RunTask(Task),

@@ -33,6 +33,8 @@
 //! - A store reports each sync to the members before it acknowledges anything in it, and they log
 //!   that. It does not wait for them. Without two confirmations, it searches for relays. A member
 //!   reports to some stores.
+//! - A leader holds the reply to a write that a voter lacks, until two members have synced the
+//!   positions of the others: [`Witness::request_certification`].
 //! - Each node tells the members the last stamps of its silent peers.
 //! - A starting member inherits the stamps of those that answer it.
 //!
@@ -171,6 +173,8 @@ pub enum Action {
     Send { to: NodeId, payload: Bytes },
     /// Is `Send` on each lane that is in use with `to`, ahead of that lane's later frames.
     Announce { to: NodeId, payload: Bytes },
+    /// Answers [`Witness::request_certification`].
+    PositionsWitnessed { writer_index: usize, sequence: u64 },
     /// Appends `record` to the log's witness stream, and syncs it.
     AppendLog { record: Vec<u8> },
 }

@@ -28,11 +28,20 @@ pub(crate) enum Body {
     Report(Report),
     /// A placement member has received a store's report.
     Confirmation,
+    /// A member answers once it has synced these stamps and that of the sender.
+    Positions(CertificationId, Vec<Observation>),
+    PositionsLogged(CertificationId),
     /// The receiver returns those of its own observations that contradict these.
     Query(Vec<Observation>),
     Observations(Vec<Observation>),
     /// In an answer to a store: every store that the sender knows of.
     Stores(Vec<NodeId>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CertificationId {
+    pub incarnation: Incarnation,
+    pub number: u64,
 }
 
 /// The nodes that forward a message, in order. It is empty for a direct message.

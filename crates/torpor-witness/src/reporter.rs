@@ -14,9 +14,9 @@ use crate::message::Route;
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// Limits a placement member to about 5,000 reports a second, at any store count.
-const REPORT_INTERVAL_PER_PEER: Duration = Duration::from_micros(200);
+pub(crate) const REPORT_INTERVAL_PER_PEER: Duration = Duration::from_micros(200);
 /// After this time without the confirmations of two members, a store tries further routes.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(100);
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// After that, the report of the next sync is the retry, so an outage causes little traffic.
 const MAX_RETRY_COUNT: u32 = 3;
 /// The number of peers that a store tries as relays at once.

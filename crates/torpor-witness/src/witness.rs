@@ -1,5 +1,6 @@
 //! The state machine that the driver calls.
 
+mod certification;
 mod dissemination;
 mod divergence;
 
@@ -10,6 +11,7 @@ use torpor_log::SyncPosition;
 use torpor_proto::codec::{self, DecodeError};
 use torpor_proto::{MonotonicTime, NodeId};
 
+use self::certification::Certification;
 use crate::history::History;
 use crate::message::{Body, Message, Relay, Route};
 use crate::observation::Observation;
@@ -41,6 +43,7 @@ pub struct Witness {
     needs_urgent_record: bool,
     next_urgent_record_time: MonotonicTime,
     reporter: Reporter,
+    certification: Certification,
     last_queried_peer: NodeId,
     actions: Vec<Action>,
 }
@@ -67,6 +70,7 @@ impl Witness {
             needs_urgent_record: false,
             next_urgent_record_time: now,
             reporter: Reporter::default(),
+            certification: Default::default(),
             last_queried_peer: NodeId::default(),
             actions: Vec::new(),
         }
@@ -244,6 +248,7 @@ impl Witness {
     /// Returns a record of the stamps that are not in the log yet. The driver adds it to each batch,
     /// after the records of all earlier actions.
     pub fn take_stamp_record(&mut self) -> Option<Vec<u8>> {
+        self.certification.start_batch();
         self.peers.has_changes().then(|| self.take_record())
     }
 
@@ -258,7 +263,12 @@ impl Witness {
     /// earlier.
     pub fn poll_timeout(&self) -> MonotonicTime {
         let request_time = self.startup.as_ref().map(Startup::get_next_request_time);
-        let times = [request_time, self.reporter.poll_timeout(), self.get_urgent_record_time()];
+        let times = [
+            request_time,
+            self.certification.poll_timeout(),
+            self.reporter.poll_timeout(),
+            self.get_urgent_record_time(),
+        ];
         times.into_iter().flatten().fold(self.next_record_time, MonotonicTime::min)
     }
 
@@ -285,6 +295,7 @@ impl Witness {
             }
         }
         self.flush_reports(now);
+        self.flush_certification(now);
     }
 
     pub fn has_actions(&self) -> bool {

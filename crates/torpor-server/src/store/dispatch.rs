@@ -205,6 +205,13 @@ impl Core for StoreCore {
         self.store.checkpointer.report_log_synced(positions, segment_bytes);
     }
 
+    fn handle_witnessed_positions(
+        &self,
+        AppendPosition { writer_index, sequence }: AppendPosition,
+    ) {
+        self.store.workers[writer_index].push_input(WorkerInput::PositionsWitnessed { sequence });
+    }
+
     fn handle_refused_connection(&self, peer: NodeId) {
         self.store.run_control([ControlInput::ConnectionRefused(peer)]);
     }

@@ -315,6 +315,9 @@ impl WorkerDriver {
                     let position = AppendPosition { writer_index: self.index, sequence };
                     store.node.append_log(position, record);
                 }
+                WorkerAction::WitnessPositions { sequence, stores } => {
+                    store.node.request_certification(self.index, sequence, stores)
+                }
                 WorkerAction::RunTask(task) => tasks.push(task),
                 WorkerAction::RequestCheckpoint => store.checkpointer.request_checkpoint(),
                 WorkerAction::CheckpointReady => store.checkpointer.report_worker_ready(),

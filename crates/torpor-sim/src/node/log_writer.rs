@@ -80,6 +80,7 @@ impl LogWriter {
 
     pub fn sync_batch(&mut self, witness: &mut Witness) -> SyncedBatch {
         witness.handle_log_synced(self.log.sync().expect(DISK_NEVER_FAILS));
+        witness.handle_batch_synced();
         self.written_batch.take().expect("a batch has been written")
     }
 

@@ -37,6 +37,11 @@ pub(crate) enum LocalEvent {
     RunThread(ThreadId),
     ThreadTimer(ThreadId),
     WitnessTimer,
+    WitnessPositions {
+        worker_index: usize,
+        sequence: u64,
+        stores: Vec<NodeId>,
+    },
     /// Ends the sleep or the call with this ID.
     RuntimeTimer(u64),
     RunTask {

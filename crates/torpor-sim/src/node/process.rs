@@ -174,6 +174,16 @@ impl Process {
                     self.drive_witness(environment);
                 }
             }
+            (LocalEvent::WitnessPositions { worker_index, sequence, stores }, _) => {
+                let now = context.get_now();
+                context.get_server().witness.request_certification(
+                    now,
+                    worker_index,
+                    sequence,
+                    stores,
+                );
+                self.drive_witness(environment);
+            }
             (LocalEvent::SyncLog, _) => {
                 let now = context.get_now();
                 let ServerState { log_writer, witness, .. } = context.get_server();
@@ -300,6 +310,11 @@ impl Process {
                     let node_index = context.machine.node.0 as usize;
                     if context.environment.greeted_peers[node_index].contains(to) {
                         context.send_message(to, NodeMessage::Witness(payload))
+                    }
+                }
+                Action::PositionsWitnessed { writer_index, sequence } => {
+                    if let Role::Store(driver) = &mut self.role {
+                        driver.handle_witnessed_positions(context, writer_index, sequence);
                     }
                 }
                 Action::AppendLog { record } => {

@@ -212,6 +212,16 @@ impl StoreDriver {
         }));
     }
 
+    pub fn handle_witnessed_positions(
+        &mut self,
+        context: &mut Context<'_>,
+        worker_index: usize,
+        sequence: u64,
+    ) {
+        self.worker_threads[worker_index]
+            .push_input(context, WorkerInput::PositionsWitnessed { sequence });
+    }
+
     pub fn handle_synced_batch(&mut self, context: &mut Context<'_>, batch: SyncedBatch) {
         for (worker_index, input) in self.checkpointer.handle_synced_batch(context, batch) {
             self.worker_threads[worker_index].push_input(context, input);
@@ -345,6 +355,12 @@ impl StoreDriver {
                 }
                 WorkerAction::AppendLog { sequence, record } => {
                     context.append_log(worker_index, sequence, record);
+                }
+                WorkerAction::WitnessPositions { sequence, stores } => {
+                    context.schedule_after(
+                        std::time::Duration::ZERO,
+                        LocalEvent::WitnessPositions { worker_index, sequence, stores },
+                    );
                 }
                 WorkerAction::RunTask(task) => {
                     let task = Box::new(task);

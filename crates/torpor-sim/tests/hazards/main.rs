@@ -21,6 +21,7 @@ mod long_pulls;
 mod malformed_snapshots;
 mod member_elections;
 mod missing_voters;
+mod old_disks;
 mod operator_commands;
 mod overload;
 mod reads;

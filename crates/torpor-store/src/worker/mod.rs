@@ -6,6 +6,7 @@ mod context;
 mod description;
 mod dispatch;
 mod environment;
+mod held_replies;
 mod inspection;
 mod leader_wait;
 mod log_writer;
@@ -120,6 +121,10 @@ impl Worker {
             WorkerInput::PollFeed { token, poll } => self.handle_feed_poll(token, *poll),
             WorkerInput::FromControl(message) => self.handle_control_event(message.0),
             WorkerInput::LogSynced { sequence } => self.handle_log_synced(sequence),
+            WorkerInput::PositionsWitnessed { sequence } => {
+                let output = &mut self.context.output;
+                output.held_replies.release_witnessed(sequence, &mut output.actions)
+            }
             WorkerInput::TaskFinished(result) => self.handle_job_result(result.0),
             WorkerInput::Checkpoint { truncated_sequence } => {
                 self.start_checkpoint(truncated_sequence)
@@ -141,6 +146,7 @@ impl Worker {
         self.context.borrow_reader().run_indexed_reads(&self.replicas);
         self.context.pulls.request_chunks(&self.context.env, &mut self.context.output);
         self.advance_checkpoint();
+        self.context.output.held_replies.flush(now, &mut self.context.output.actions);
         self.context.send_election_lists();
         self.context.output.flush(self.context.env.running_time);
         self.context.output.admission.batch_permits.clear();
@@ -159,6 +165,7 @@ impl Worker {
         campaign_time
             .into_iter()
             .chain(context.output.admission.poll_timeout(context.env.now))
+            .chain(context.output.held_replies.poll_timeout())
             .chain(self.leader_waits.poll_timeout())
             .min()
     }

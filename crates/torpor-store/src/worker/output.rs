@@ -12,6 +12,7 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, RegionId};
 
 use super::admission::AdmissionControl;
+use super::held_replies::HeldReplies;
 use super::log_writer::LogWriter;
 use crate::engine::{Engine, WriteBatch};
 use crate::internal::{Asker, ControlEvent, LocalMessage, ToControl};
@@ -56,6 +57,7 @@ pub(crate) struct Output {
     pub log: LogWriter,
     pub engine_batch: WriteBatch,
     pub tickets: Tickets,
+    pub held_replies: HeldReplies,
     pub region_reports: Vec<RegionReport>,
     pub needs_extra_round: bool,
     /// A reply returns its request's permit, and a task takes it over.
@@ -76,6 +78,7 @@ impl Output {
             log: LogWriter::default(),
             engine_batch: WriteBatch::default(),
             tickets: Tickets::default(),
+            held_replies: HeldReplies::default(),
             region_reports: Vec::new(),
             needs_extra_round: false,
             admission: AdmissionControl::new(&config.tuning),

@@ -80,6 +80,11 @@ impl Witness {
             }
             Body::Empty | Body::Report(_) => {}
             Body::Confirmation => self.reporter.record_confirmation(&self.config, from, route),
+            Body::Positions(id, observations) => {
+                self.handle_observations(observations);
+                self.answer_after_sync(from, route, id);
+            }
+            Body::PositionsLogged(id) => self.handle_logged_positions(from, id),
             Body::Stores(stores) => {
                 if let Some(startup) = &mut self.startup {
                     startup.is_listed |= stores.contains(&self.config.node);

@@ -268,6 +268,7 @@ impl Cluster {
                 Action::Send { to, payload } | Action::Announce { to, payload } => {
                     self.send_frame(node, to, Some(payload))
                 }
+                Action::PositionsWitnessed { .. } => unreachable!("the simulator tests these"),
                 Action::AppendLog { record } => {
                     let Process { witness, log, .. } = self.processes.get_mut(&node).unwrap();
                     log.append(Stream::Witness, &record);

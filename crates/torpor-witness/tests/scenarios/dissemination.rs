@@ -124,3 +124,15 @@ fn busy_store_sends_a_member_one_report_in_ten_milliseconds() {
     (0..100).for_each(|_| cluster.write_data(STORES[0]));
     assert_eq!(cluster.count_frames(), MEMBERS.len());
 }
+
+/// A member does not wait for its witnesses, as the leader of a region does.
+#[test]
+#[should_panic(expected = "is not stale")]
+fn member_that_lacks_the_second_of_two_close_writes_is_detected() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.crash_node(MEMBERS[2]);
+    cluster.run_for(500);
+    cluster.write_data(MEMBERS[0]);
+    let old_disk = crash_after_write(&mut cluster, MEMBERS);
+    assert_detected(&mut cluster, MEMBERS[0], old_disk);
+}

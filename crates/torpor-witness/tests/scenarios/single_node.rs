@@ -31,7 +31,7 @@ fn flush_record(witness: &mut Witness, second: u64) -> Option<Vec<u8>> {
     witness.flush(START + Duration::from_secs(second));
     witness.drain_actions().find_map(|action| match action {
         Action::AppendLog { record } => Some(record),
-        Action::Send { .. } | Action::Announce { .. } => None,
+        _ => None,
     })
 }
 

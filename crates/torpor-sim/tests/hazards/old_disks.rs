@@ -1,0 +1,58 @@
+//! A store starts from a disk that lacks only its last write, while the other store with it is down.
+
+use torpor_sim::get_key;
+
+use crate::fixture::*;
+
+/// The last write follows `before_write`. The lagging replica is down from just before it.
+fn lose_last_write(restores_leader: bool, before_write: impl Fn(&mut Script)) {
+    run_script(|script| {
+        let (leader, [follower, lagging]) = script.get_roles();
+        let [restored, failed] =
+            if restores_leader { [leader, follower] } else { [follower, leader] };
+        script.put_value("old");
+        script.advance(SECOND);
+        before_write(script);
+        let crash = script.cut_power(lagging);
+        let old_disk = script.copy_disk(restored);
+        let put = script.start_put("acknowledged");
+        script.wait_for_commit(put);
+        script.cut_power(failed);
+        script.get_members().iter().for_each(|member| {
+            let crash = script.cut_power(member);
+            script.repair(crash);
+        });
+        script.replace_disk(restored, old_disk);
+        script.repair(crash);
+        script.advance(5 * SECOND);
+        assert!(!script.get_serving_nodes().contains(restored), "an old disk serves");
+        assert!(script.get(&get_key(REGION, 0), lagging).is_err());
+    });
+}
+
+#[test]
+fn old_disk_that_lacks_the_second_of_two_close_writes_does_not_serve() {
+    for restores_leader in [false, true] {
+        lose_last_write(restores_leader, |script| _ = script.put_value("first"));
+    }
+}
+
+#[test]
+fn old_disk_of_a_follower_that_has_just_lost_two_members_does_not_serve() {
+    lose_last_write(false, |script| {
+        let members = script.get_members() - script.get_placement_leader().unwrap();
+        script.cut_links(script.followers[0], members);
+    });
+}
+
+#[test]
+fn leader_that_reaches_one_member_through_its_follower_acknowledges_safely() {
+    for restores_leader in [false, true] {
+        lose_last_write(restores_leader, |script| {
+            let (members, placement_leader) = (script.get_members(), script.get_placement_leader());
+            script.cut_links(script.leader, members);
+            script.cut_links(script.followers[0], members - placement_leader.unwrap());
+            script.advance(MAX_LAG);
+        });
+    }
+}

@@ -1,0 +1,140 @@
+//! Has two placement members log the positions on which an acknowledgement depends.
+//!
+//! Unlike a report, a certification is awaited. A leader has seen the stamps of its followers'
+//! acknowledgements, so it sends theirs with its own, and a follower needs no route to a member.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use torpor_proto::{MonotonicTime, NodeId};
+
+use super::Witness;
+use crate::Action;
+use crate::message::{Body, CertificationId, Route};
+use crate::observation::Observation;
+use crate::reporter::{CONFIRMATION_TIMEOUT, REPORT_INTERVAL_PER_PEER};
+
+/// A later request of the same writer stands in for a dropped one.
+const MAX_REQUEST_COUNT: usize = 4096;
+/// A member needs a lineage to adopt a stamp of a new incarnation. A whole one has up to 250 bytes.
+const MAX_END_COUNT: usize = 2;
+
+#[derive(Debug, Default)]
+struct WriterRequests {
+    /// The number of the first message after each request, and the request's sequence.
+    sequences: VecDeque<(u64, u64)>,
+    /// Those of the latest request, which include those of the unanswered ones.
+    stores: Vec<NodeId>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Certification {
+    writers: BTreeMap<usize, WriterRequests>,
+    next_number: u64,
+    logged_numbers: BTreeMap<NodeId, u64>,
+    last_send_time: MonotonicTime,
+    send_time: MonotonicTime,
+    /// At a member, the answers that wait for the next log batch, and for the sync of the current one.
+    unbatched_answers: BTreeMap<(NodeId, Route), CertificationId>,
+    unsynced_answers: BTreeMap<(NodeId, Route), CertificationId>,
+}
+
+impl Certification {
+    pub fn poll_timeout(&self) -> Option<MonotonicTime> {
+        (!self.writers.is_empty()).then_some(self.send_time)
+    }
+
+    pub fn start_batch(&mut self) {
+        self.unsynced_answers.append(&mut self.unbatched_answers);
+    }
+}
+
+impl Witness {
+    /// Leads to [`Action::PositionsWitnessed`] once two members have synced the present stamps of this
+    /// store and of `stores`. That action also answers the writer's lower sequences.
+    pub fn request_certification(
+        &mut self,
+        now: MonotonicTime,
+        writer_index: usize,
+        sequence: u64,
+        stores: Vec<NodeId>,
+    ) {
+        let state = &mut self.certification;
+        let writer = state.writers.entry(writer_index).or_default();
+        let is_full = writer.sequences.len() >= MAX_REQUEST_COUNT;
+        writer.sequences.pop_back_if(|(number, _)| is_full || *number == state.next_number);
+        writer.sequences.push_back((state.next_number, sequence));
+        writer.stores = stores;
+        state.send_time =
+            state.last_send_time + REPORT_INTERVAL_PER_PEER * self.peers.count_nodes() as u32;
+        self.flush_certification(now);
+    }
+
+    pub(super) fn flush_certification(&mut self, now: MonotonicTime) {
+        let state = &mut self.certification;
+        if state.poll_timeout().is_none_or(|time| now < time) {
+            return;
+        }
+        let stores = BTreeSet::from_iter(state.writers.values().flat_map(|it| &it.stores));
+        let mut observations =
+            Vec::from_iter(stores.into_iter().filter_map(|it| self.peers.find_observation(*it)));
+        for Observation { ends, .. } in &mut observations {
+            ends.drain(..ends.len().saturating_sub(MAX_END_COUNT));
+        }
+        let id = CertificationId { incarnation: self.history.current, number: state.next_number };
+        let body = Body::Positions(id, observations);
+        state.next_number += 1;
+        (state.last_send_time, state.send_time) = (now, now + CONFIRMATION_TIMEOUT);
+        for member in Vec::from_iter(self.config.get_other_members()) {
+            self.send_body(&[], member, body.clone());
+            if let Some(route) =
+                self.reporter.find_route(member).filter(|it| !it.is_empty()).cloned()
+            {
+                self.send_body(&route, member, body.clone());
+            }
+        }
+    }
+
+    pub(super) fn answer_after_sync(
+        &mut self,
+        store: NodeId,
+        route: &[NodeId],
+        id: CertificationId,
+    ) {
+        // The stamp of an unverified incarnation was not remembered.
+        if self.peers.get_remembered(store).is_none_or(|it| it.incarnation != id.incarnation) {
+            return;
+        }
+        if self.certification.unbatched_answers.is_empty() {
+            self.append_record();
+        }
+        self.certification.unbatched_answers.insert((store, route.to_vec()), id);
+    }
+
+    /// Follows the sync of the batch that ends with [`Witness::take_stamp_record`].
+    pub fn handle_batch_synced(&mut self) {
+        for ((store, route), id) in std::mem::take(&mut self.certification.unsynced_answers) {
+            self.send_body(&route, store, Body::PositionsLogged(id));
+        }
+    }
+
+    pub(super) fn handle_logged_positions(&mut self, member: NodeId, id: CertificationId) {
+        if id.incarnation != self.history.current {
+            return;
+        }
+        let Certification { writers, logged_numbers, .. } = &mut self.certification;
+        let logged_number = logged_numbers.entry(member).or_default();
+        *logged_number = id.number.max(*logged_number);
+        let is_logged = |(number, _): &mut (u64, u64)| {
+            let members = logged_numbers.iter().filter(|(_, logged)| **logged >= *number);
+            self.config.is_member_majority(members.map(|(member, _)| member))
+        };
+        writers.retain(|&writer_index, WriterRequests { sequences, .. }| {
+            if let Some((_, sequence)) =
+                std::iter::from_fn(|| sequences.pop_front_if(is_logged)).last()
+            {
+                self.actions.push(Action::PositionsWitnessed { writer_index, sequence });
+            }
+            !sequences.is_empty()
+        });
+    }
+}
