@@ -12,3 +12,7 @@ segment without a flush. A second reading found that too strong: each start inte
 its starts, so a weaker bound exists. But full buffers and range deletions raise the flush number too, and each such flush or restart
 hides one missing checkpoint. So some old engine always equals a current one. File times do not survive a copy.
 The case needs an operator to mix two copies just before the upgrade.
+
+Making such a store wait for every neighbor would not help. It could still vote for the replica that missed the same writes.
+
+The process test `unsealed_old_engine` shows the loss, and is expected to fail.
