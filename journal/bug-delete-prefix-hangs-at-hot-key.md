@@ -14,7 +14,8 @@ before that reservation, at most 5 s earlier. A key that others delete and creat
 
 **Options that failed.** With 180 ms between zones, a reserved read took 0.55 s at every store, and a timestamp up to 0.8 s. A
 reservation followed by a timestamp for a read set succeeded at one store of three. The first version of the check also ran at
-followers, which answered `conflict` instead of naming the leader.
+followers, which answered `conflict` instead of naming the leader. Under load, a resent commit found its reservation used up,
+and the deleted key was not counted. The router now looks the outcome up.
 
 **Limit.** One round trip to the leader, and for gRPC one to the caller, must fit in the reservation. Otherwise a deletion ends
 with `conflict` at its timeout, and an import waits for a pause in the writes.

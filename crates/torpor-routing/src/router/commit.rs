@@ -123,7 +123,7 @@ impl<N: Network> Router<N> {
         }
     }
 
-    async fn find_outcome(
+    pub(super) async fn find_outcome(
         &self,
         txn: &Txn,
         deadline: MonotonicTime,

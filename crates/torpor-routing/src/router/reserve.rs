@@ -103,7 +103,7 @@ impl<N: Network> Router<N> {
 
     /// Writes a contended key, and replaces no write that follows the caller's departure. It reserves
     /// the key, and commits only if that reservation still holds, which takes one round trip.
-    /// `is_still_needed` is asked after the grant. After `None`, the write may have committed.
+    /// `is_still_needed` is asked after the grant.
     pub async fn try_write_in_turn(
         &self,
         mutation: Mutation,
@@ -117,12 +117,17 @@ impl<N: Network> Router<N> {
         }
         self.confirm_caller(self.compute_deadline(timeout)).await?;
         let request = CommitRequest { mutations: vec![mutation], origin, id, ..Default::default() };
-        match self.with_required_reservation().commit(request, timeout).await {
-            Ok(Outcome::Committed(commit_ts)) => Ok(Some(commit_ts)),
+        let txn = self.prepare_dated_txn(request, timeout).await?;
+        let outcome = match self.with_required_reservation().commit_txn(&txn, timeout).await {
+            Err(Error::Conflict) => None,
             // A resend after a lost reply finds no reservation either.
-            Ok(_) | Err(Error::Conflict | Error::OutcomeUnknown(_)) => Ok(None),
-            Err(error) => Err(error),
-        }
+            Err(error @ Error::OutcomeUnknown(_)) => {
+                self.find_outcome(&txn, self.compute_deadline(timeout)).await.or(Err(error))?
+            }
+            result => Some(result?),
+        };
+        let Some(Outcome::Committed(commit_ts)) = outcome else { return Ok(None) };
+        Ok(Some(commit_ts))
     }
 
     /// Reserves those keys of `request` that are in the region of `key`, and returns them. If those
