@@ -7,7 +7,7 @@ use torpor_proto::{MonotonicTime, Timestamp};
 use torpor_raft::RaftGroup;
 
 use super::Leadership;
-use crate::clock::ClockReading;
+use crate::clock::{ClockReading, PointObservation};
 use crate::config::Tuning;
 use crate::state::{Command, MAX_COLLECTION_STEP, State};
 
@@ -21,6 +21,7 @@ const MAX_RETRY_EXTENSION: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct CollectionClock {
     history: StepFilter,
     retry_records: StepFilter,
+    first_observation: Option<PointObservation>,
 }
 
 /// Ignores each step for one retention period, after which everything before it is old enough.
@@ -39,10 +40,11 @@ impl StepFilter {
         &mut self,
         (last_issued, now): (Timestamp, MonotonicTime),
         retention: Duration,
-        find_point: impl FnOnce() -> Option<Timestamp>,
+        find_point: impl FnOnce() -> Option<(Timestamp, MonotonicTime)>,
     ) -> Timestamp {
         let (previous_ts, previous_time) = *self.previous.get_or_insert_with(|| {
-            (find_point().map_or(last_issued, |point| point.saturating_add(retention)), now)
+            find_point()
+                .map_or((last_issued, now), |(ts, time)| (ts.saturating_add(retention), time))
         });
         let expected_ts = previous_ts.saturating_add(now - previous_time);
         if last_issued > expected_ts.saturating_add(MAX_COLLECTION_STEP) {
@@ -69,10 +71,15 @@ impl CollectionClock {
         reading: ClockReading,
     ) -> CollectionPoint {
         let (settings, current) = (&state.directory.settings, (last_issued, reading.monotonic));
-        let history_ts = (self.history)
-            .remove_steps(current, settings.history_retention, || find_history_point(state));
-        let retry_ts = (self.retry_records)
-            .remove_steps(current, settings.retry_window, || find_retry_point(state));
+        let observation =
+            self.first_observation.filter(|it| it.point == state.store_collection_point);
+        let time = observation.map_or(reading.monotonic, |it| it.time);
+        let history_ts = (self.history).remove_steps(current, settings.history_retention, || {
+            Some((find_history_point(state)?, time))
+        });
+        let retry_ts = (self.retry_records).remove_steps(current, settings.retry_window, || {
+            Some((find_retry_point(state)?, time))
+        });
         let retry_ts = Timestamp::from_physical_ms(reading.median_ms)
             .clamp(retry_ts.saturating_sub(MAX_RETRY_EXTENSION), retry_ts);
         CollectionPoint {
@@ -101,6 +108,10 @@ fn find_history_point(state: &State) -> Option<Timestamp> {
 }
 
 impl Leadership {
+    pub fn set_point_observation(&mut self, observation: Option<PointObservation>) {
+        self.collection_clock.first_observation = observation;
+    }
+
     /// Waits for a directory entry in flight, which may be a setting that retains more.
     pub(super) fn advance_collection_point(
         &mut self,

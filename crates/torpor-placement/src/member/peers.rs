@@ -8,7 +8,7 @@ use torpor_proto::region::MovePhase;
 use torpor_proto::{NodeId, Term, codec};
 
 use super::Member;
-use crate::clock::PeerSample;
+use crate::clock::{PeerSample, PointObservation};
 use crate::config::to_replica_id;
 use crate::counters::Counter;
 use crate::election::ElectionLatencies;
@@ -144,13 +144,20 @@ impl Member {
         }
         if self.raft.is_leader() && !self.is_leader() {
             let membership = self.state.directory.membership;
-            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft, membership));
+            let leadership = Leadership::new(now, self.config.id, &self.raft, membership);
+            self.leadership
+                .insert(leadership)
+                .set_point_observation(self.peer_samples.point_observation);
             self.counters.add(Counter::ElectionsWon, 1);
         }
     }
 
     /// Campaigns or resigns when that is due.
     pub(super) fn check_leadership(&mut self) {
+        let (point, time) = (self.state.store_collection_point, self.clock.monotonic);
+        if self.peer_samples.point_observation.is_none_or(|it| it.point != point) {
+            self.peer_samples.point_observation = Some(PointObservation { point, time });
+        }
         let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
         if let Some(Leadership { followers, .. }) = &self.leadership {
             if !followers.has_reachable_majority(now)

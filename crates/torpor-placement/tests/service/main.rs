@@ -3,6 +3,7 @@
 mod balancing;
 mod checker;
 mod cluster;
+mod collection;
 mod decisions;
 mod directory;
 mod failover;
