@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import time
+from unittest import mock
 
 import grpc
 import pytest
@@ -92,3 +94,19 @@ def test_feed_is_created_at_a_checkpoint(client, prefix):
     created = client.create_feed("continued", [prefix], after=batch.checkpoint)
     assert created.shards[0].acknowledged_ts == batch.resolved_ts
     client.drop_feed("continued")
+
+
+def test_feed_gets_a_new_timeout_after_a_call_that_was_served_without_an_event(client, prefix):
+    stub = client._connection.get_endpoint().stub
+    send_feed, durations_s = stub.Feed, [2.5, 0]
+
+    class StalledCall(mock.Mock):
+        def __iter__(self):
+            time.sleep(durations_s.pop())
+            return iter([])
+
+    for endpoint in client._connection._endpoints:
+        endpoint.stub.Feed = lambda request: StalledCall() if durations_s else send_feed(request)
+    client._connection.timeout = 2
+    with client.subscribe([prefix]) as feed:
+        assert next(feed).resolved_ts

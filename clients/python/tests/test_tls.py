@@ -86,3 +86,17 @@ def test_renewed_rights_apply_after_a_refusal_and_invalid_files_are_ignored(tls_
         with contextlib.suppress(torpor.PermissionDeniedError):
             client.put("b/1", "")
         client.put("b/1", "")
+
+
+def test_close_ends_a_feed_on_replaced_credentials(tls_cluster, tmp_path):
+    options = ["--ca", tls_cluster.directory / "tls/ca", "--role=read-only"]
+    run_torpor("cert", "client", tmp_path / "app", *options)
+    with tls_cluster.create_client(tmp_path / "app") as client:
+        feed = client.subscribe()
+        next(feed)
+        run_torpor("cert", "client", tmp_path / "app", *options)
+        with pytest.raises(torpor.PermissionDeniedError):
+            client.put("a", "")
+    with pytest.raises((ValueError, torpor.TorporError)):
+        for _ in range(50):
+            next(feed)

@@ -37,6 +37,8 @@ pub struct MemoryAccount {
     budget: Arc<MemoryBudget>,
     used_bytes: AtomicUsize,
     has_released: AtomicBool,
+    /// Set for the share of one stream, whose bytes its connection holds too.
+    parent: Option<Arc<MemoryAccount>>,
 }
 
 /// The share of one call or buffer, until it is dropped.
@@ -58,11 +60,23 @@ impl MemoryBudget {
 
     pub fn open_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
         let budget = self.clone();
-        Arc::new(MemoryAccount { budget, used_bytes: 0.into(), has_released: true.into() })
+        Arc::new(MemoryAccount {
+            budget,
+            used_bytes: 0.into(),
+            has_released: true.into(),
+            parent: None,
+        })
     }
 }
 
 impl MemoryAccount {
+    /// For a stream, the rest of its connection counts only half. So one that has taken all that it
+    /// can get leaves the others room, and together they take at most two thirds of the limit.
+    pub fn open_stream_account(self: &Arc<Self>) -> Arc<Self> {
+        let (budget, parent) = (self.budget.clone(), Some(self.clone()));
+        Arc::new(Self { budget, used_bytes: 0.into(), has_released: true.into(), parent })
+    }
+
     pub fn count_free_bytes(&self) -> usize {
         self.budget.limit_bytes.saturating_sub(self.budget.used_bytes.load(Relaxed))
     }
@@ -84,6 +98,9 @@ impl MemoryAccount {
     fn check_growth(&self, held_bytes: usize, bytes: usize) -> Result<(), Error> {
         let (own_bytes, limit_bytes) = (self.used_bytes.load(Relaxed), self.budget.limit_bytes);
         let total_bytes = self.budget.used_bytes.load(Relaxed);
+        let connection_bytes =
+            self.parent.as_ref().map_or(own_bytes, |it| it.used_bytes.load(Relaxed));
+        let own_bytes = own_bytes.midpoint(connection_bytes);
         if own_bytes + bytes <= GUARANTEED_BYTES
             || own_bytes.saturating_sub(held_bytes) + total_bytes + bytes <= limit_bytes
         {
@@ -94,7 +111,7 @@ impl MemoryAccount {
         }
         Err(Error::Overloaded(format!(
             "requests and responses hold {total_bytes} of the store's {limit_bytes} bytes for them, \
-             {own_bytes} on this connection; send fewer at once, or raise --memory"
+             {connection_bytes} on this connection; send fewer at once, or raise --memory"
         )))
     }
 
@@ -156,6 +173,9 @@ impl MemoryCharge {
         for counter in [&self.bytes, &self.account.used_bytes, &self.account.budget.used_bytes] {
             counter.fetch_add(bytes, Relaxed);
         }
+        if let Some(parent) = &self.account.parent {
+            parent.used_bytes.fetch_add(bytes, Relaxed);
+        }
     }
 }
 
@@ -165,6 +185,10 @@ impl Drop for MemoryCharge {
         self.account.used_bytes.fetch_sub(bytes, Relaxed);
         self.account.budget.used_bytes.fetch_sub(bytes, Relaxed);
         self.account.has_released.store(true, Relaxed);
+        if let Some(parent) = &self.account.parent {
+            parent.used_bytes.fetch_sub(bytes, Relaxed);
+            parent.record_progress();
+        }
     }
 }
 
@@ -186,6 +210,15 @@ mod tests {
         assert_eq!(charges.each_ref().map(Vec::len), [32, 16, 8]);
         drop(charges);
         assert_eq!(budget.used_bytes.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn greedy_stream_leaves_room_to_the_others_of_its_connection() {
+        let connection = MemoryBudget::new(64 * MIB).open_account();
+        let charges = [(); 3].map(|()| fill_account(&connection.open_stream_account()));
+        assert_eq!(charges.each_ref().map(Vec::len), [32, 8, 2]);
+        drop(charges);
+        assert!(!connection.exceeds_guarantee());
     }
 
     #[test]

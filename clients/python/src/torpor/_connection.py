@@ -5,6 +5,7 @@ import functools
 import random
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, NoReturn, TypeVar
@@ -109,6 +110,8 @@ class Connection:
         self._metadata = [] if cluster_id is None else [(CLUSTER_HEADER, cluster_id)]
         self._tls_directory = tls_directory
         self._tls_files = read_tls_files(tls_directory) if tls_directory else []
+        # Includes the channels with replaced credentials that still have calls.
+        self._channels: weakref.WeakSet[grpc.Channel] = weakref.WeakSet()
         self._endpoints = [self._create_endpoint(address) for address in addresses]
         # Spreads many clients over the stores.
         self._index = random.randrange(len(addresses))
@@ -119,8 +122,8 @@ class Connection:
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-            for endpoint in self._endpoints:
-                endpoint.channel.close()
+            for channel in self._channels:
+                channel.close()
 
     def get_endpoint(self, timeout: float = FIRST_ATTEMPT_TIMEOUT_S) -> Endpoint:
         """Raises `UnavailableError` if the cluster is still unknown after `timeout`."""
@@ -285,6 +288,7 @@ class Connection:
             channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
         else:
             channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
+        self._channels.add(channel)
         stub = TorporStub(channel)
         for name, method in vars(stub).items():
             setattr(stub, name, functools.partial(method, metadata=self._metadata))

@@ -1,6 +1,7 @@
 """The change feed as an iterator that resumes from its last checkpoint at another store."""
 
 import threading
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple, Self
@@ -17,6 +18,9 @@ from torpor._errors import (
 )
 from torpor._messages import Row, decode_row, decode_value
 from torpor.v1 import torpor_pb2
+
+# A call that ends later than this after its response headers was served, perhaps without an event.
+MIN_SERVED_DURATION_S = 1.0
 
 
 class Change(NamedTuple):
@@ -62,6 +66,7 @@ class Feed:
         self._call: grpc.Call | None = None
         self._lock = threading.Lock()
         self._is_closed = False
+        self._was_served = False
 
     def __enter__(self) -> Self:
         return self
@@ -85,7 +90,7 @@ class Feed:
                     raise
                 # A store that answers cannot tell its own isolation from the other zones' outage.
                 is_stalled = type(error) is UnavailableError and self._checkpoint is not None
-                if backoff is None or is_stalled:
+                if backoff is None or is_stalled or self._was_served:
                     backoff = Backoff(self._connection.timeout)
                 if not backoff.wait_for_retry():
                     raise
@@ -126,6 +131,7 @@ class Feed:
 
     def _receive_batches(self) -> Iterator[FeedBatch]:
         """Yields the batches of one call."""
+        self._was_served, accept_time = False, None
         if self._request.name and not self._request.request_ts:
             # Otherwise a first call that a paused store runs late would fence this consumer.
             self._request.request_ts = self._connection.fetch_timestamp().timestamp
@@ -136,6 +142,8 @@ class Feed:
                 if self._is_closed:
                     return
                 self._call = call = endpoint.stub.Feed(self._request)
+            call.initial_metadata()
+            accept_time = time.monotonic()
             yield from group_events(map(self._record_session, call))
             error: TorporError = TransportError(f"unavailable: {endpoint.address} ended the feed")
         except grpc.RpcError as rpc_error:
@@ -145,6 +153,8 @@ class Feed:
                 call.cancel()
         if self._is_closed:
             return
+        if accept_time is not None:
+            self._was_served = time.monotonic() - accept_time > MIN_SERVED_DURATION_S
         self._connection.report_failure(endpoint, error)
         raise error
 

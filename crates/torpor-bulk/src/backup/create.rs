@@ -95,8 +95,11 @@ pub async fn create_backup(
     };
     let (directory_id, manifest_id) =
         (identify_directory(directory, &manifest)?, manifest.id.clone());
+    // The next run of a job resumes a full backup, whose snapshot nothing else holds.
+    let resume_lease = options.keep_history.filter(|_| matches!(kind, BackupKind::Full));
+    let run_lease = resume_lease.unwrap_or_default().max(RUN_LEASE);
     let hold =
-        HistoryHold::new(client, &format!("backup-{directory_id}"), RUN_LEASE).keep_predecessor();
+        HistoryHold::new(client, &format!("backup-{directory_id}"), run_lease).keep_predecessor();
     let old_chunk_count = count_saved_chunks(directory);
     let write = write_layer(client, LayerWriter::new(directory, manifest, lock.clone()), progress);
     let result = hold.run_held(|| held_ts, write).await;

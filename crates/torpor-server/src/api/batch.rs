@@ -15,7 +15,7 @@ use tonic::Status;
 use torpor_api::v1;
 use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
-use torpor_flow::MemoryCharge;
+use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
 use torpor_routing::Network;
 
@@ -42,6 +42,7 @@ struct Admitted {
 
 struct Admission {
     client: Arc<ClientConnection>,
+    memory: Arc<MemoryAccount>,
     permits: Arc<Semaphore>,
     /// Each admitted operation holds a clone.
     marker: Arc<()>,
@@ -60,7 +61,7 @@ impl Admission {
             _ => self.permits.clone().acquire_owned().await.ok(),
         };
         let decoded_bytes = OPERATION_BYTES + operation.estimate_decoded_bytes();
-        let (memory, bytes) = (&self.client.batch_memory, decoded_bytes + operation.encoded_len());
+        let (memory, bytes) = (&self.memory, decoded_bytes + operation.encoded_len());
         while memory.check_capacity(bytes).is_err() && Arc::strong_count(&self.marker) > 1 {
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
         }
@@ -110,6 +111,7 @@ pub fn serve_batches<N: Network>(
 ) -> BoxStream<'static, Result<Bytes, Status>> {
     let admission = Admission {
         client: operations.client.clone(),
+        memory: operations.client.batch_memory.open_stream_account(),
         permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS).into(),
         marker: Arc::default(),
         operation_count: 0,

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
-use torpor_bulk::{Progress, RestoreOptions, restore_backup};
+use torpor_bulk::{BackupOptions, Progress, RestoreOptions, create_backup, restore_backup};
 
 use crate::bulk_support::{
     advance_until, collect_current_history, generate_rows, load_rows, send_signal,
@@ -123,4 +123,15 @@ async fn restore_that_was_interrupted_after_its_last_commit_can_be_repeated() {
     let command = format!("restore {}", directory.display());
     target.run(&command).await.assert_success();
     target.run(&command).await.assert_error(&["not empty"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_full_backup_holds_its_snapshot_for_keep_history() {
+    let cluster = TestCluster::start().await;
+    let (client, directory) = (cluster.connect().await, cluster.directory.path().join("backup"));
+    let (keep_history, progress) = (Some(Duration::from_secs(48 * 3600)), Progress::default());
+    let backup =
+        pin!(create_backup(&client, &directory, BackupOptions { keep_history }, &progress));
+    advance_until(backup, &progress, |state| state.stage == "Backing up").await;
+    assert!(client.list_feeds().await.unwrap()[0].definition.max_hold >= keep_history);
 }
