@@ -3,7 +3,7 @@
 import contextlib
 
 from harness import Cluster, finish, format_key, wait_until
-from support import Client, StoreProcess, grpc
+from support import Client, StoreProcess, grpc, read_metric
 
 with Cluster(stores=3, regions=1, options=("--memory", "128MB", "--workers", "2")) as cluster:
     victim = cluster.list_nodes("store")[0]
@@ -16,17 +16,22 @@ with Cluster(stores=3, regions=1, options=("--memory", "128MB", "--workers", "2"
     def transfer_leader():
         return cluster.run_command("transfer-leader", keys[0], "--to", victim["id"], check=False)
 
-    def get_value(key, timeout_s):
+    def get_value(key, timeout_s, store_id=0):
         with contextlib.suppress(grpc.RpcError):
-            return client.get_value(key, timeout_s=timeout_s)
+            return client.get_value(key, store_id, timeout_s)
+
+    def read_and_check_stall():
+        get_value(keys[305], 1, int(victim["id"]))
+        return read_metric(victim, "torpor_disk_stalled") == 1
 
     with StoreProcess(cluster, victim, 600_000, ".sst", "pread") as store:
         store.start_process()
         assert store.wait_for_start() is None, "the store has exited"
         assert wait_until(transfer_leader, 60), "the store does not lead"
         store.flag_path.touch()
-        # The first get hangs, and is resent after 5 s. No later one may need that.
-        is_readable = bool(get_value(keys[5], 20)) and all(get_value(key, 4) for key in keys[::10])
+        assert wait_until(read_and_check_stall, 40), "the store has not noticed its hung read"
+        # A get that hangs is resent only after 5 s.
+        is_readable = all(get_value(key, 4) for key in keys[::10])
         is_readable &= bool(cluster.run_command("scan", "--limit", "100", check=False))
         is_deposed = wait_until(
             lambda: cluster.run_command("region", keys[0])[0]["leader"] != victim["id"], 20
