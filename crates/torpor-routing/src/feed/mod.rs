@@ -444,7 +444,8 @@ impl<N: Network> Feed<N> {
 
     fn continue_rescan(&mut self, scan_key: &Key) {
         let rescan = self.gap_filter.get_rescan().expect("a rescan is in progress");
-        let request = PageRequest::new(&rescan.ranges, scan_key, self.filter.shard, rescan.read_ts);
+        let request =
+            PageRequest::new(rescan.ranges[..].into(), scan_key, self.filter.shard, rescan.read_ts);
         self.next_page_read =
             Some(request.read_page(self.router.clone()).map(Completion::RescanPage).boxed());
     }
@@ -478,12 +479,8 @@ impl<N: Network> Feed<N> {
     fn continue_scan(&mut self, scan_key: Option<&Key>) {
         self.is_scanning = scan_key.is_some();
         let Some(scan_key) = scan_key else { return };
-        let request = PageRequest::new(
-            self.frontier.get_ranges(),
-            scan_key,
-            self.filter.shard,
-            self.start_ts,
-        );
+        let request =
+            PageRequest::new(self.ranges.clone(), scan_key, self.filter.shard, self.start_ts);
         self.next_page_read =
             Some(request.read_page(self.router.clone()).map(Completion::ScanPage).boxed());
     }

@@ -62,8 +62,10 @@ impl Scan {
 }
 
 /// A page that is being filled.
-struct PageBuilder {
+struct PageBuilder<'a> {
     scan: Scan,
+    /// The sorted and disjoint parts of the scan's range that are read.
+    selected_ranges: &'a [KeyRange],
     shard: Shard,
     rows: Vec<ScanRow>,
     byte_count: usize,
@@ -71,7 +73,13 @@ struct PageBuilder {
     remaining: Option<KeyRange>,
 }
 
-impl PageBuilder {
+impl PageBuilder<'_> {
+    /// Returns the first selected part of `range`, which is a non-empty remainder of the scan.
+    fn select_first_part(&self, range: &KeyRange) -> KeyRange {
+        let index = self.selected_ranges.partition_point(|it| !it.ends_after(&range.start));
+        self.selected_ranges[index].intersect(range).expect("the scan ends with a selected range")
+    }
+
     fn count_free_rows(&self) -> usize {
         (self.scan.row_limit as usize).min(MAX_READ_KEYS) - self.rows.len()
     }
@@ -108,15 +116,20 @@ impl<N: Network> Router<N> {
         options: ReadOptions,
         timeout: Duration,
     ) -> Result<ScanPage, Error> {
-        self.scan_shard(scan, Shard::ALL, options, timeout).await
+        let ranges = [scan.range.clone()];
+        self.scan_ranges(scan, &ranges, Shard::ALL, options, timeout / 4, timeout).await
     }
 
-    /// Like [`Router::scan`], for the rows whose visible version was written by `shard`.
-    pub(crate) async fn scan_shard(
+    /// Like [`Router::scan`], for the rows in `selected_ranges` whose visible version was written by
+    /// `shard`. The scan ends with the last of them, and a reverse one has only one. The page is
+    /// extended only for `fill_duration`.
+    pub(crate) async fn scan_ranges(
         &self,
         scan: Scan,
+        selected_ranges: &[KeyRange],
         shard: Shard,
         options: ReadOptions,
+        fill_duration: Duration,
         timeout: Duration,
     ) -> Result<ScanPage, Error> {
         let Scan { range, is_reverse, row_limit } = scan.clone();
@@ -125,6 +138,7 @@ impl<N: Network> Router<N> {
         let mut page = PageBuilder {
             remaining: Some(scan.range.clone()).filter(|range| !range.is_empty()),
             scan,
+            selected_ranges,
             shard,
             rows: Vec::new(),
             byte_count: 0,
@@ -142,7 +156,7 @@ impl<N: Network> Router<N> {
                 }
                 result => result?,
             }
-            if page.is_full() || self.get_network().now() - start_time >= timeout / 4 {
+            if page.is_full() || self.get_network().now() - start_time >= fill_duration {
                 break;
             }
             // Widen the next step only if it is unlikely to read rows that the page cannot hold.
@@ -162,7 +176,7 @@ impl<N: Network> Router<N> {
     /// Reads the first `region_count` regions of `range` in parallel, and adds them to `page`.
     async fn scan_regions(
         &self,
-        page: &mut PageBuilder,
+        page: &mut PageBuilder<'_>,
         range: KeyRange,
         region_count: usize,
         options: ReadOptions,
@@ -172,12 +186,13 @@ impl<N: Network> Router<N> {
         let mut reads = FuturesOrdered::new();
         let mut unread_range = Some(range);
         while reads.len() < region_count
-            && let Some(range) = unread_range
+            && let Some(remainder) = unread_range
         {
+            let range = page.select_first_part(&remainder);
             let position = page.scan.get_first_position(&range);
             let (_, region_range) = self.locate_region(position, deadline).await?;
-            unread_range = page.scan.skip_range(&range, &region_range);
             let range = range.intersect(&region_range).expect("the region holds the position");
+            unread_range = page.scan.skip_range(&remainder, &range);
             let part = Scan { range, row_limit, is_reverse: page.scan.is_reverse };
             reads.push_back(self.scan_first_region(
                 part,

@@ -13,7 +13,7 @@ use torpor_proto::txn::{Mutation, Txn};
 use torpor_proto::{ClusterId, Error, ErrorCode, Key, KeyRange, NodeId, Timestamp, Value};
 use torpor_routing::{Checkpoint, Delivery, Feed, FeedEvent, FeedOptions, FeedStart, RegionTable};
 
-use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_key, run_test};
+use crate::mock::{Cluster, MockNode, Model, TIMEOUT, make_commit, make_key, run_test};
 
 const REGION_COUNT: usize = 24;
 const KEY_COUNT: usize = 10 * REGION_COUNT;
@@ -546,4 +546,58 @@ fn paused_feed_blocks_no_route_load_of_its_router() {
         feed.finish_calls_during(get).await.unwrap();
         assert!(matches!(feed.read_events().await.unwrap()[0], FeedEvent::ScanPage { .. }));
     });
+}
+
+/// Returns the keys of the pages until the scan's end, or `page_limit` pages, and their last checkpoint.
+pub async fn read_scan_pages(
+    feed: &mut Feed<MockNode>,
+    page_limit: usize,
+) -> (Vec<Key>, Checkpoint) {
+    let (mut keys, mut page_count) = (Vec::new(), 0);
+    loop {
+        for event in feed.read_events().await.unwrap() {
+            let FeedEvent::ScanPage { rows, checkpoint } = event else { panic!("{event:?}") };
+            keys.extend(rows.into_iter().map(|row| row.key));
+            page_count += 1;
+            if checkpoint.scan_key.is_none() || page_count == page_limit {
+                return (keys, *checkpoint);
+            }
+        }
+    }
+}
+
+#[test]
+fn initial_scan_reads_small_ranges_in_parallel_and_resumes_between_them() {
+    // The large values fill several pages.
+    for (value_bytes, page_limit) in [(1, usize::MAX), (100_000, 1)] {
+        run_test(0, REGION_COUNT, async move |cluster| {
+            let router = cluster.create_router("a");
+            for index in 0..KEY_COUNT {
+                let request = make_commit(&[index], &"x".repeat(value_bytes));
+                router.commit(request, TIMEOUT).await.unwrap();
+            }
+            cluster.lock().faults.extra_latency = Duration::from_millis(50);
+            // Some share a region, and some span two.
+            let ranges = (0..KEY_COUNT).step_by(3);
+            let ranges = ranges.map(|index| KeyRange::new(make_key(index), make_key(index + 2)));
+            let mut options = FeedOptions {
+                ranges: ranges.collect(),
+                has_initial_scan: true,
+                ..Default::default()
+            };
+            let mut keys = Vec::new();
+            loop {
+                let mut feed = router.subscribe(options.clone(), TIMEOUT).await.unwrap();
+                let ((new_keys, checkpoint), duration) =
+                    cluster.measure(read_scan_pages(&mut feed, page_limit)).await;
+                assert!(duration < SECOND, "the scan took {duration:?}");
+                keys.extend(new_keys);
+                if checkpoint.scan_key.is_none() {
+                    break;
+                }
+                options.start = FeedStart::Checkpoint(checkpoint);
+            }
+            assert_eq!(keys, Vec::from_iter((0..KEY_COUNT).filter(|it| it % 3 < 2).map(make_key)));
+        });
+    }
 }
