@@ -17,7 +17,7 @@ pub use feed::{
     FeedOptions, FeedStart, FeedStatus, NamedShard, RegionTable, is_placeholder,
 };
 pub use gateway::{AsyncPermit, AsyncWindow, Gateway, GatewayNetwork, Host};
-pub use network::{CallError, Network};
+pub use network::{CallError, Network, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
     Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem, ReadOptions,

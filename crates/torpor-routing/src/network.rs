@@ -1,11 +1,15 @@
 //! What the routing logic needs from its environment.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::future::{Either, select};
 use torpor_proto::placement::Topology;
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::{MonotonicTime, NodeId};
+
+/// Well below the shortest timeout of a try, so that a slow link shows before that expires.
+pub const SLOW_TRANSFER_DURATION: Duration = Duration::from_millis(100);
 
 /// Why a call has no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +52,12 @@ pub trait Network: Send + Sync + 'static {
 
     /// Returns when a part of a message last moved to or from `node`, as far as that is known.
     fn get_transfer_time(&self, _node: NodeId) -> MonotonicTime {
+        MonotonicTime::default()
+    }
+
+    /// Returns when bytes last moved to or from `node` in a transfer that had already lasted for
+    /// [`SLOW_TRANSFER_DURATION`]. Unlike [`Self::get_transfer_time`], pings do not advance it.
+    fn get_slow_transfer_time(&self, _node: NodeId) -> MonotonicTime {
         MonotonicTime::default()
     }
 

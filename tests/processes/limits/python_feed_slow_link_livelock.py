@@ -8,28 +8,11 @@ import subprocess
 import sys
 import time
 
-from support import IS_CONTROL, Cluster, finish
+from support import IS_CONTROL, Cluster, finish, limit_client_link
 from torpor import Client
 
 SOURCE = os.environ["TORPOR_SOURCE"]
 RATE, TIMEOUT_S = os.environ.get("LINK_RATE", "2mbit"), 45
-
-
-def limit_response_rate(cluster, rate):
-    """Shapes only what the nodes' client ports send, with a queue of 100 ms."""
-    commands = [
-        "ip link set lo mtu 1500 gso_max_size 3000",
-        "tc qdisc add dev lo root handle 1: htb default 9",
-        "tc class add dev lo parent 1: classid 1:9 htb rate 20gbit quantum 60000",
-        "tc class add dev lo parent 1: classid 1:1 htb rate 1gbit quantum 1500",
-        f"tc qdisc add dev lo parent 1:1 tbf rate {rate} burst 32k latency 100ms",
-    ]
-    for node in cluster.list_nodes():
-        port = node["address"].split(":")[1]
-        commands.append(
-            f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1"
-        )
-    subprocess.run(" && ".join(commands), shell=True, check=True)
 
 
 with Cluster(memory="512MB") as cluster, Client(cluster.endpoints) as client:
@@ -40,7 +23,7 @@ with Cluster(memory="512MB") as cluster, Client(cluster.endpoints) as client:
     large_ts = client.commit(
         {f"document/{index}": os.urandom(1_000_000) for index in range(4)}
     ).commit_ts
-    limit_response_rate(cluster, RATE)
+    limit_client_link(cluster, RATE)
     programs = {
         "billing, scan of 2.2 MB": [
             f"{SOURCE}/examples/billing/billing.py",

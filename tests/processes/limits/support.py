@@ -66,6 +66,27 @@ def build_delete(key):
     return pb.Mutation(delete=pb.Mutation.Delete(key=key))
 
 
+def limit_client_link(cluster, rate, port_field="sport"):
+    """Shapes what the nodes' client ports send, or with "dport" receive, with a queue of 100 ms."""
+    ports = [node["address"].split(":")[1] for node in cluster.list_nodes()]
+    limit_port_rate([f"{port_field} {port}" for port in ports], rate)
+
+
+def limit_port_rate(port_selectors, rate):
+    commands = [
+        "ip link set lo mtu 1500 gso_max_size 3000",
+        "tc qdisc add dev lo root handle 1: htb default 9",
+        "tc class add dev lo parent 1: classid 1:9 htb rate 20gbit quantum 60000",
+        "tc class add dev lo parent 1: classid 1:1 htb rate 1gbit quantum 1500",
+        f"tc qdisc add dev lo parent 1:1 tbf rate {rate} burst 32k latency 100ms",
+    ]
+    commands += [
+        f"tc filter add dev lo parent 1: protocol ip u32 match ip {selector} 0xffff flowid 1:1"
+        for selector in port_selectors
+    ]
+    subprocess.run(" && ".join(commands), shell=True, check=True)
+
+
 class Cluster:
     def __init__(self, regions=1, memory="256MB", options=(), config=None, store_disk_size=None):
         self.options = ["--regions", str(regions), "--memory", memory, "--workers", "2", *options]

@@ -26,7 +26,7 @@ use torpor_routing::CallError;
 use super::SILENCE_TIMEOUT;
 use super::clock::Clock;
 use super::dial::{DialError, OpenStream, Target, open_stream};
-use super::transfer::TransferTime;
+use super::transfer::TransferProgress;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 /// Silence is counted in sweeps, so that a pause of this process is not blamed on the node.
@@ -55,7 +55,7 @@ struct Shared {
     activity: Notify,
     health: watch::Sender<Health>,
     clock: Arc<Clock>,
-    transfer_time: TransferTime,
+    progress: Arc<TransferProgress>,
 }
 
 #[derive(Default)]
@@ -135,22 +135,21 @@ impl Connection {
     /// Dials `target`, and returns once the node has accepted the stream.
     pub async fn open(target: &Target) -> Result<(Self, Handshake), DialError> {
         let shared = Arc::new(Shared {
-            transfer_time: TransferTime::default(),
+            progress: Arc::default(),
             state: Mutex::default(),
             activity: Notify::new(),
             health: watch::Sender::new(Health::Responsive),
             clock: target.clock.clone(),
         });
         let stream =
-            open_stream(target, shared.transfer_time.clone(), shared.clone().stream_batches())
-                .await?;
+            open_stream(target, shared.progress.clone(), shared.clone().stream_batches()).await?;
         let identity = stream.identity;
         tokio::spawn(shared.clone().run_receiver(stream));
         Ok((Self { shared }, identity))
     }
 
     pub fn get_transfer_time(&self) -> MonotonicTime {
-        self.shared.transfer_time.get_time()
+        self.shared.progress.get_time()
     }
 
     pub fn watch_health(&self) -> watch::Receiver<Health> {
@@ -231,6 +230,7 @@ impl Shared {
         let receive_replies = async {
             let mut replies = Vec::new();
             while let Ok(Some(envelope)) = stream.replies.message().await {
+                self.progress.record_complete_message();
                 if let Some(cluster_ms) = envelope.cluster_time_ms {
                     self.clock.record_cluster_time(cluster_ms);
                 }
@@ -302,7 +302,7 @@ impl Shared {
     }
 
     fn sweep_calls(&self, state: &mut State) {
-        let transfer_time = self.transfer_time.get_time();
+        let transfer_time = self.progress.get_time();
         if std::mem::replace(&mut state.swept_transfer_time, transfer_time) != transfer_time {
             self.end_silence(state);
         }

@@ -2,6 +2,7 @@
 
 use std::error::Error as _;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::future::BoxFuture;
 use futures::{Stream, TryFutureExt};
@@ -15,7 +16,7 @@ use torpor_api::direct::{Envelope, FEED_HEADER, Handshake};
 use torpor_tls::{ConnectFailure, Credentials, FailureKind};
 
 use super::clock::Clock;
-use super::transfer::{ObservedConnection, TransferTime};
+use super::transfer::{ObservedConnection, TransferProgress};
 
 /// Large enough that flow control never stalls a stream within one cross-zone round trip.
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -29,6 +30,8 @@ pub struct Target {
     pub credentials: Option<Credentials>,
     /// Learns the cluster's time from the node's replies.
     pub clock: Arc<Clock>,
+    /// Shared by all connections to the node, since a replaced one still completes its calls.
+    pub slow_transfer_time: Arc<AtomicU64>,
 }
 
 pub type DialError = ConnectFailure;
@@ -77,14 +80,14 @@ pub fn parse_address(address: &str) -> Option<Endpoint> {
 
 pub async fn open_stream(
     target: &Target,
-    transfer_time: TransferTime,
+    progress: Arc<TransferProgress>,
     requests: impl Stream<Item = Envelope> + Send + 'static,
 ) -> Result<OpenStream, DialError> {
     let cancellation = CancellationToken::new();
     let transport_guard = cancellation.clone().drop_guard();
     let dialed_target = target.clone();
     let connect = move |_| {
-        ObservedConnection::dial(dialed_target.clone(), transfer_time.clone()).map_ok(TokioIo::new)
+        ObservedConnection::dial(dialed_target.clone(), progress.clone()).map_ok(TokioIo::new)
     };
     let channel = parse_address(&target.address)
         .ok_or_else(|| create_dial_error("the address is not host:port"))?

@@ -135,6 +135,7 @@ async fn fetch_topology(address: &str, config: &ClientConfig) -> Result<Discover
         address: address.to_owned(),
         expected,
         is_feed: false,
+        slow_transfer_time: Arc::default(),
         credentials,
         clock: Arc::default(),
     };

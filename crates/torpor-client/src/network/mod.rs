@@ -15,6 +15,8 @@ mod tests;
 mod transfer;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -48,6 +50,7 @@ struct NodeLinks {
     requests: Link,
     /// Separate, so that large feed frames delay no read and no commit.
     feed_polls: Link,
+    slow_transfer_time: Arc<AtomicU64>,
 }
 
 impl DirectNetwork {
@@ -99,9 +102,11 @@ impl DirectNetwork {
             is_feed: false,
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),
+            slow_transfer_time: Arc::default(),
         };
         Arc::new(NodeLinks {
             advertised_address: node.addresses.client.clone(),
+            slow_transfer_time: target.slow_transfer_time.clone(),
             requests: Link::new(&self.runtime, target.clone(), state),
             feed_polls: Link::new(
                 &self.runtime,
@@ -160,6 +165,11 @@ impl Network for DirectNetwork {
     fn get_transfer_time(&self, node: NodeId) -> MonotonicTime {
         let nodes = self.nodes.read();
         nodes.get(&node).map(|links| links.requests.get_transfer_time()).unwrap_or_default()
+    }
+
+    fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {
+        let nodes = self.nodes.read();
+        MonotonicTime(nodes.get(&node).map_or(0, |links| links.slow_transfer_time.load(Relaxed)))
     }
 
     fn get_random(&self) -> u64 {

@@ -9,7 +9,7 @@ use super::frontier::Frontier;
 use crate::Network;
 use crate::router::Path;
 
-/// The first poll of a subscription is empty, so its timeout never needs to grow.
+/// The first poll of a subscription adds no region, so a store answers it at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a timeout every region is subscribed again, which would keep a slow store slow. So a poll

@@ -9,11 +9,12 @@ use torpor_proto::limits::MAX_READ_KEYS;
 use torpor_proto::read::Row;
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
+use crate::router::MAX_TRANSFER_DURATION;
 use crate::{Freshness, Network, ReadOptions, Router, Scan};
 
 /// A page is extended for this long.
 const PAGE_FILL_DURATION: Duration = Duration::from_secs(2);
-/// A page that takes longer is read again.
+/// A page that takes longer is read again, unless it is arriving on a slow link.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The next page of an initial scan.
@@ -57,9 +58,9 @@ impl PageRequest {
                 self.shard,
                 options,
                 PAGE_FILL_DURATION,
-                PAGE_TIMEOUT,
+                MAX_TRANSFER_DURATION,
             );
-            match read.await {
+            match router.run_until_stalled(PAGE_TIMEOUT, read).await {
                 Ok(page) => {
                     let rows = page.rows.into_iter().map(|scanned| scanned.row).collect();
                     let remainder = page.remaining.and_then(|it| self.find_remainder(&it.start));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use torpor_proto::limits::MAX_VALUE_BYTES;
 use torpor_proto::{Error, Key, Timestamp, Value};
 
+use crate::router::MAX_TRANSFER_DURATION;
 use crate::{Network, Router};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,7 +41,8 @@ impl<N: Network> Router<N> {
         commit_ts: Timestamp,
     ) -> Result<Vec<Option<Value>>, Error> {
         loop {
-            match self.get_first_values(keys, commit_ts.previous(), READ_TIMEOUT).await {
+            let read = self.get_first_values(keys, commit_ts.previous(), MAX_TRANSFER_DURATION);
+            match self.run_until_stalled(READ_TIMEOUT, read).await {
                 Err(error) if error.is_retryable() => self.wait_for_feed_retry().await,
                 result => return result,
             }

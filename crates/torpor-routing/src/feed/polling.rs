@@ -9,7 +9,8 @@ use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
 
 use super::{Completion, Connection, Feed, ROUTE_LOAD_TIMEOUT};
-use crate::router::Path;
+use crate::network::run_until;
+use crate::router::{MAX_TRANSFER_DURATION, Path};
 use crate::{CallError, Network, Router};
 
 const HISTORY_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,19 +18,26 @@ const LIVE_STORE_GRACE: Duration = Duration::from_secs(1);
 /// A poll waits for a round, so a shorter one causes no ping.
 const NORMAL_POLL_DURATION: Duration = Duration::from_millis(250);
 
-/// Waits past `deadline` while the store answers pings. A new subscription would add to its load.
-async fn poll_live_store<N: Network>(
+/// Waits past `deadline` while a slow transfer advances, and at a live store while that answers pings.
+/// A new subscription would add to the load of either.
+async fn poll_store<N: Network>(
     router: &Router<N>,
     path: Path,
     request: Request,
     deadline: MonotonicTime,
+    is_live: bool,
 ) -> Result<Reply, CallError> {
-    let call = router.call_path(path, request, deadline + LIVE_STORE_GRACE);
-    let ping_time = router.compute_deadline(NORMAL_POLL_DURATION);
+    let (network, now) = (router.get_network(), router.get_network().now());
+    let call = router.call_path(path, request, now + MAX_TRANSFER_DURATION);
+    let ping_time = now + NORMAL_POLL_DURATION;
     let silence = async {
-        router.wait_for_silence(path, ping_time, deadline - ping_time).await;
+        if is_live {
+            let silence = router.wait_for_silence(path, ping_time, deadline - ping_time);
+            run_until(network, deadline + LIVE_STORE_GRACE, silence).await;
+        }
         // A ping can fail at once, since it shares its connection with client work.
-        router.get_network().sleep_until(deadline).await;
+        network.sleep_until(deadline).await;
+        router.wait_for_transfer_end(path, deadline - now).await;
     };
     match select(pin!(call), pin!(silence)).await {
         Either::Left((result, _)) => result,
@@ -67,11 +75,7 @@ impl<N: Network> Feed<N> {
             let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {
                 let request = Request::PollFeed(Box::new(poll));
-                let result = match is_live {
-                    true => poll_live_store(&router, path, request, deadline).await,
-                    false => router.call_path(path, request, deadline).await,
-                };
-                Completion::Poll(store, result)
+                Completion::Poll(store, poll_store(&router, path, request, deadline, is_live).await)
             }));
             if connection.is_probe_due() {
                 let router = self.router.clone();

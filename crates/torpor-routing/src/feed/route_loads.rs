@@ -7,6 +7,7 @@ use torpor_proto::{Error, Key, KeyRange};
 
 use super::{Completion, Feed, ROUTE_LOAD_TIMEOUT};
 use crate::route_page::{Position, RoutePage};
+use crate::router::MAX_TRANSFER_DURATION;
 use crate::{Network, Router};
 
 const MAX_REGIONS_PER_LOAD: u32 = 8192;
@@ -40,10 +41,11 @@ async fn load_routes<N: Network>(
     ranges: Vec<KeyRange>,
     feed_ranges: &[KeyRange],
 ) -> Result<LoadedRoutes, Error> {
-    let deadline = router.compute_deadline(ROUTE_LOAD_TIMEOUT);
     let mut pages = match source {
         RouteSource::Directory => {
-            router.fetch_routes_of_ranges(ranges, MAX_REGIONS_PER_LOAD, deadline).await?
+            let deadline = router.compute_deadline(MAX_TRANSFER_DURATION);
+            let load = router.fetch_routes_of_ranges(ranges, MAX_REGIONS_PER_LOAD, deadline);
+            router.run_until_stalled(ROUTE_LOAD_TIMEOUT, load).await?
         }
         RouteSource::Stores => router.fetch_routes_from_stores(&ranges[0]).await,
     };
@@ -64,7 +66,9 @@ impl<N: Network> Feed<N> {
             return;
         }
         // It does not wait for the loads from the directory, which can all be stuck.
-        if let Some(range) = self.frontier.take_overdue_range() {
+        if let Some(range) = self.frontier.take_overdue_range()
+            && !self.router.is_client_link_saturated()
+        {
             self.start_route_load(RouteSource::Stores, vec![range]);
         }
         while !self.route_loads.is_paused && self.route_loads.load_count < MAX_ROUTE_LOADS {

@@ -263,6 +263,10 @@ impl<H: Host> Network for GatewayNetwork<H> {
         self.host.has_cluster_time()
     }
 
+    fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {
+        self.host.get_slow_transfer_time(node)
+    }
+
     fn get_random(&self) -> u64 {
         self.host.get_random()
     }

@@ -25,6 +25,7 @@ const LOSS_TIMEOUT_PER_COST: Duration = Duration::from_micros(500);
 /// An operation that overloaded stores have held for this long fails, or the backlog of an overload
 /// would return until its deadline.
 const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(900);
+const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(2);
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(75);
 
 /// Which replica of a region should get a request.
@@ -331,9 +332,13 @@ impl<N: Network> Router<N> {
             request.needs_reservation = self.caller.needs_reservation;
         }
         request.set_timeout(retry.deadline - send_time);
-        let result = if matches!(request, Request::Region(_) | Request::Coordinate(_)) {
-            let loss_timeout =
-                LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32);
+        let loss_timeout =
+            matches!(request, Request::Region(_) | Request::Coordinate(_)).then(|| {
+                LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
+            });
+        let result = if self.should_outlast_transfer(retry, send_time) {
+            Box::pin(self.call_slow_path(path, request, silence_timeout, loss_timeout, retry)).await
+        } else if let Some(loss_timeout) = loss_timeout {
             let call = self.call_path(path, request, retry.deadline.min(send_time + loss_timeout));
             match select(pin!(call), pin!(self.wait_for_silence(path, send_time, silence_timeout)))
                 .await
@@ -351,6 +356,7 @@ impl<N: Network> Router<N> {
         };
         retry.may_have_effect |= call_error == CallError::NoReply;
         retry.exclude_path(path);
+        self.detect_slow_transfer(path, send_time, retry);
         if now >= retry.deadline && now - send_time < SILENCE_TIMEOUT {
             // The operation's own deadline cut the try short, which says nothing about the node.
             return TryResult::Unanswered { is_node_slow: false };
@@ -370,6 +376,41 @@ impl<N: Network> Router<N> {
             Box::pin(self.refresh_addresses(retry.deadline)).await;
         }
         TryResult::Unanswered { is_node_slow }
+    }
+
+    /// Makes a call whose timeouts start again whenever a slow transfer has advanced during them.
+    async fn call_slow_path(
+        &self,
+        path: Path,
+        request: Request,
+        silence_timeout: Duration,
+        loss_timeout: Option<Duration>,
+        retry: &mut Retry,
+    ) -> Result<Reply, CallError> {
+        let network = self.get_network();
+        let mut call = pin!(self.call_path(path, request, retry.deadline));
+        loop {
+            let start_time = network.now();
+            let silence = match loss_timeout {
+                Some(_) => self.wait_for_silence(path, start_time, silence_timeout).left_future(),
+                None => pending().right_future(),
+            };
+            let deadline = start_time + loss_timeout.unwrap_or(silence_timeout);
+            let expiry = async {
+                run_until(network, deadline, silence).await;
+                // TCP pauses after a packet loss, which the full queue of a slow link causes.
+                if !self.detect_slow_transfer(path, start_time, retry) {
+                    let pause = self.wait_for_transfer_end(path, MAX_TRANSFER_PAUSE);
+                    run_until(network, network.now() + MAX_TRANSFER_PAUSE, pause).await;
+                }
+            };
+            if let Either::Left((result, _)) = select(&mut call, pin!(expiry)).await {
+                return result;
+            }
+            if !self.detect_slow_transfer(path, start_time, retry) {
+                return Err(CallError::NoReply);
+            }
+        }
     }
 
     /// Returns once nothing has arrived on `path` for `timeout`, not even the answer to a ping. The

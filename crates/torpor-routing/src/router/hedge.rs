@@ -90,6 +90,7 @@ impl<N: Network> Router<N> {
         let start_time = network.now();
         let hedges = self.list_hedge_nodes().into_iter().zip(0..).map(|(node, index)| async move {
             network.sleep_until(start_time + HEDGE_INTERVAL * u32::ilog2(index + 1)).await;
+            self.wait_for_link_capacity().await;
             match network.call(node, Request::Placement(Box::new(request.clone())), deadline).await
             {
                 Ok(Ok(Response::Placement(response))) => {

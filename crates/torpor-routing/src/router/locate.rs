@@ -130,6 +130,7 @@ impl<N: Network> Router<N> {
         let current_read = pin!(read(PlacementRequest::GetRoutesOfRanges { ranges, limit }));
         let fallback = Box::pin(async {
             self.get_network().sleep_until(self.compute_deadline(FALLBACK_DELAY)).await;
+            self.wait_for_link_capacity().await;
             read(PlacementRequest::GetRoutes { range, limit }).await
         });
         let response = select(current_read, fallback).await.factor_first().0?;

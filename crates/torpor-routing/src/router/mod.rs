@@ -23,6 +23,7 @@ mod read;
 mod reserve;
 mod retry;
 mod scan;
+mod slow_links;
 mod store_routes;
 
 use std::collections::BTreeSet;
@@ -55,6 +56,7 @@ pub use self::read::{Freshness, GetResult, MultiGetResult, ReadOptions};
 pub(crate) use self::reserve::MAX_RESERVED_KEYS;
 pub(crate) use self::retry::Retry;
 pub use self::scan::{Scan, ScanPage, ScanRow};
+pub(crate) use self::slow_links::MAX_TRANSFER_DURATION;
 use crate::Network;
 use crate::route_page::Route;
 
@@ -83,6 +85,8 @@ struct Shared<N> {
     route_refresh_time: AtomicU64,
     store_search_time: AtomicU64,
     queued_search_keys: Mutex<BTreeSet<Key>>,
+    /// Until this time, every try outlasts a slow transfer.
+    slow_link_deadline: AtomicU64,
     retry_budget: RetryBudget,
 }
 
@@ -116,6 +120,7 @@ impl<N: Network> Router<N> {
             route_refresh_time: AtomicU64::new(network.now().0),
             queued_search_keys: Default::default(),
             store_search_time: AtomicU64::new(network.now().0),
+            slow_link_deadline: AtomicU64::default(),
             retry_budget: RetryBudget::default(),
             network,
         };

@@ -42,6 +42,8 @@ pub(crate) struct Retry {
     pub(super) is_write: bool,
     /// A try has ended because a follower named another leader.
     pub(super) has_abandoned_try: bool,
+    /// The first node at which a try timed out during a slow transfer.
+    pub(super) interrupted_node: Option<NodeId>,
     /// The total duration of the tries that ended in `Overloaded`.
     pub(super) overload_wait: Duration,
     /// The nodes that have refused the request in this pass.
@@ -68,6 +70,7 @@ impl Retry {
             has_reply: false,
             is_write: false,
             has_abandoned_try: false,
+            interrupted_node: None,
             overload_wait: Duration::ZERO,
             refusing_nodes: SmallVec::new(),
             backoff_count: 0,

@@ -5,4 +5,5 @@ mod feed;
 mod mock;
 mod reads;
 mod retries;
+mod slow_links;
 mod slow_nodes;

@@ -73,6 +73,10 @@ impl Network for StoreHost {
         clock::get_cluster_ms()
     }
 
+    fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {
+        self.0.node.transport.get_slow_transfer_time(node)
+    }
+
     fn get_random(&self) -> u64 {
         rand::random()
     }

@@ -6,6 +6,8 @@
 
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -14,7 +16,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use torpor_proto::message::Lane;
-use torpor_proto::{NodeId, codec};
+use torpor_proto::{MonotonicTime, NodeId, codec};
+use torpor_routing::SLOW_TRANSFER_DURATION;
 
 use super::frame::{self, MAX_PAYLOAD_BYTES};
 use super::send_interval::{SendDecision, SendInterval};
@@ -22,6 +25,7 @@ use super::send_queue::SendQueue;
 use super::stream::{ByteStream, WriteHalf};
 use super::{Transport, dialer, reader};
 use crate::batching::BatchKind;
+use crate::clock;
 use crate::metrics::Metric;
 
 /// A queue of this size takes no further frame.
@@ -56,12 +60,13 @@ struct Writer {
 
 impl Writer {
     /// Cancel-safe: a later call writes the remainder.
-    async fn write_frames(&mut self) -> std::io::Result<()> {
+    async fn write_frames(&mut self, record_progress: impl Fn()) -> std::io::Result<()> {
         while !self.frames.is_empty() {
             match self.sink.write(self.frames.get_first_slice()).await? {
                 0 => return Err(std::io::ErrorKind::WriteZero.into()),
                 byte_count => self.frames.consume_bytes(byte_count),
             }
+            record_progress();
         }
         self.sink.flush().await
     }
@@ -91,11 +96,19 @@ pub struct Link {
     /// Notified when a connection is installed, which ends the dialing.
     pub connected: Notify,
     state: Mutex<LinkState>,
+    slow_transfer_time: AtomicU64,
 }
 
 impl Link {
     pub fn new(transport: Arc<Transport>, peer: NodeId, lane: Lane) -> Self {
-        Self { peer, lane, transport, connected: Notify::new(), state: Mutex::default() }
+        Self {
+            peer,
+            lane,
+            transport,
+            connected: Notify::new(),
+            state: Mutex::default(),
+            slow_transfer_time: AtomicU64::default(),
+        }
     }
 
     /// Queues one frame of encoded `messages` for [`Self::flush`]. Returns `false` if it is dropped.
@@ -168,7 +181,7 @@ impl Link {
     fn write_queue(self: &Arc<Self>) {
         let Some(mut writer) = self.take_writer(&mut self.state.lock()) else { return };
         for _ in 0..MAX_DIRECT_WRITES {
-            match writer.write_frames().now_or_never() {
+            match writer.write_frames(|| {}).now_or_never() {
                 None => break,
                 Some(result) => match self.finish_write(writer, result) {
                     Some(refilled_writer) => writer = refilled_writer,
@@ -181,7 +194,10 @@ impl Link {
 
     async fn drain_queue(self: Arc<Self>, mut writer: Writer) {
         let closed = writer.closed.clone();
-        while let Some(result) = closed.run_until_cancelled(writer.write_frames()).await {
+        loop {
+            let start_time = clock::get_time();
+            let write = writer.write_frames(|| self.record_transfer(start_time));
+            let Some(result) = closed.run_until_cancelled(write).await else { return };
             let Some(refilled_writer) = self.finish_write(writer, result) else { return };
             writer = refilled_writer;
         }
@@ -275,6 +291,18 @@ impl Link {
             state.unacknowledged_sweeps = None;
         }
         self.transport.calls.fail_calls(self.peer, self.lane);
+    }
+
+    /// Records that bytes have moved, in a transfer that began at `start_time`.
+    pub fn record_transfer(&self, start_time: MonotonicTime) {
+        let now = clock::get_time();
+        if now - start_time >= SLOW_TRANSFER_DURATION {
+            self.slow_transfer_time.store(now.0, Relaxed);
+        }
+    }
+
+    pub fn get_slow_transfer_time(&self) -> MonotonicTime {
+        MonotonicTime(self.slow_transfer_time.load(Relaxed))
     }
 
     /// Records that bytes arrived. `has_messages` is false if they were only empty frames.

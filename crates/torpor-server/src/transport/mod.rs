@@ -152,6 +152,13 @@ impl Transport {
         self.links.read().contains_key(&(peer, lane))
     }
 
+    /// See [`torpor_routing::Network::get_slow_transfer_time`].
+    pub fn get_slow_transfer_time(&self, peer: NodeId) -> MonotonicTime {
+        let links = self.links.read();
+        let get_time = |lane| Some(links.get(&(peer, lane))?.get_slow_transfer_time());
+        get_time(Lane::Interactive).max(get_time(Lane::Bulk)).unwrap_or_default()
+    }
+
     /// Sends `message` in a frame of its own. Returns `false` if it certainly was not sent.
     pub fn send_message(self: &Arc<Self>, to: NodeId, lane: Lane, message: &NodeMessage) -> bool {
         let link = self.get_link(to, lane);

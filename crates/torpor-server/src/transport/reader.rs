@@ -8,6 +8,7 @@ use tokio_util::sync::CancellationToken;
 use super::frame::{self, Frame, FrameError, MAX_PAYLOAD_BYTES};
 use super::link::{ConnectionRank, Link};
 use super::stream::ReadHalf;
+use crate::clock;
 use crate::metrics::Metric;
 
 /// Delivers frames until the connection ends or one is malformed, then closes the connection.
@@ -32,6 +33,8 @@ pub async fn read_connection(
 
 async fn read_frames(link: &Link, mut reader: ReadHalf) -> Result<Infallible, FrameError> {
     let transport = &link.transport;
+    // Since this time, every read has ended within a frame.
+    let mut transfer_start_time = None;
     loop {
         // All the frames of one read form one batch.
         let buffered_bytes = reader.buffer.len();
@@ -50,6 +53,11 @@ async fn read_frames(link: &Link, mut reader: ReadHalf) -> Result<Infallible, Fr
             transport.metrics.add(Metric::PeerBytesReceived, consumed_bytes as u64);
             transport.get_handler().handle_frames(link.peer, link.lane, frames);
         }
+        transfer_start_time = (!reader.buffer.is_empty())
+            .then(|| transfer_start_time.unwrap_or_else(clock::get_time));
         reader.fill_buffer().await?;
+        if let Some(start_time) = transfer_start_time {
+            link.record_transfer(start_time);
+        }
     }
 }

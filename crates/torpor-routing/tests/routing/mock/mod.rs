@@ -18,13 +18,18 @@ use torpor_proto::feed::FeedPoll;
 use torpor_proto::placement::{Decision, DecisionRequest};
 use torpor_proto::request::{RegionRequest, Reply, Request};
 use torpor_proto::txn::{AttemptId, Mutation};
-use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp};
-use torpor_routing::{CallError, CommitRequest, Gateway, Host, Network, Router};
+use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp, codec};
+use torpor_routing::{
+    CallError, CommitRequest, Gateway, Host, Network, Router, SLOW_TRANSFER_DURATION,
+};
 
 pub use self::store::{DecisionFault, Model};
 
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+const SLOW_LINK_STEP: Duration = Duration::from_millis(10);
+/// 1 Mbit/s.
+const SLOW_LINK_BYTES_PER_STEP: usize = 1250;
 const WORKER_COUNT: usize = 2;
 
 pub fn make_key(index: usize) -> Key {
@@ -56,6 +61,8 @@ pub struct Faults {
     pub queue_delays: BTreeMap<NodeId, Duration>,
     /// These stores refuse every region's request as unavailable.
     pub catching_up: BTreeSet<NodeId>,
+    /// The clients' connections to these nodes share `SLOW_LINK_BYTES_PER_STEP` evenly.
+    pub behind_slow_link: BTreeSet<NodeId>,
 }
 
 impl Faults {
@@ -67,11 +74,20 @@ impl Faults {
     }
 }
 
+#[derive(Default)]
+struct SlowConnection {
+    queued_bytes: usize,
+    delivered_bytes: usize,
+    busy_duration: Duration,
+    slow_transfer_time: MonotonicTime,
+}
+
 pub struct State {
     pub model: Model,
     pub faults: Faults,
     /// Every call of a client.
     pub client_calls: Vec<(NodeId, Request)>,
+    connections: BTreeMap<NodeId, SlowConnection>,
     timers: BTreeMap<MonotonicTime, Vec<oneshot::Sender<()>>>,
     spawned: Vec<BoxFuture<'static, ()>>,
     gateways: BTreeMap<NodeId, Gateway<MockNode>>,
@@ -87,6 +103,7 @@ pub fn run_test(seed: u64, region_count: usize, test: impl AsyncFnOnce(Cluster) 
         model: Model::new(seed, region_count),
         faults: Faults::default(),
         client_calls: Vec::new(),
+        connections: BTreeMap::new(),
         timers: BTreeMap::new(),
         spawned: Vec::new(),
         gateways: BTreeMap::new(),
@@ -169,7 +186,39 @@ impl Cluster {
         }
     }
 
+    /// Waits until `byte_count` bytes have passed the slow link, behind the connection's earlier ones.
+    async fn transfer_bytes(&self, node: NodeId, byte_count: usize) {
+        let (start_offset, end_offset) = {
+            let mut state = self.lock();
+            let connection = state.connections.entry(node).or_default();
+            connection.queued_bytes += byte_count;
+            (connection.queued_bytes - byte_count, connection.queued_bytes)
+        };
+        while self.lock().connections[&node].delivered_bytes < end_offset {
+            self.sleep(SLOW_LINK_STEP).await;
+            let State { connections, model, .. } = &mut *self.lock();
+            let busy_count =
+                connections.values().filter(|it| it.delivered_bytes < it.queued_bytes).count();
+            let connection = connections.get_mut(&node).unwrap();
+            if (start_offset..end_offset).contains(&connection.delivered_bytes) {
+                connection.delivered_bytes += SLOW_LINK_BYTES_PER_STEP / busy_count;
+                connection.busy_duration += SLOW_LINK_STEP;
+                if connection.busy_duration >= SLOW_TRANSFER_DURATION {
+                    connection.slow_transfer_time = model.now;
+                }
+                if connection.delivered_bytes >= connection.queued_bytes {
+                    connection.delivered_bytes = connection.queued_bytes;
+                    connection.busy_duration = Duration::ZERO;
+                }
+            }
+        }
+    }
+
     async fn serve_call(self, node: NodeId, request: Request, is_client: bool) -> Reply {
+        let is_link_slow = is_client && self.lock().faults.behind_slow_link.contains(&node);
+        if is_link_slow {
+            self.transfer_bytes(node, codec::encode(&request).len()).await;
+        }
         let latency = Duration::from_micros(self.lock().model.rng.random_range(200..1000));
         let extra_latency = self.lock().faults.get_delay(node, &request);
         self.sleep(latency + extra_latency).await;
@@ -185,6 +234,9 @@ impl Cluster {
         self.hang_if(|state| state.faults.frozen.contains(&node)).await;
         self.hang_if(|state| state.model.rng.random_bool(state.faults.reply_loss_probability))
             .await;
+        if is_link_slow {
+            self.transfer_bytes(node, codec::encode(&reply).len()).await;
+        }
         reply
     }
 
@@ -234,6 +286,12 @@ impl Network for MockNode {
 
     fn get_unix_ms(&self) -> u64 {
         self.cluster.lock().model.get_unix_ms()
+    }
+
+    fn get_slow_transfer_time(&self, node: NodeId) -> MonotonicTime {
+        let state = self.cluster.lock();
+        let connection = state.connections.get(&node).filter(|_| self.store.is_none());
+        connection.map(|it| it.slow_transfer_time).unwrap_or_default()
     }
 
     fn get_random(&self) -> u64 {
