@@ -52,7 +52,11 @@ impl<N: Network> Feed<N> {
         if self.is_polling_paused() {
             return;
         }
-        for store in self.frontier.drain_new_stores() {
+        while let Some(store) = self.frontier.pop_new_store() {
+            // Its regions are hedged at once, instead of after the handshake's timeout.
+            if self.router.is_suspected(store) {
+                self.frontier.reset_stream(store, true);
+            }
             self.connections.entry(store).or_insert_with(|| Connection::new(store));
         }
         let ceiling = self.get_ceiling();

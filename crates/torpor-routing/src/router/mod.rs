@@ -152,6 +152,10 @@ impl<N: Network> Router<N> {
         self.shared.nodes.choose_proxy(node, &[], self.get_network().get_random())
     }
 
+    pub(crate) fn is_suspected(&self, node: NodeId) -> bool {
+        self.shared.nodes.get_health(node).direct.is_suspected()
+    }
+
     /// Notes that `store` has answered a feed poll, so that it can relay requests for routes.
     pub(crate) fn record_contact(&self, store: NodeId) {
         self.shared.nodes.get_health(store).record_contact(self.get_network().now());

@@ -601,3 +601,16 @@ fn initial_scan_reads_small_ranges_in_parallel_and_resumes_between_them() {
         });
     }
 }
+
+#[test]
+fn new_feed_does_not_wait_for_a_store_that_its_router_suspects() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("b");
+        cluster.lock().faults.frozen.insert(NodeId(2));
+        router.get(make_key(0), Default::default(), TIMEOUT).await.unwrap();
+        let mut feed = router.subscribe(FeedOptions::default(), TIMEOUT).await.unwrap();
+        let (events, duration) = cluster.measure(feed.read_events()).await;
+        assert!(matches!(events.unwrap()[..], [FeedEvent::Resolved(_), ..]));
+        assert!(duration < SECOND / 4, "the first event took {duration:?}");
+    });
+}

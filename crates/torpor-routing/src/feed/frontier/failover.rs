@@ -15,7 +15,8 @@ use crate::route_page::REPLICA_COUNT;
 /// 325 ms without progress is a stall.
 const STALL_TICKS: u32 = 13;
 /// At a store that answers and has neighbors, the usual cause is a failed leader, which stalls every
-/// replica alike. So such a span waits 575 ms more for the election.
+/// replica alike. So such a span waits 575 ms more for the election, unless it already lags by more
+/// than an election takes.
 const ELECTION_TICKS: u32 = 23;
 /// A stalled group is not hedged while this many of its members keep leaving it for their new leaders.
 const MIN_ELECTED_REGIONS: usize = 1024;
@@ -300,10 +301,10 @@ impl Frontier {
     }
 
     fn hedge_stalled_groups(&mut self) {
-        let mut members = SpanSet::default();
+        let (mut members, progress_ts) = (SpanSet::default(), self.get_progress_ts());
         for stream in self.streams.values_mut() {
-            let stall_ticks =
-                get_group_stall_ticks(stream).max(STALL_TICKS + get_election_ticks(stream));
+            let lagging_stall_ticks = get_group_stall_ticks(stream);
+            let stall_ticks = lagging_stall_ticks.max(STALL_TICKS + get_election_ticks(stream));
             for group in stream.groups.values_mut().filter(|group| !group.is_stalled) {
                 let (tick, member_count) = group.election_progress;
                 if group.members.len() + MIN_ELECTED_REGIONS <= member_count {
@@ -311,6 +312,11 @@ impl Frontier {
                 } else if tick <= group.progress_tick {
                     group.election_progress = (group.progress_tick, group.members.len());
                 }
+                let has_elections = group.election_progress.0 > group.progress_tick;
+                let stall_ticks = match group.resolved_ts < progress_ts && !has_elections {
+                    true => lagging_stall_ticks,
+                    false => stall_ticks,
+                };
                 if self.tick.count_since(group.election_progress.0) >= stall_ticks {
                     group.is_stalled = true;
                     group.watched.insert_all(&group.members);
@@ -347,7 +353,9 @@ impl Frontier {
             return self.record_progress(id);
         }
         let election_ticks = streams.clone().map(get_election_ticks).max().unwrap_or(0);
-        if self.tick.count_since(span.progress_tick) < STALL_TICKS + election_ticks {
+        if span.own_ts >= self.get_progress_ts()
+            && self.tick.count_since(span.progress_tick) < STALL_TICKS + election_ticks
+        {
             return self.set_stall_timer(id, ELECTION_TICKS / 5);
         }
         let has_backlog =

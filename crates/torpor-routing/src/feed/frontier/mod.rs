@@ -200,9 +200,9 @@ impl Frontier {
         }
     }
 
-    /// Yields the stores that need to be polled from now on.
-    pub fn drain_new_stores(&mut self) -> impl Iterator<Item = NodeId> {
-        self.new_stores.drain(..)
+    /// Returns a store that needs to be polled from now on.
+    pub fn pop_new_store(&mut self) -> Option<NodeId> {
+        self.new_stores.pop()
     }
 
     /// Returns true if nothing is subscribed at `store`, whose subscription must then be abandoned.

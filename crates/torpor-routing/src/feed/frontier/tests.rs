@@ -141,3 +141,24 @@ fn region_that_keeps_changing_groups_without_an_advance_is_hedged() {
     }
     assert_eq!(frontier.streams.len(), 3);
 }
+
+#[test]
+fn stalled_region_waits_for_an_election_only_if_it_does_not_lag_yet() {
+    for (lag_ms, expected_tick_counts) in [(900, 36..40), (1100, 13..14)] {
+        for group in [None, Some(1)] {
+            let mut frontier = create_frontier();
+            let newest_ts = Timestamp(20).saturating_add(Duration::from_millis(lag_ms));
+            let groups = [(1, 20), (2, newest_ts.0)];
+            apply_groups(&mut frontier, group, &groups);
+            let hedge_tick_count = (1..).find(|_| {
+                apply_groups(&mut frontier, None, &groups);
+                frontier.handle_tick(Timestamp::MAX);
+                frontier.streams.len() == 3
+            });
+            assert!(
+                expected_tick_counts.contains(&hedge_tick_count.unwrap()),
+                "{lag_ms} ms, {group:?}"
+            );
+        }
+    }
+}
