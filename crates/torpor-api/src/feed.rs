@@ -22,6 +22,9 @@ use crate::v1::{self, feed_request};
 
 /// Under a second, so that each region is reported in every second despite scheduling delays.
 const REGION_REPORT_INTERVAL: Duration = Duration::from_millis(900);
+/// A larger advance of the feed's minimum ends a stall, to whose lag the wait for the next report would
+/// add. A replay advances that far all the time, so each interval has at most one early report.
+const MAX_UNREPORTED_ADVANCE: Duration = Duration::from_millis(1200);
 /// A few check rounds, after which the feed normally knows every region.
 const FIRST_REGION_REPORT_DELAY: Duration = Duration::from_millis(300);
 /// Leaves space in a message for the transaction's other fields.
@@ -88,8 +91,14 @@ pub fn convert_feed<S: Stream<Item = Result<Vec<FeedEvent>, Error>>>(
     format: FeedFormat,
 ) -> Result<impl Stream<Item = Result<Vec<Event>, Error>> + use<S>, Error> {
     check_feed_end(checkpoints.get_start_ts(), format.until_ts)?;
-    let converter =
-        Converter { checkpoints, format, regions: RegionTable::default(), is_finished: false };
+    let converter = Converter {
+        resolved_ts: checkpoints.get_start_ts(),
+        checkpoints,
+        format,
+        regions: RegionTable::default(),
+        early_report_ts: None,
+        is_finished: false,
+    };
     let first_report = Instant::now() + FIRST_REGION_REPORT_DELAY;
     let mut reports = tokio::time::interval_at(first_report, REGION_REPORT_INTERVAL);
     reports.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -103,6 +112,8 @@ pub fn convert_feed<S: Stream<Item = Result<Vec<FeedEvent>, Error>>>(
             }
             let events = tokio::select! {
                 _ = reports.tick(), if format.delivery == v1::Delivery::PerRegion => {
+                    converter.early_report_ts =
+                        Some(converter.resolved_ts.saturating_add(MAX_UNREPORTED_ADVANCE));
                     converter.report_regions().collect()
                 }
                 events = source.next() => match events {
@@ -120,6 +131,9 @@ struct Converter {
     checkpoints: CheckpointTable,
     format: FeedFormat,
     regions: RegionTable,
+    resolved_ts: Timestamp,
+    /// The regions are reported as soon as `resolved_ts` passes this.
+    early_report_ts: Option<Timestamp>,
     is_finished: bool,
 }
 
@@ -135,7 +149,10 @@ impl Converter {
                 FeedEvent::TxnPart(write) => {
                     output.push(Event::Txn(v1::FeedTxn { continued: true, ..convert_txn(&write) }));
                 }
-                FeedEvent::Resolved(ts) if ts < until_ts => output.push(self.build_resolved(ts)),
+                FeedEvent::Resolved(ts) if ts < until_ts => {
+                    self.resolved_ts = ts;
+                    output.push(self.build_resolved(ts));
+                }
                 FeedEvent::Resolved(_) => {
                     output.extend(self.report_regions());
                     output.push(self.build_resolved(until_ts));
@@ -168,6 +185,10 @@ impl Converter {
                     output.push(Event::GroupResolved(v1::GroupResolved { group, ts }));
                 }
             }
+        }
+        if !self.is_finished && self.early_report_ts.take_if(|ts| *ts < self.resolved_ts).is_some()
+        {
+            output.extend(self.report_regions());
         }
         output
     }
@@ -205,4 +226,45 @@ fn convert_txn(write: &CommittedWrite) -> v1::FeedTxn {
 
 fn convert_row(Row { key, value, commit_ts }: Row) -> Event {
     Event::Row(v1::Row { key, value: Some(value), commit_ts: commit_ts.0, store_id: 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{TryStreamExt, stream};
+    use torpor_proto::{ClusterId, RegionId};
+    use torpor_routing::Checkpoint;
+
+    use super::*;
+
+    /// Returns the time of each report in 4 s, for a region that is at `get_resolved_ms(time_ms)`.
+    async fn list_report_times_ms(get_resolved_ms: fn(u64) -> u64) -> Vec<u128> {
+        let start_time = Instant::now();
+        let source = stream::iter((50..4000).step_by(100)).then(async |time_ms| {
+            tokio::time::sleep_until(start_time + Duration::from_millis(time_ms)).await;
+            let (region, range) = (RegionId(1), KeyRange::default());
+            let ts = Timestamp::from_physical_ms(get_resolved_ms(time_ms));
+            Ok(vec![
+                FeedEvent::GroupResolved { group: 1, ts },
+                FeedEvent::Region { region, range, group: 1 },
+                FeedEvent::Resolved(ts),
+            ])
+        });
+        let checkpoints = CheckpointTable::new(Checkpoint::new(ClusterId(1), Timestamp::ZERO));
+        let format = FeedFormat { delivery: v1::Delivery::PerRegion, until_ts: Timestamp::MAX };
+        let times =
+            convert_feed(source, checkpoints, format).unwrap().try_filter_map(async |events| {
+                let has_report =
+                    events.iter().any(|event| matches!(event, Event::RegionResolved(_)));
+                Ok(has_report.then(|| start_time.elapsed().as_millis()))
+            });
+        times.try_collect().await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn regions_are_reported_as_soon_as_a_stall_ends() {
+        assert_eq!(list_report_times_ms(|time_ms| time_ms).await, [300, 1200, 2100, 3000, 3900]);
+        let after_stall = list_report_times_ms(|time_ms| if time_ms < 2200 { 0 } else { time_ms });
+        assert_eq!(after_stall.await, [300, 1200, 2100, 2250, 3000, 3900]);
+        assert_eq!(list_report_times_ms(|time_ms| 100 * time_ms).await.len(), 10);
+    }
 }

@@ -46,7 +46,7 @@ struct Entries {
 }
 
 impl CheckpointTable {
-    pub(super) fn new(start: Checkpoint) -> Self {
+    pub fn new(start: Checkpoint) -> Self {
         Self { start, entries: Arc::default() }
     }
 
