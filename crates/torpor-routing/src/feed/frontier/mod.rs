@@ -60,8 +60,8 @@ pub(super) struct Frontier {
     /// The cluster's time, as the consumer estimates it. It only chooses replicas.
     clock_ts: Timestamp,
     tick: Tick,
-    /// When a route last filled a gap.
-    route_tick: Tick,
+    /// The start of one gap, and since when it has waited for its route.
+    watched_gap: Option<(Key, Tick)>,
     /// When the frontier last looked for an overdue route.
     search_tick: Tick,
     /// When to check whether a span that follows no group has stalled.
@@ -107,7 +107,7 @@ impl Frontier {
             newest_ts,
             clock_ts: Timestamp::ZERO,
             tick: Tick::default(),
-            route_tick: Tick::default(),
+            watched_gap: None,
             search_tick: Tick::default(),
             stall_timers: BTreeMap::new(),
             dropped_slots: VecDeque::new(),

@@ -32,13 +32,18 @@ impl Frontier {
 
     /// Returns subscribed keys whose route the directory has not delivered in time.
     pub fn take_overdue_range(&mut self) -> Option<KeyRange> {
+        // The directory can lack one route while it keeps delivering others.
+        if self.watched_gap.as_ref().is_none_or(|(start, _)| !self.gaps.contains_key(start)) {
+            self.watched_gap = self.gaps.keys().next().map(|start| (start.clone(), self.tick));
+        }
         if self.tick.count_since(self.search_tick) < SEARCH_INTERVAL_TICKS {
             return None;
         }
         self.search_tick = self.tick;
-        let is_directory_late = self.tick.count_since(self.route_tick) >= DIRECTORY_TIMEOUT_TICKS;
-        if let Some(gap) = self.gaps.values().next().filter(|_| is_directory_late) {
-            return Some(gap.range.clone());
+        if let Some((start, tick)) = &self.watched_gap
+            && self.tick.count_since(*tick) >= DIRECTORY_TIMEOUT_TICKS
+        {
+            return Some(self.gaps[start].range.clone());
         }
         let overdue_ts = self
             .newest_ts
@@ -131,7 +136,6 @@ impl Frontier {
         let own_ts = gaps.iter().map(|gap| gap.resolved_ts).min().expect("there is a gap");
         let id = self.spans.insert_span(Span::new(loaded.clone(), page_index, own_ts, self.tick));
         self.holders.insert(own_ts);
-        self.route_tick = self.tick;
         if gaps.iter().any(|gap| gap.resolved_ts > own_ts) {
             let range = loaded.page.get_range(page_index);
             let floors = gaps.iter().filter_map(|gap| {

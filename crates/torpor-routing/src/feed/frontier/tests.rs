@@ -24,8 +24,11 @@ fn create_frontier() -> Frontier {
 }
 
 fn insert_route(frontier: &mut Frontier, epoch: Epoch) {
+    insert_route_of_range(frontier, epoch, KeyRange::default());
+}
+
+fn insert_route_of_range(frontier: &mut Frontier, epoch: Epoch, range: KeyRange) {
     let voters = (1..=3).map(|id| Peer { replica: ReplicaId(id), store: NodeId(id) }).collect();
-    let range = KeyRange::default();
     let descriptor = RegionDescriptor { id: REGION, epoch, range, voters, replica_move: None };
     assert!(frontier.insert_page(RoutePage::from_descriptors(&[descriptor]).unwrap()));
 }
@@ -161,4 +164,15 @@ fn stalled_region_waits_for_an_election_only_if_it_does_not_lag_yet() {
             );
         }
     }
+}
+
+#[test]
+fn missing_route_becomes_overdue_although_another_keeps_changing() {
+    let mut frontier = create_frontier();
+    let overdue_range = (2..40).find_map(|epoch| {
+        insert_route_of_range(&mut frontier, Epoch(epoch), KeyRange::new("", "m"));
+        frontier.handle_tick(Timestamp::MAX);
+        frontier.take_overdue_range()
+    });
+    assert_eq!(overdue_range, Some(KeyRange::new("m", "")));
 }
