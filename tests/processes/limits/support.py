@@ -66,13 +66,8 @@ def build_delete(key):
     return pb.Mutation(delete=pb.Mutation.Delete(key=key))
 
 
-def limit_client_link(cluster, rate, port_field="sport"):
-    """Shapes what the nodes' client ports send, or with "dport" receive, with a queue of 100 ms."""
-    ports = [node["address"].split(":")[1] for node in cluster.list_nodes()]
-    limit_port_rate([f"{port_field} {port}" for port in ports], rate)
-
-
-def limit_port_rate(port_selectors, rate):
+def limit_client_link(cluster, rate):
+    """Shapes only what the nodes' client ports send, with a queue of 100 ms."""
     commands = [
         "ip link set lo mtu 1500 gso_max_size 3000",
         "tc qdisc add dev lo root handle 1: htb default 9",
@@ -81,8 +76,8 @@ def limit_port_rate(port_selectors, rate):
         f"tc qdisc add dev lo parent 1:1 tbf rate {rate} burst 32k latency 100ms",
     ]
     commands += [
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip {selector} 0xffff flowid 1:1"
-        for selector in port_selectors
+        f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1"
+        for port in (node["address"].split(":")[1] for node in cluster.list_nodes())
     ]
     subprocess.run(" && ".join(commands), shell=True, check=True)
 
