@@ -31,6 +31,10 @@ the change and with the second version, alternately, on three cores of a busy ma
 With a voter down, a write takes one more round trip between zones, and a member's sync. A store asks at most once in 0.2 ms for each of
 its peers, which by calculation adds up to 60 ms among 300 stores.
 
+With round trips of 120 and 180 ms and one zone paused, eight clients made 90 to 139 commits across regions in 10 s, against 106 to 164
+before, in four runs each. The worst lag at the zone's loss was 1.7 to 2.7 s, against 1.8 to 3.1 s. Six earlier runs each, beside other
+tests on the same cores, gave 2.0 to 4.3 s against 2.1 to 4.0 s.
+
 **What remains.** A read or a feed can see a write before it is acknowledged, and such a snapshot can then still lose it. A placement
 member does not wait for its witnesses, so its window stays at 10 ms, or 1 s if the stores lose power too. The same rule there would make
 each decision wait for stores of two zones while a member is down. It was not built: a starting member would have to hear those very
