@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{BatchId, FromPlacement, RegionReport, is_statistics_batch};
 use torpor_proto::request::Response;
@@ -15,6 +16,11 @@ use crate::message::{BatchRequest, BatchResult, Body, Outbox};
 
 /// Further requests wait in a batch, so the leader's message rate does not follow the store count.
 const MAX_BATCHES_IN_FLIGHT: usize = 4;
+/// A batch of timestamps or decisions waits this long for one of those slots. Between distant zones
+/// and after an election, each slot takes a round trip, which would add to the resolved lag.
+const MAX_SLOT_WAIT: Duration = Duration::from_millis(25);
+/// The most batches in flight, with those that have waited for [`MAX_SLOT_WAIT`].
+const MAX_DELAYED_BATCHES_IN_FLIGHT: usize = 20;
 /// The queues of descriptor reports and of statistics reports.
 const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
 const MAX_QUEUE_BYTES: usize = 32 << 20;
@@ -24,7 +30,7 @@ const MAX_MERGED_REPORTS: usize = 512;
 /// An older batch takes no further request, since the request would expire with it.
 const MAX_MERGE_AGE: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Requester {
     Store {
         store: NodeId,
@@ -120,12 +126,22 @@ struct Batch {
     last_sent: Option<((Term, Option<NodeId>), RunningTime)>,
 }
 
+impl Batch {
+    /// `index` is the batch's position in its queue. Returns `None` once it has been sent.
+    fn find_first_send_time(&self, index: usize) -> Option<RunningTime> {
+        let wait = if index < MAX_BATCHES_IN_FLIGHT { Duration::ZERO } else { MAX_SLOT_WAIT };
+        self.last_sent.is_none().then_some(self.created_at + wait)
+    }
+}
+
 struct Queue {
     batches: VecDeque<Batch>,
     byte_count: usize,
     resend_interval: Duration,
     timeout: Duration,
     max_in_flight_count: usize,
+    /// When each request in `batches` last arrived.
+    request_times: FxHashMap<Requester, RunningTime>,
     /// The latest answer in a report queue. Other queues leave it at zero.
     progressed_at: RunningTime,
 }
@@ -138,6 +154,7 @@ impl Queue {
             resend_interval: Duration::from_millis(resend_interval_ms),
             timeout: Duration::from_millis(timeout_ms),
             max_in_flight_count: MAX_BATCHES_IN_FLIGHT,
+            request_times: FxHashMap::default(),
             progressed_at: RunningTime::ZERO,
         }
     }
@@ -148,14 +165,22 @@ impl Queue {
 
     /// A backlog of reports can be longer than `timeout`. If its batches expired by age, each would
     /// reach the leader just before it expires, and the leader would examine it again and again.
-    fn is_front_expired(&self, now: RunningTime) -> bool {
-        let front = self.batches.front();
-        front.is_some_and(|batch| now >= batch.created_at.max(self.progressed_at) + self.timeout)
+    ///
+    /// A batch also stays while all of its requesters repeat their requests, since its answer may be
+    /// on the way.
+    fn find_expired_batch(&self, now: RunningTime) -> Option<usize> {
+        let is_expired = |time: RunningTime| now >= time.max(self.progressed_at) + self.timeout;
+        let is_abandoned = |it| self.request_times.get(it).is_none_or(|time| is_expired(*time));
+        (self.batches.iter().take_while(|batch| is_expired(batch.created_at)))
+            .position(|batch| batch.requesters.iter().any(|(it, _)| is_abandoned(it)))
     }
 
     fn remove_batch(&mut self, index: usize) -> Batch {
         let batch = self.batches.remove(index).expect("index is within the queue");
         self.byte_count -= batch.byte_count;
+        for (requester, _) in &batch.requesters {
+            self.request_times.remove(requester);
+        }
         batch
     }
 }
@@ -169,11 +194,12 @@ pub(crate) struct Batcher {
 
 impl Batcher {
     pub fn new(incarnation: u64) -> Self {
+        let max_in_flight_count = MAX_DELAYED_BATCHES_IN_FLIGHT;
         Self {
             next_id: BatchId { incarnation, sequence: 0 },
             queues: [
-                Queue::new(100, 1000),
-                Queue::new(250, 1000),
+                Queue { max_in_flight_count, ..Queue::new(100, 1000) },
+                Queue { max_in_flight_count, ..Queue::new(250, 1000) },
                 Queue::new(500, 3000),
                 Queue::new(250, 1000),
                 Queue::new(250, 1000),
@@ -182,6 +208,7 @@ impl Batcher {
         }
     }
 
+    /// A request that still waits for the leader's answer is not queued again.
     pub fn add_request(
         &mut self,
         now: RunningTime,
@@ -189,6 +216,10 @@ impl Batcher {
         request: BatchRequest,
     ) -> Result<(), Error> {
         let queue = &mut self.queues[request.get_queue_index()];
+        if let Some(time) = queue.request_times.get_mut(&requester) {
+            *time = now;
+            return Ok(());
+        }
         if queue.byte_count >= MAX_QUEUE_BYTES {
             return Err(Error::Overloaded(format!(
                 "the placement member has {} bytes of requests queued; retry later",
@@ -197,6 +228,7 @@ impl Batcher {
         }
         let (entry, byte_count) = ((requester, request.count_results()), request.count_bytes());
         queue.byte_count += byte_count;
+        queue.request_times.insert(requester, now);
         if let Some(batch) = queue.batches.back_mut()
             && batch.last_sent.is_none()
             && now < batch.created_at + MAX_MERGE_AGE
@@ -223,11 +255,12 @@ impl Batcher {
     ) -> Vec<(BatchId, BatchRequest)> {
         let mut due_batches = Vec::new();
         for queue in &mut self.queues {
-            for batch in queue.batches.iter_mut().take(queue.max_in_flight_count) {
-                let is_due = batch.last_sent.is_none_or(|(recipient, sent_at)| {
+            let window = queue.batches.iter_mut().take(queue.max_in_flight_count);
+            for (index, batch) in window.enumerate() {
+                let is_overdue = batch.last_sent.is_some_and(|(recipient, sent_at)| {
                     recipient != (term, leader) || now >= sent_at + queue.resend_interval
                 });
-                if is_due {
+                if is_overdue || batch.find_first_send_time(index).is_some_and(|time| time <= now) {
                     batch.last_sent = Some(((term, leader), now));
                     due_batches.push((batch.id, batch.request.clone()));
                 }
@@ -236,14 +269,10 @@ impl Batcher {
         due_batches
     }
 
-    /// Returns whether an earlier copy of `request` still waits for the leader's answer.
-    pub fn has_request(&self, requester: Requester, request: &BatchRequest) -> bool {
-        let batches = self.queues[request.get_queue_index()].batches.iter();
-        batches.flat_map(|batch| &batch.requesters).any(|entry| entry.0 == requester)
-    }
-
-    pub fn has_sendable_batch(&self) -> bool {
-        self.queues.iter().flat_map(Queue::list_window).any(|batch| batch.last_sent.is_none())
+    /// Returns when the next new batch is due.
+    pub fn find_send_time(&self) -> Option<RunningTime> {
+        let batches = self.queues.iter().flat_map(|queue| queue.list_window().enumerate());
+        batches.filter_map(|(index, batch)| batch.find_first_send_time(index)).min()
     }
 
     /// Divides a result among the requesters of its batch. Only the first result of a batch counts.
@@ -277,8 +306,8 @@ impl Batcher {
         counters: &mut Counters,
     ) {
         for queue in &mut self.queues {
-            while queue.is_front_expired(now) {
-                for (requester, _) in queue.remove_batch(0).requesters {
+            while let Some(index) = queue.find_expired_batch(now) {
+                for (requester, _) in queue.remove_batch(index).requesters {
                     counters.add(Counter::RequestsExpired, 1);
                     let Requester::Local(token) = requester else { continue };
                     let error = Error::Unavailable(format!(

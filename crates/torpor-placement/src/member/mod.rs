@@ -165,8 +165,7 @@ impl Member {
         self.advance_images();
         self.discard_log_tail();
         let has_garbage = self.state.decisions.collect_garbage();
-        let has_batches = self.get_leader().is_some() && self.batcher.has_sendable_batch();
-        self.has_unfinished_work = has_unapplied_entries || has_garbage || has_batches;
+        self.has_unfinished_work = has_unapplied_entries || has_garbage;
     }
 
     pub fn drain_actions(&mut self) -> impl Iterator<Item = Action> {
@@ -181,7 +180,8 @@ impl Member {
             None if self.hand_over_at.is_some() => RunningTime::MAX,
             None => self.election.get_deadline(self.get_election_latencies()),
         };
-        Some(self.clock.get_poll_time(deadline))
+        let send_time = self.batcher.find_send_time().unwrap_or(RunningTime::MAX);
+        Some(self.clock.get_poll_time(deadline.min(send_time)))
     }
 
     pub fn get_counters(&self) -> &Counters {

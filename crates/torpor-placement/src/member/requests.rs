@@ -68,12 +68,7 @@ impl Member {
             }
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        let requester = Requester::Store { store, id, relay };
-        if !(matches!(request, BatchRequest::Regions(_))
-            && self.batcher.has_request(requester, &request))
-        {
-            self.add_request(requester, request);
-        }
+        self.add_request(Requester::Store { store, id, relay }, request);
     }
 
     /// A collection point that is lost is made up for by the next one.
@@ -175,9 +170,8 @@ impl Member {
 
     /// Like a store's request, it joins a batch that is yet to be sent, whose message confirms the term.
     pub(super) fn relay_batch(&mut self, member: NodeId, id: BatchId, request: BatchRequest) {
-        let requester = Requester::Member { member, id };
-        if self.is_leader_answering() && !self.batcher.has_request(requester, &request) {
-            self.add_request(requester, request);
+        if self.is_leader_answering() {
+            self.add_request(Requester::Member { member, id }, request);
         }
     }
 

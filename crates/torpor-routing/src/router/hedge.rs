@@ -43,9 +43,12 @@ impl<N: Network> Router<N> {
             return self.call_member(request, retry).await;
         }
         // A stale answer ends the read too, so the first node varies. The store that answered last
-        // can be one that reaches only a stale member.
+        // can be one that reaches only a stale member. The leader itself checks a history, and a feed holds
+        // its frames back meanwhile, so that request starts at the nearest member.
         let mut candidates = self.list_candidates(request);
-        if self.get_network().get_random().is_multiple_of(2) {
+        if !matches!(request, PlacementRequest::CheckHistory(_))
+            && self.get_network().get_random().is_multiple_of(2)
+        {
             candidates.splice(..0, self.list_relay_stores().into_iter().take(1));
         }
         let deadline = retry.deadline;

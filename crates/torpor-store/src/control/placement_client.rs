@@ -21,8 +21,13 @@ const MEMBER_TIMEOUT: Duration = Duration::from_millis(150);
 /// How often a batch also goes to the nearest member, while another one is in use, or to another one
 /// while the current member is slow.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const DECISION_TIMEOUT: Duration = Duration::from_millis(1500);
-const MAX_DECISION_BATCHES: usize = 2;
+const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
+/// While fewer batches of decisions are in flight, the next one is sent at once.
+const IMMEDIATE_DECISION_BATCHES: usize = 2;
+/// Otherwise it follows the newest one after this time. Waiting for an answer
+/// would add a round trip between distant zones to the resolved lag.
+const DECISION_BATCH_DELAY: Duration = Duration::from_millis(25);
+const MAX_DECISION_BATCHES: usize = 16;
 const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH as usize;
 /// Finalized attempts wait for a batch with requests, unless there are this many or a report is due.
 const FINALIZED_BATCH_LENGTH: usize = 1024;
@@ -314,7 +319,9 @@ impl PlacementClient {
 
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         let decision_retries = self.decision_batches.iter().map(|batch| batch.retry_at);
-        self.timestamp_batch.iter().map(|batch| batch.retry_at).chain(decision_retries).min()
+        let retries =
+            self.timestamp_batch.iter().map(|batch| batch.retry_at).chain(decision_retries);
+        retries.chain(self.find_decision_batch_time()).min()
     }
 
     pub fn flush(&mut self, now: MonotonicTime, output: &mut Output) {
@@ -328,15 +335,25 @@ impl PlacementClient {
         for batch in self.decision_batches.extract_if(.., is_expired) {
             answer_decisions(batch.waiters.into_iter().map(|waiter| (waiter, None)), output);
         }
-        let is_due = self.is_finalized_due || self.finalized.len() >= FINALIZED_BATCH_LENGTH;
-        if self.decision_batches.len() < MAX_DECISION_BATCHES
-            && (is_due || !self.decision_queue.is_empty())
-        {
+        if self.find_decision_batch_time().is_some_and(|time| time <= now) {
             let batch = self.take_decision_batch(now);
             self.decision_batches.push(batch);
         }
         for batch in &mut self.decision_batches {
             self.choice.send(batch, now, output);
+        }
+    }
+
+    /// Returns when the next batch of decisions is due.
+    fn find_decision_batch_time(&self) -> Option<MonotonicTime> {
+        let has_content = !self.decision_queue.is_empty()
+            || self.is_finalized_due
+            || self.finalized.len() >= FINALIZED_BATCH_LENGTH;
+        match self.decision_batches.len() {
+            _ if !has_content => None,
+            ..IMMEDIATE_DECISION_BATCHES => Some(MonotonicTime::default()),
+            MAX_DECISION_BATCHES.. => None,
+            count => Some(self.decision_batches[count - 1].created_at + DECISION_BATCH_DELAY),
         }
     }
 

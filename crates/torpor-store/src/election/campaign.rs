@@ -65,7 +65,7 @@ impl Replica {
             context.doubts.add(region, context.env.now);
         }
         if !self.is_leader()
-            && !context.elections.timers.contains(region)
+            && (!context.elections.timers.contains(region) || self.has_become_first(context))
             && self.needs_campaign(Trigger::Change, context)
         {
             let (deadline, kind) = match (self.get_rank_delay(None, context), self.get_awake()) {
@@ -76,6 +76,16 @@ impl Replica {
             };
             context.elections.timers.schedule(region, deadline, kind, Trigger::Timeout);
         }
+    }
+
+    /// Returns whether this replica waits for the turn of a voter that now ranks behind it. If the leader
+    /// fails together with the timestamp service, each voter first learns of its own lack of timestamps.
+    /// It still holds the failed leader's claim, so it has voted for no successor.
+    fn has_become_first(&self, context: &Context) -> bool {
+        self.get_awake().is_some_and(|awake| awake.group.get_leader().is_some())
+            && context.elections.timers.is_waiting_for_turn(self.get_region_id())
+            && self.get_claimant().is_some_and(|store| context.env.liveness.is_silent(store))
+            && self.get_rank_delay(None, context).is_zero()
     }
 
     /// Gives another replica `delay` to win its election and to claim this one.

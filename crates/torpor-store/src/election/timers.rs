@@ -39,6 +39,10 @@ impl Timers {
         self.timers.get(&region).is_some_and(|timer| timer.2 == Trigger::Required)
     }
 
+    pub(super) fn is_waiting_for_turn(&self, region: RegionId) -> bool {
+        matches!(self.timers.get(&region), Some((_, TimerKind::Waiting, Trigger::Timeout)))
+    }
+
     pub fn has_large_backlog(&self) -> bool {
         self.timers.len() >= MIN_LARGE_BACKLOG_LENGTH
     }
