@@ -7,7 +7,7 @@ use torpor_proto::operator::OperatorRequest;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::{NodeId, RegionId, Timestamp};
 use torpor_routing::{Freshness, RecoveryReport, VerifyOptions};
-use torpor_sim::{ClusterConfig, FaultId, MessageFilter, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, FaultId, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
@@ -486,6 +486,35 @@ fn returning_voter_needs_no_snapshot_after_the_log_only_replica_has_failed() {
             assert_eq!(script.get(&get_key(REGION, 2), returning), Ok(None));
         });
     }
+}
+
+/// A leader sends its entries before it syncs them. Its successor must still have those that it has lost.
+#[test]
+fn former_leader_that_lost_entries_needs_no_snapshot_after_the_log_only_replica_has_failed() {
+    run_script(|script| {
+        let (leader, [follower, successor]) = script.get_roles();
+        let faults = make_follower_log_only(script);
+        script.repair(faults.absence);
+        script.advance(2 * SECOND);
+        let hang = script.inject(Fault::HangDisk(leader));
+        for key_index in 2..6 {
+            script.start_commit(&[get_key(REGION, key_index)], "unsynced");
+            script.advance(100 * MILLISECOND);
+        }
+        script.advance(300 * MILLISECOND);
+        let crash = script.cut_power(leader);
+        script.repair(hang);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), successor);
+        script.advance(SECOND);
+        script.cut_power(follower);
+        script.hold_messages(successor, leader, filters::SNAPSHOT_CHUNKS);
+        script.repair(crash);
+
+        script.advance(MAX_LAG);
+        assert!(!script.is_behind(leader), "the former leader waits for a snapshot");
+        script.put(&get_key(REGION, 3), "without the log-only replica").unwrap();
+        assert_has_all_writes(script, leader);
+    });
 }
 
 #[test]

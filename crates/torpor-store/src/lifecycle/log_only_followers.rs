@@ -5,10 +5,13 @@
 //!
 //! The third voter then cannot become log-only or be rebuilt. So that it needs no snapshot, the leader
 //! keeps every entry that it lacks, also across a restart. The log-only voter's own limit bounds them.
+//! The leader can become that third voter itself, so it commits no entry that it could still lose.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_proto::raft::{RaftBody, RaftMessage};
+use torpor_proto::region::Peer;
 use torpor_proto::{LogIndex, MonotonicTime, NodeId, RegionId, ReplicaId, Term};
 
 use crate::region::{LogItem, LogOnlyFollower};
@@ -79,6 +82,29 @@ impl LogOnlyFollowers {
         if self.by_region.insert(region, follower).is_none_or(|known| known.replica != replica) {
             output.log.items.push(LogItem::LogOnlyFollower { region, follower: Some(follower) });
         }
+    }
+
+    /// Returns the part of an acceptance of `index` that counts. That of a log-only follower ends at
+    /// the leader's synced entries: the third voter discards committed ones, and a leader that had lost
+    /// them would need a snapshot.
+    pub fn limit_acceptance(&self, leader: &Replica, from: ReplicaId, index: LogIndex) -> LogIndex {
+        match leader.get_awake() {
+            Some(awake) if self.find_follower(leader.get_region_id()) == Some(from) => {
+                index.min(awake.group.get_matched_index(leader.id))
+            }
+            _ => index,
+        }
+    }
+
+    /// Returns the log-only follower's latest acceptance if only a part of it has counted. To Raft it
+    /// is a delayed message.
+    pub fn find_deferred_acceptance(&self, leader: &Replica) -> Option<(Peer, RaftMessage)> {
+        let &LogOnlyFollower { replica, term, index } =
+            self.by_region.get(&leader.get_region_id())?;
+        let link = leader.get_links().iter().find(|link| link.peer.replica == replica)?;
+        let message = RaftMessage { term, body: RaftBody::AppendAccepted { index } };
+        (term == leader.get_term() && leader.get_awake()?.group.get_matched_index(replica) < index)
+            .then_some((link.peer, message))
     }
 
     /// Only a complete replica sends a plain acceptance.

@@ -33,7 +33,15 @@ impl Awake {
 }
 
 impl Replica {
-    pub fn handle_raft_message(&mut self, from: Peer, message: RaftMessage, context: &mut Context) {
+    pub fn handle_raft_message(
+        &mut self,
+        from: Peer,
+        mut message: RaftMessage,
+        context: &mut Context,
+    ) {
+        if let RaftBody::AppendAccepted { index } = &mut message.body {
+            *index = context.log_only_followers.limit_acceptance(self, from.replica, *index);
+        }
         if let RaftBody::PreVoteRequest { last } = message.body {
             if !self.admit_pre_vote(from, last, context) {
                 return;
@@ -173,6 +181,9 @@ impl Replica {
             if awake.group.is_leader() {
                 awake.touch(self.state.descriptor.id, context);
             }
+        }
+        if let Some((from, message)) = context.log_only_followers.find_deferred_acceptance(self) {
+            self.handle_raft_message(from, message, context);
         }
     }
 
