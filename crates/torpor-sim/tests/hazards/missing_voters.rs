@@ -280,3 +280,21 @@ fn parent_that_missed_the_rollback_of_a_merge_vacates_the_range_of_a_child() {
         script.wait_until(MAX_LAG, |script| script.inspect_replica(CHILD, missing).is_some());
     });
 }
+
+/// The stalled leader has the longest log, and the other candidate must first create the third voter.
+#[test]
+fn stalled_leader_leaves_its_successor_the_time_to_create_a_voter() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let (leader, [missing, other]) = script.get_roles();
+        script.split_without(missing);
+        script.hold_messages(leader, [missing, other], filters::APPENDS);
+        let offers = script.hold_messages(NodeSet::ALL, missing, filters::SNAPSHOT_OFFERS);
+        script.start_commit(&[get_key(REGION, SPLIT_KEY_INDEX)], "new");
+        script.wait_for_count("stalled_leaders", MAX_LAG);
+        script.advance(300 * MILLISECOND);
+        script.repair(offers);
+
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < MAX_LAG, "the lag is {lag:?}");
+    });
+}

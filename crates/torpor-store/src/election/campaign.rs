@@ -270,7 +270,10 @@ impl Replica {
             let has_stalled =
                 |store| context.env.liveness.find_probation(store) == Some(Probation::AfterStall);
             if has_stalled(context.env.config.store) && !has_stalled(candidate.store) {
-                delay = delay.max(self.get_turn_duration(context));
+                delay = delay.max(match self.has_faster_majority(context) {
+                    true => context.env.config.tuning.get_stall_timeout(),
+                    false => self.get_turn_duration(context),
+                });
             }
             let deadline = context.env.now + delay;
             context.elections.timers.require_campaign(self.get_region_id(), deadline);

@@ -90,13 +90,22 @@ impl Replica {
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
             context.output.needs_extra_round = true;
             self.update_group(context, |group| group.step_down());
-            self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
+            self.postpone_campaign(self.get_abstention_duration(context), context);
+        }
+    }
+
+    /// Returns how long a stalled leader leaves the election to the others. With its longer log it would
+    /// win again, while they may first have to create a voter.
+    fn get_abstention_duration(&self, context: &Context) -> Duration {
+        match self.has_faster_majority(context) {
+            true => context.env.config.tuning.get_stall_timeout(),
+            false => context.env.config.tuning.get_response_timeout(),
         }
     }
 
     /// Returns whether two other voters can be expected to commit sooner than this leader. Under a load
     /// that is too high for every store, the followers are congested, or all end up on probation.
-    fn has_faster_majority(&self, context: &Context) -> bool {
+    pub(super) fn has_faster_majority(&self, context: &Context) -> bool {
         let (view, liveness) = (self.get_view(context), &context.env.liveness);
         let followers = self.state.descriptor.voters.iter().map(|voter| voter.store).filter(|it| {
             liveness.find_answering(*it).is_some_and(|it| it.congestion < Congestion::Storage)
@@ -123,6 +132,6 @@ impl Replica {
         context.output.counters.increment(Counter::StalledLeaders);
         context.elections.has_stalled_leader = true;
         context.output.needs_extra_round = true;
-        self.postpone_campaign(context.env.config.tuning.get_response_timeout(), context);
+        self.postpone_campaign(self.get_abstention_duration(context), context);
     }
 }
