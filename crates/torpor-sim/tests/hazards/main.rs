@@ -1,9 +1,11 @@
 //! Scenarios in which similar systems have failed. Each script asserts that it has reached its
 //! situation and its outcome, and then every checker judges its history.
 
+mod blocking_pulls;
 mod catch_up;
 mod commit_outcomes;
 mod counterexamples;
+mod delayed_messages;
 mod disasters;
 mod distant_zones;
 mod failover;

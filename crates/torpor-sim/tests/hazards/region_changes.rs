@@ -363,3 +363,23 @@ fn snapshot_of_a_new_leader_overlaps_that_of_the_old_one() {
         assert_eq!(script.read_value(follower, Fresh).unwrap(), "newer");
     });
 }
+
+/// Each side has two of the four voters, and so no majority.
+#[test]
+fn joint_configuration_that_is_cut_in_halves_commits_nothing_until_the_repair() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [outgoing, other]) = script.get_roles();
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
+        let cut = script.cut_links([leader, outgoing], [other, incoming]);
+        let write = script.start_put("new");
+        script.advance(2 * SECOND);
+        assert!(!write.has_ended());
+        assert!(script.get_age(script.get_max_resolved_ts(REGION)) >= 2 * SECOND);
+
+        script.repair(cut);
+        script.wait_until(FAILOVER_TIMEOUT, |script| script.get_lag() < SECOND);
+        script.wait_for_commit(write);
+        script.wait_for_move(REGION, incoming);
+    });
+}

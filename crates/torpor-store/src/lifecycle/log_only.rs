@@ -130,7 +130,11 @@ impl Replica {
             context.env.liveness.can_replicate_to(source.store)
                 && self.find_leader().is_none_or(|leader| leader == source)
         });
+        let region = self.get_region_id();
         let Some(log_only) = &mut self.wake(context).log_only else { return };
+        if log_only.blocked_term.is_some() {
+            context.pulls.mark_blocking(region);
+        }
         if (has_source && log_only.blocked_term.is_none())
             || context.env.now < log_only.request_offer_at
         {

@@ -233,7 +233,10 @@ impl Worker {
         let is_removed = self.tombstones.get(&region).is_some_and(|it| it.has_removed(to));
         let body = match body {
             RegionBody::Raft(_) if !is_removed => RegionBody::ReplicaMissing,
-            RegionBody::Raft(RaftMessage { body: RaftBody::PreVoteRequest { .. }, .. }) => {
+            // A silent store's request can be from a campaign that has long ended. A live one retries.
+            RegionBody::Raft(RaftMessage { body: RaftBody::PreVoteRequest { .. }, .. })
+                if !self.context.env.liveness.is_silent(from.store) =>
+            {
                 RegionBody::CandidateOutdated
             }
             RegionBody::ReadIndexRequest { id, .. } => {

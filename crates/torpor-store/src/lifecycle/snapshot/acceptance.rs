@@ -53,6 +53,9 @@ impl Worker {
             return;
         }
         self.take_log_if_needed(&offer);
+        if offer.is_urgent && offer.is_for_voter() && !offer.should_precede_data() {
+            self.context.pulls.mark_blocking(region);
+        }
         if let Some(pull) = self.context.pulls.find_pull(region) {
             if pull.should_change_source(&offer, &self.context.env) {
                 let timeout_doublings = pull.timeout_doublings;

@@ -6,7 +6,9 @@ use torpor_proto::{MonotonicTime, Timestamp};
 
 use super::chunk_size::ChunkSize;
 use super::import::ImportPermit;
+use super::rate_limit::Urgency;
 use super::{FIRST_CHUNK_DIVISOR, Offer};
+use crate::liveness::Liveness;
 use crate::worker::Environment;
 
 /// A chunk is late after this many rounds. Its source is then probed, and may be replaced.
@@ -32,6 +34,8 @@ pub(super) struct Pull {
     pub first_request_at: Option<MonotonicTime>,
     pub last_request_at: MonotonicTime,
     pub chunk_size: ChunkSize,
+    /// The region commits nothing until this pull ends.
+    pub is_blocking: bool,
 }
 
 pub(super) struct ChunkRequest {
@@ -53,12 +57,17 @@ impl Pull {
             first_request_at: None,
             last_request_at: started_at,
             chunk_size: ChunkSize::default(),
+            is_blocking: false,
             request: None,
             import: None,
             permit: ImportPermit::default(),
             reserved_cost: 0,
             timeout_doublings: 0,
         }
+    }
+
+    pub fn get_urgency(&self, liveness: &Liveness) -> Urgency {
+        if self.is_blocking { Urgency::Blocking } else { self.offer.get_urgency(liveness) }
     }
 
     pub fn get_chunk_divisor(&self) -> usize {

@@ -21,8 +21,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 pub(crate) struct Pulls {
     pulls: BTreeMap<RegionId, Pull>,
-    /// The pulls of voters, and then those of learners, that wait for their turn.
-    queues: [VecDeque<RegionId>; 2],
+    /// The pulls that wait for their turn: the blocking ones, those of voters, and those of learners.
+    queues: [VecDeque<RegionId>; 3],
     in_flight_count: usize,
     /// A request reserves a learner's chunk, and the import settles the difference.
     rate_limit: RateLimit,
@@ -46,7 +46,21 @@ impl Pulls {
     }
 
     fn get_queue(&mut self, region: RegionId) -> &mut VecDeque<RegionId> {
-        &mut self.queues[usize::from(!self.pulls[&region].offer.is_for_voter())]
+        let ([blocking, voters, learners], pull) = (&mut self.queues, &self.pulls[&region]);
+        match pull.offer.is_for_voter() {
+            _ if pull.is_blocking => blocking,
+            true => voters,
+            false => learners,
+        }
+    }
+
+    /// Moves the pull of `region` ahead of the backlog, because the region commits nothing without it.
+    pub fn mark_blocking(&mut self, region: RegionId) {
+        if let Some(pull) = self.pulls.get_mut(&region)
+            && !mem::replace(&mut pull.is_blocking, true)
+        {
+            self.get_queue(region).push_back(region);
+        }
     }
 
     pub(super) fn start_pull(
@@ -109,7 +123,7 @@ impl Pulls {
                 queue.pop_front();
                 continue;
             };
-            let urgency = pull.offer.get_urgency(&env.liveness);
+            let urgency = pull.get_urgency(&env.liveness);
             let divisor = pull.get_chunk_divisor();
             if self.in_flight_count >= divisor * MAX_CHUNKS_IN_FLIGHT
                 || !self.rate_limit.has_tokens(urgency, env.now, tuning)
@@ -173,7 +187,7 @@ impl Pulls {
         pull.import.take_if(|import| *import == id)?;
         if let Some(ImportedChunk { log_items, next_cursor }) = imported {
             output.counters.increment(Counter::SnapshotChunks);
-            let urgency = pull.offer.get_urgency(&env.liveness);
+            let urgency = pull.get_urgency(&env.liveness);
             let cost = urgency.get_cost(log_items.iter().map(Vec::len).sum(), &env.config.tuning);
             self.rate_limit.take_tokens(cost - pull.reserved_cost);
             output.log.encoded_items.extend(log_items);

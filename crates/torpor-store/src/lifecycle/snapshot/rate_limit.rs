@@ -11,6 +11,8 @@ use crate::Tuning;
 /// Why a replica is pulled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Urgency {
+    /// The region commits nothing without this replica's data.
+    Blocking,
     /// The region's majority may need this replica.
     Voter,
     /// The region has lost a voter.
@@ -23,7 +25,7 @@ impl Urgency {
     /// Returns the tokens for `byte_count`. Charging more for each byte gives a lower rate.
     pub fn get_cost(self, byte_count: usize, tuning: &Tuning) -> i64 {
         let ratio = match self {
-            Self::Voter | Self::Repair => 1.0,
+            Self::Blocking | Self::Voter | Self::Repair => 1.0,
             Self::Rebalance => {
                 tuning.snapshot_bytes_per_second as f64 / tuning.rebalance_bytes_per_second as f64
             }
@@ -45,7 +47,7 @@ struct Bucket {
 impl RateLimit {
     /// A busy worker asks in every batch, which spreads the chunks evenly. An idle one runs only once
     /// a round, so the bucket holds a round's tokens. A voter may overdraw as many, and so precedes
-    /// the learners of every worker.
+    /// the learners of every worker. A blocking pull precedes the voters likewise.
     pub(super) fn has_tokens(&self, urgency: Urgency, now: MonotonicTime, tuning: &Tuning) -> bool {
         let (bucket, rate) = (&mut *self.0.lock(), tuning.snapshot_bytes_per_second as f64);
         let capacity = (rate * tuning.round_interval.as_secs_f64()) as i64;
@@ -54,7 +56,12 @@ impl RateLimit {
             bucket.token_count = bucket.token_count.saturating_add(earned_count).min(capacity);
             bucket.refilled_at = now;
         }
-        bucket.token_count >= if urgency == Urgency::Voter { -capacity } else { 0 }
+        let overdraft = match urgency {
+            Urgency::Blocking => 2 * capacity,
+            Urgency::Voter => capacity,
+            Urgency::Repair | Urgency::Rebalance => 0,
+        };
+        bucket.token_count >= -overdraft
     }
 
     /// A negative `cost` returns tokens.

@@ -1,0 +1,88 @@
+//! Messages that arrive long after their cause must leave an idle region silent.
+
+use torpor_proto::NodeId;
+use torpor_routing::Freshness;
+use torpor_sim::{Fault, Links, filters};
+
+use crate::fixture::*;
+
+#[test]
+fn removed_replica_does_not_answer_the_delayed_pre_vote_of_a_silent_store() {
+    run_script(|script| {
+        let (source_leader, candidate) = script.get_next_region_roles();
+        let decision = script.merge_without_telling(candidate);
+        let delay = script.hold_messages(candidate, source_leader, filters::ALL);
+        while script.expect_message(filters::PRE_VOTE_REQUESTS).from != candidate {}
+        script.repair(decision);
+        script.advance(3 * MAX_LAG);
+
+        let start = script.get_time();
+        script.repair(delay);
+        script.advance(SECOND);
+        assert_eq!(script.count_raft_messages(NEXT_REGION, start), 0);
+    });
+}
+
+#[track_caller]
+fn assert_store_stays_silent(script: &mut Script, store: NodeId) {
+    while let Some(message) = script.wait_for_message(filters::REGION_MESSAGES, 2 * MAX_LAG) {
+        assert_ne!(message.from, store, "at {}", script.get_time());
+    }
+}
+
+/// The checks in flight say that the leader is down, so the store cannot tell its isolation from that.
+#[test]
+fn isolated_store_is_silent_300_ms_after_the_last_delayed_check() {
+    // The final checks count the 300 ms from the cut instead, so they are omitted.
+    let script = &mut Script::new(create_config(3, 1));
+    let ((leader, [isolated, other]), delay) = (script.get_roles(), 450 * MILLISECOND);
+    script.cut_links(leader, other);
+    // The delay rises in steps, so that no gap between two checks ends the link.
+    for _ in 0..3 {
+        script.inject(Fault::DelayLinks(Links::one_way(other, isolated), delay / 3));
+        script.advance(SECOND);
+    }
+    script.inject(Fault::CutLinks(Links::around(isolated)));
+    script.advance(delay + 300 * MILLISECOND);
+
+    assert!(script.get_count("campaigns") > 0);
+    assert_store_stays_silent(script, isolated);
+}
+
+#[test]
+fn delayed_query_of_a_read_gets_one_answer_and_wakes_nothing() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let read = script.start_read(follower, Freshness::Fresh);
+        let (_, query) = script.capture_message(filters::READ_QUERIES, SECOND).unwrap();
+        script.wait_for_read(read);
+        let delay = script.hold_messages(follower, leader, filters::READ_QUERIES);
+        script.advance(MAX_LAG);
+        script.repair(delay);
+
+        let start = script.get_time();
+        script.deliver_message(follower, leader, query);
+        script.expect_message(filters::READ_CONFIRMATIONS);
+        assert!(script.wait_for_message(filters::REGION_MESSAGES, MAX_LAG).is_none());
+        assert_eq!(script.count_raft_messages(REGION, start), 0);
+    });
+}
+
+#[test]
+fn region_that_wakes_just_before_an_isolation_becomes_silent() {
+    for (message_count, is_sender_isolated) in (0..6).flat_map(|it| [(it, false), (it, true)]) {
+        run_script_with_config(create_config(3, 1), |script| {
+            script.put_while_paused(script.leader);
+            script.wait_for_count("transfers", 3 * MAX_LAG);
+            script.start_put("concurrent");
+            let messages =
+                (0..=message_count).map(|_| script.expect_message(filters::REGION_MESSAGES));
+            let last = Vec::from_iter(messages).pop().unwrap();
+            let isolated = if is_sender_isolated { last.from } else { last.to };
+            script.inject(Fault::CutLinks(Links::around(isolated)));
+
+            script.advance(300 * MILLISECOND);
+            assert_store_stays_silent(script, isolated);
+        });
+    }
+}
