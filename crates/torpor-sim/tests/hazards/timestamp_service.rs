@@ -175,3 +175,37 @@ fn timestamps_follow_two_correct_clocks_across_a_cut_link() {
         assert!(script.get_lag() < SECOND, "the lag is {:?}", script.get_lag());
     });
 }
+
+/// A member refuses stores for 1 s after a long pause. The leader's store reaches only such members,
+/// and the other voters cannot tell that from a lasting lack of timestamps.
+#[test]
+fn region_advances_while_members_refuse_its_leader_after_a_long_pause() {
+    // The final checks count a member as serving from the end of its pause, so they are omitted.
+    let script = &mut Script::new(create_config(3, 1));
+    let running = script.get_placement_leader().unwrap();
+    script.cut_links(script.leader, running);
+    let paused = (NodeSet::MEMBERS - running).iter();
+    let pauses = Vec::from_iter(paused.map(|it| script.inject(Fault::PauseProcess(it))));
+    script.advance(12 * SECOND);
+    pauses.into_iter().for_each(|pause| script.repair(pause));
+
+    script.wait_until(2 * SECOND, |script| script.get_lag() < SECOND);
+    assert!(script.measure_max_lag(MAX_LAG) < SECOND);
+    assert!(script.get_count("elections") <= 1);
+}
+
+/// The service still issues timestamps below its bound. Only a store with a decision notices the stall.
+#[test]
+fn brief_stall_of_the_service_deposes_no_leader_that_waits_for_a_decision() {
+    run_script(|script| {
+        let followers = NodeSet::MEMBERS - script.get_placement_leader().unwrap();
+        let hangs = Vec::from_iter(followers.iter().map(|it| script.inject(Fault::HangDisk(it))));
+        let commit = script.start_cross_region_commit();
+        script.advance(1200 * MILLISECOND);
+        hangs.into_iter().for_each(|hang| script.repair(hang));
+
+        script.wait_for_commit(commit);
+        script.advance(SECOND);
+        assert_eq!(script.get_count("elections"), 0);
+    });
+}

@@ -67,6 +67,8 @@ pub(super) struct FailureDetector {
     /// When the latest timestamp was requested, and when it arrived.
     last_timestamp_at: Duration,
     timestamp_received_at: Duration,
+    /// The physical time of the latest timestamp, and when the first one with that time arrived.
+    physical_time: (u64, Duration),
     /// `None` between rounds.
     round_started_at: Option<Duration>,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
@@ -98,6 +100,7 @@ impl FailureDetector {
             isolation_deadline: None,
             last_timestamp_at: Duration::ZERO,
             timestamp_received_at: Duration::ZERO,
+            physical_time: Default::default(),
             round_started_at: None,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
@@ -221,6 +224,17 @@ impl FailureDetector {
             self.neighbors.values_mut().for_each(|neighbor| neighbor.starved_since = None);
         }
         self.last_timestamp_at = self.last_timestamp_at.max(requested_at);
+    }
+
+    /// A service that commits nothing issues timestamps just below its bound, and answers no decision.
+    /// A neighbor that waits for one then lacks timestamps, although this store would do no better.
+    pub fn check_physical_time(&mut self, timestamp: Timestamp) {
+        let (physical_ms, since) = self.physical_time;
+        if timestamp.physical_ms() != physical_ms {
+            self.physical_time = (timestamp.physical_ms(), self.running_time);
+        } else if self.running_time - since >= 2 * self.tuning.round_interval {
+            self.stable_since = self.running_time;
+        }
     }
 
     pub fn start_round(&mut self, has_new_timestamp: bool, decision_wait: Duration) {

@@ -382,6 +382,7 @@ impl Control {
                     self.placement.handle_timestamps(now, from, id, first, &mut self.output);
                 let Some((waiters, latency)) = served else { return };
                 self.detector.handle_timestamp(latency);
+                self.detector.check_physical_time(first);
                 self.placement_contact.record_timestamp(now, latency);
                 if waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round)) {
                     self.is_round_timestamp_requested = false;
