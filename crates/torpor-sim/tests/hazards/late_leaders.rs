@@ -1,6 +1,7 @@
 //! Leaders whose appends are slow, although their checks are prompt.
 
 use torpor_proto::RegionId;
+use torpor_proto::region::MovePhase;
 use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
@@ -92,5 +93,22 @@ fn queued_append_of_a_stalled_leader_does_not_postpone_the_election() {
 
         script.repair(appends);
         script.wait_for_new_leader(300 * MILLISECOND);
+    });
+}
+
+#[test]
+fn outgoing_leader_does_not_hand_over_to_the_store_that_has_just_stalled() {
+    run_script_with_config(create_config(6, 1), |script| {
+        let (leader, [outgoing, other]) = script.get_roles();
+        let incoming = script.start_move(REGION, outgoing);
+        script.wait_until(MAX_LAG, |it| it.get_move_phase(leader) == Some(MovePhase::Joint));
+        script.hold_messages(NodeSet::ALL, leader, filters::APPEND_ACCEPTANCES);
+        let campaigns =
+            script.hold_messages([other, incoming], NodeSet::ALL, filters::CAMPAIGN_STARTS);
+        assert_eq!(script.wait_for_new_leader(MAX_LAG), outgoing);
+        script.repair(campaigns);
+
+        assert_ne!(script.expect_message(filters::TRANSFERS).to, leader);
+        assert!(script.measure_max_lag(MAX_LAG) < MAX_LAG);
     });
 }

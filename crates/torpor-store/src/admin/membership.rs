@@ -7,6 +7,8 @@
 //! majority of the old voters then knows that it is joint, so every later quorum includes a majority of
 //! the new ones. A replica that holds the exit therefore needs only those, whether that entry commits or not.
 
+use std::cmp::Reverse;
+
 use torpor_proto::message::RegionBody;
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{MovePhase, Peer, RegionDescriptor, ReplicaMove};
@@ -144,8 +146,10 @@ impl Replica {
             // A new leader may not have sent a claim yet, whose withdrawal would start an election.
             let voters = self.state.descriptor.voters.clone();
             let group = &mut self.wake(context).group;
-            let successor =
-                voters.iter().rev().max_by_key(|it| group.get_matched_index(it.replica));
+            let successor = voters.iter().min_by_key(|it| {
+                let probation = context.env.liveness.find_probation(it.store);
+                (Reverse(group.get_matched_index(it.replica)), probation)
+            });
             let message = RaftMessage { term: group.get_term(), body: RaftBody::TimeoutNow };
             group.step_down();
             let successor = *successor.expect("a region has voters");
