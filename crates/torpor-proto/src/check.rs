@@ -39,6 +39,8 @@ pub struct CheckMessage {
     /// The sender has a replica of a region that names the receiver. A session ends when neither
     /// end needs it.
     pub is_needed: bool,
+    /// The sender leads idle regions that prefer the receiver, so both probe their log disks.
+    pub has_pending_returns: bool,
     pub status: StoreStatus,
     pub probe: Probe,
     pub disk_state: DiskState,
@@ -84,6 +86,8 @@ pub struct StoreStatus {
     pub probation: Option<Probation>,
     /// Many of its leaders commit late, so its neighbors count their links to it as slow.
     pub has_late_commits: bool,
+    /// Its log disk has recently become slow, so it is handed no leadership by a faster neighbor.
+    pub has_slow_disk: bool,
     /// The neighbors that answer and can store entries, in ascending order.
     pub links: Vec<(NodeId, LinkState)>,
 }

@@ -124,6 +124,8 @@ pub(crate) struct RoundInput {
     pub span_points: Option<SpanPoints>,
     pub vacancy_request: VacancyRequest,
     pub is_audit_requested: bool,
+    /// For one worker, since all share the log.
+    pub needs_disk_probe: bool,
     /// The sessions that have ended.
     pub closed_sessions: Vec<NodeId>,
     /// The sessions that were reset or have received a message since the previous round.
@@ -186,6 +188,9 @@ pub(crate) struct RoundReport {
     pub vacancy_request: VacancyRequest,
     pub has_stalled_leader: bool,
     pub has_late_commits: bool,
+    pub has_slow_disk: bool,
+    /// The stores that hibernated leaders wait to hand over to.
+    pub preferred_stores: Vec<NodeId>,
     pub congestion: Congestion,
 }
 

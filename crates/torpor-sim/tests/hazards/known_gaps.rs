@@ -2,7 +2,7 @@
 //! is closed. Then remove `should_panic`, and move the script to the file of its topic.
 
 use torpor_proto::RegionId;
-use torpor_sim::{Fault, filters, get_key};
+use torpor_sim::{filters, get_key};
 
 use crate::distant_zones::measure_zone_loss_lag;
 use crate::fixture::*;
@@ -40,24 +40,4 @@ fn feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions() {
         let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
         assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
-}
-
-/// A store judges its disk by the syncs of its regions, and an idle store has none.
-#[test]
-#[should_panic(expected = "P5 silence")]
-fn leadership_is_not_handed_to_an_idle_store_whose_disk_hangs() {
-    run_script_with_config(create_config(3, 1), |script| {
-        let preferred = script.leader;
-        let crash = script.cut_power(preferred);
-        script.advance(2 * MAX_LAG);
-        script.repair(crash);
-        script.advance(4500 * MILLISECOND);
-        // The pause restarts the probation, after the store has caught up.
-        let pause = script.inject(Fault::PauseProcess(preferred));
-        script.advance(SECOND);
-        script.repair(pause);
-        script.advance(2 * SECOND);
-        script.inject(Fault::HangDisk(preferred));
-        script.advance(2 * MAX_LAG);
-    });
 }

@@ -181,3 +181,49 @@ fn listed_winner_whose_appends_are_held_is_not_elected_again() {
         assert_ne!(script.find_leader(REGION), Some(winner));
     });
 }
+
+/// Returns when the preferred leader has caught up, has no sync to do, and has 3 s of probation left.
+fn make_preferred_leader_idle(script: &mut Script) {
+    let crash = script.cut_power(script.leader);
+    script.advance(2 * MAX_LAG);
+    script.repair(crash);
+    script.advance(4500 * MILLISECOND);
+    // The pause restarts the probation.
+    let fault = Fault::PauseProcess(script.leader);
+    let pause = script.inject(fault);
+    script.advance(SECOND);
+    script.repair(pause);
+    script.advance(2 * SECOND);
+}
+
+#[test]
+fn leadership_is_not_handed_to_an_idle_store_whose_disk_hangs() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let preferred = script.leader;
+        make_preferred_leader_idle(script);
+        let hang = script.inject(Fault::HangDisk(preferred));
+        script.advance(4 * MAX_LAG);
+        assert_eq!(script.get_count("transfers"), 0);
+
+        script.repair(hang);
+        script.wait_until(2 * MAX_LAG, |script| script.find_leader(REGION) == Some(preferred));
+    });
+}
+
+#[test]
+fn slow_disk_of_an_idle_store_delays_the_return_of_its_leadership_by_5_s_at_most() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let node = script.leader;
+        make_preferred_leader_idle(script);
+        script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
+        script.advance(4 * SECOND);
+        assert_eq!(script.get_count("transfers"), 0);
+    });
+
+    // The final checks allow no return to a slow disk, so they are omitted.
+    let script = &mut Script::new(create_config(3, 1));
+    let node = script.leader;
+    make_preferred_leader_idle(script);
+    script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
+    script.wait_until(7 * SECOND, |script| script.find_leader(REGION) == Some(node));
+}

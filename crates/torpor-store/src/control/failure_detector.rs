@@ -4,6 +4,7 @@
 //! time*, which advances by bounded steps, so a store that was paused does not blame its neighbors.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use torpor_flow::SlownessDetector;
@@ -22,6 +23,8 @@ const MAX_UNESTABLISHED_SESSIONS: u32 = 2;
 const ESTABLISHMENT_ROUNDS: u32 = 2;
 /// Bounds the probation of a store whose leaders stall again whenever they return.
 const MAX_PROBATION_DOUBLINGS: u32 = 6;
+/// A disk counts as slow for this long after a late probe.
+const SLOW_DISK_DURATION: Duration = Duration::from_millis(1500);
 
 /// All times are running times.
 #[derive(Default)]
@@ -83,6 +86,8 @@ pub(super) struct FailureDetector {
     /// A stall before this time continues that series.
     stall_series_end: Duration,
     late_commits_end: Duration,
+    /// The latest interval throughout which the disk counted as slow.
+    slow_disk_interval: Range<Duration>,
     pub disk_state: DiskState,
     pub holding_feed: Option<Box<str>>,
     pub engine_health: Health,
@@ -110,6 +115,7 @@ impl FailureDetector {
             stall_count: 0,
             stall_series_end: Duration::ZERO,
             late_commits_end: Duration::ZERO,
+            slow_disk_interval: Range::default(),
             disk_state: DiskState::Normal,
             holding_feed: None,
             engine_health: Health::Healthy,
@@ -278,6 +284,19 @@ impl FailureDetector {
         self.late_commits_end = self.running_time + self.tuning.get_stall_timeout();
     }
 
+    pub fn record_slow_disk(&mut self) {
+        if !self.slow_disk_interval.contains(&self.running_time) {
+            self.slow_disk_interval.start = self.running_time;
+        }
+        self.slow_disk_interval.end = self.running_time + SLOW_DISK_DURATION;
+    }
+
+    /// A disk that is always slow delays the return of leaderships only by `leader_return_delay`.
+    fn has_slow_disk(&self) -> bool {
+        let Range { start, end } = self.slow_disk_interval;
+        self.running_time < end.min(start + self.tuning.leader_return_delay)
+    }
+
     pub fn find_probation(&self) -> Option<Probation> {
         self.probation.filter(|_| self.running_time < self.probation_end)
     }
@@ -339,6 +358,7 @@ impl FailureDetector {
             health: self.get_health(),
             probation: self.find_probation(),
             has_late_commits: self.running_time < self.late_commits_end,
+            has_slow_disk: self.has_slow_disk(),
             links: self.neighbors.iter().filter_map(get_link).collect(),
         }
     }

@@ -76,6 +76,7 @@ struct RunningRound {
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
     log_only_stores: BTreeSet<NodeId>,
+    preferred_stores: BTreeSet<NodeId>,
 }
 
 pub struct Control {
@@ -451,6 +452,10 @@ impl Control {
         self.round_time = (now, running_time);
         let closed_sessions = mem::take(&mut self.closed_sessions);
         let vacancy_request = mem::take(&mut self.vacancy_request);
+        let mut needs_disk_probe = !self.detector.disk_state.is_full()
+            && (self.sessions.iter()).any(|(id, session)| {
+                session.has_pending_returns() && self.liveness.is_answering(*id)
+            });
         let mut inputs: Vec<_> = (0..self.config.worker_count)
             .map(|_| RoundInput {
                 round_ts,
@@ -460,6 +465,7 @@ impl Control {
                 span_points: self.new_span_points.take(),
                 vacancy_request: vacancy_request.clone(),
                 is_audit_requested: self.audit_requester.is_some(),
+                needs_disk_probe: mem::take(&mut needs_disk_probe),
                 closed_sessions: closed_sessions.clone(),
                 sessions: Vec::new(),
             })
@@ -492,6 +498,7 @@ impl Control {
             slowest: None,
             neighbors: BTreeSet::new(),
             log_only_stores: BTreeSet::new(),
+            preferred_stores: BTreeSet::new(),
         }));
     }
 
@@ -535,6 +542,10 @@ impl Control {
         if report.has_late_commits {
             self.detector.record_late_commits();
         }
+        if report.has_slow_disk {
+            self.detector.record_slow_disk();
+        }
+        running.preferred_stores.extend(report.preferred_stores);
         running.congestion = running.congestion.max(report.congestion);
         running.neighbors.extend(report.neighbors);
         running.log_only_stores.extend(report.log_only_stores);
@@ -591,7 +602,10 @@ impl Control {
         let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);
         let report = StoreReport { slowest_replica, ..running.counts };
         self.latest_report.record_round(running.started_at, running.round_ts, report);
-        self.sessions.values_mut().for_each(Session::finish_round);
+        for (neighbor, session) in &mut self.sessions {
+            session.has_outgoing_returns = running.preferred_stores.contains(neighbor);
+            session.finish_round();
+        }
         (self.summary.round, self.summary.round_ts) = (self.round, running.round_ts);
         (self.summary.is_urgent, self.summary.congestion) = (running.is_urgent, running.congestion);
         self.send_checks(now);

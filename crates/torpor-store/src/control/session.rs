@@ -44,6 +44,9 @@ pub(super) struct Session {
     stream: Stream,
     pub is_needed_locally: bool,
     pub is_needed_remotely: bool,
+    /// Idle leaderships wait for their return to the neighbor, or from it.
+    pub has_outgoing_returns: bool,
+    has_incoming_returns: bool,
 }
 
 /// Everything that a reset discards.
@@ -85,11 +88,17 @@ impl Session {
             stream: Stream::default(),
             is_needed_locally: true,
             is_needed_remotely: true,
+            has_outgoing_returns: false,
+            has_incoming_returns: false,
         }
     }
 
     pub fn get_local_nonce(&self) -> SessionNonce {
         self.local_nonce
+    }
+
+    pub fn has_pending_returns(&self) -> bool {
+        self.has_outgoing_returns || self.has_incoming_returns
     }
 
     pub fn is_remote_synchronized(&self) -> bool {
@@ -103,6 +112,7 @@ impl Session {
             return receipt;
         }
         self.is_needed_remotely = message.is_needed;
+        self.has_incoming_returns = message.has_pending_returns;
         if message.sender_nonce > self.remote_nonce {
             receipt.has_gap = message.sender_nonce.incarnation == self.remote_nonce.incarnation;
             self.remote_nonce = message.sender_nonce;
@@ -205,6 +215,7 @@ impl Session {
             replica_queries: deltas.replica_queries,
             is_urgent: summary.is_urgent,
             is_needed: self.is_needed_locally,
+            has_pending_returns: self.has_outgoing_returns,
             status: summary.status.clone(),
             probe,
             disk_state: summary.disk_state,

@@ -6,6 +6,7 @@
 //! waking a hibernated region.
 
 mod campaign;
+mod disk_probe;
 mod lists;
 mod replica_query;
 mod stall;
@@ -13,6 +14,7 @@ mod timers;
 mod view;
 mod voter_sets;
 
+use self::disk_probe::DiskProbe;
 pub(crate) use self::lists::ListPhase;
 use self::lists::Lists;
 pub(crate) use self::stall::UncommittedRounds;
@@ -29,6 +31,7 @@ pub(crate) struct Elections {
     pub voter_sets: VoterSets,
     pub timers: Timers,
     lists: Lists,
+    disk_probe: DiskProbe,
     /// Since the previous round.
     pub has_stalled_leader: bool,
     /// In this round, the leaders with an entry that has waited for the response timeout.

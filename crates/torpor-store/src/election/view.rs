@@ -265,6 +265,7 @@ mod tests {
             health: get_health(store),
             probation: has_fact("probation", store).then_some(Probation::AfterAbsence),
             has_late_commits: false,
+            has_slow_disk: false,
             links: STORES.into_iter().filter_map(|to| get_link(store, to)).collect(),
         };
         let get_neighbor = |store| NeighborLiveness {

@@ -203,6 +203,11 @@ impl SessionViews {
         self.0.entry(preferred_store).or_default().displaced_regions.insert(region);
     }
 
+    pub fn list_preferred_stores(&self) -> Vec<NodeId> {
+        let preferred = self.0.iter().filter(|(_, view)| !view.displaced_regions.is_empty());
+        preferred.map(|(&neighbor, _)| neighbor).collect()
+    }
+
     pub fn advance_time(
         &mut self,
         elapsed: Duration,
@@ -212,7 +217,9 @@ impl SessionViews {
         for (&neighbor, view) in &mut self.0 {
             view.silence += elapsed;
             view.return_delay = view.return_delay.saturating_sub(elapsed);
-            view.is_fit = is_fit(neighbor);
+            let has_slower_disk = !liveness.status.has_slow_disk
+                && liveness.find_status(neighbor).is_some_and(|status| status.has_slow_disk);
+            view.is_fit = is_fit(neighbor) && !has_slower_disk;
             view.catch_up_delay =
                 match liveness.can_replicate_to(neighbor) && view.first_unsent_region.is_none() {
                     true => view.catch_up_delay.saturating_sub(elapsed),

@@ -32,13 +32,15 @@ pub(crate) struct LogWriter {
     /// Items that tasks have encoded. They precede `items` in the record.
     pub encoded_items: Vec<Vec<u8>>,
     pub after_sync: AfterSync,
+    is_record_required: bool,
     last_sequence: u64,
     unsynced: VecDeque<UnsyncedRecord>,
 }
 
 impl LogWriter {
     pub fn flush(&mut self, running_time: Duration, actions: &mut Vec<WorkerAction>) {
-        if !self.items.is_empty()
+        if mem::take(&mut self.is_record_required)
+            || !self.items.is_empty()
             || !self.encoded_items.is_empty()
             || self.after_sync.checkpoint.is_some()
         {
@@ -70,6 +72,12 @@ impl LogWriter {
     /// Returns the sequence of the record that takes the items added now.
     pub fn get_next_sequence(&self) -> u64 {
         self.last_sequence + 1
+    }
+
+    /// Has the next flush write a record even without items, and returns its sequence.
+    pub fn require_record(&mut self) -> u64 {
+        self.is_record_required = true;
+        self.get_next_sequence()
     }
 
     pub fn is_synced(&self, sequence: u64) -> bool {

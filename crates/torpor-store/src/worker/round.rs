@@ -83,6 +83,8 @@ impl Worker {
             log_only_stores: self.context.log_only_followers.list_stores(&self.replicas),
             vacancy_request: mem::take(&mut self.vacancy_request),
             has_stalled_leader: mem::take(&mut self.context.elections.has_stalled_leader),
+            has_slow_disk: self.context.probe_disk(round.needs_disk_probe),
+            preferred_stores: self.context.sessions.list_preferred_stores(),
             has_late_commits: self.context.take_late_commits(),
         };
         self.context.output.send_to_control(ControlEvent::RoundFinished(Box::new(report)));

@@ -1,0 +1,33 @@
+//! Measures the log disk of a store that is about to hand over or receive idle leaderships. An idle
+//! store has no other sync, and a leadership that reaches a hung disk costs an election.
+
+use std::time::Duration;
+
+use torpor_flow::SLOW_LATENCY;
+
+use crate::worker::Context;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+
+/// The latest probe, which is an empty log record.
+#[derive(Default)]
+pub(super) struct DiskProbe {
+    sequence: u64,
+    written_at: Duration,
+}
+
+impl Context {
+    /// Once a round. Writes a probe if `is_needed`, and returns whether the latest one is late.
+    pub(crate) fn probe_disk(&mut self, is_needed: bool) -> bool {
+        let (probe, log) = (&mut self.elections.disk_probe, &mut self.output.log);
+        let age = self.env.running_time - probe.written_at;
+        if !log.is_synced(probe.sequence) {
+            return age >= SLOW_LATENCY;
+        }
+        if is_needed && age >= PROBE_INTERVAL {
+            *probe =
+                DiskProbe { sequence: log.require_record(), written_at: self.env.running_time };
+        }
+        false
+    }
+}
