@@ -63,6 +63,22 @@ impl Command {
     pub fn encode(&self) -> Bytes {
         codec::encode(self).into()
     }
+
+    /// Returns the value that applying this command raises [`State::timestamp_bound`] to.
+    pub fn find_timestamp_bound(&self) -> Option<Timestamp> {
+        match self {
+            Self::Advance { timestamp_bound, .. } => Some(*timestamp_bound),
+            Self::StartTimeline(timeline) | Self::StartStrictTimeline(timeline) => {
+                Some(timeline.id.0)
+            }
+            Self::Decide { .. }
+            | Self::Directory(_)
+            | Self::Reserved(_)
+            | Self::UpdateFeed { .. }
+            | Self::CollectSpans(_)
+            | Self::UpdateFeedInOrder { .. } => None,
+        }
+    }
 }
 
 /// One part of an image. The header comes first.

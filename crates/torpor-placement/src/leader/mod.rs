@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 
 use torpor_proto::placement::{BatchId, CollectionPoint, PlacementResponse};
 use torpor_proto::timeline::HistoryPosition;
-use torpor_proto::{LogIndex, NodeId, Timestamp};
+use torpor_proto::{LogIndex, NodeId, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
 use self::collection::CollectionClock;
@@ -136,13 +136,18 @@ impl Leadership {
         counters: &mut Counters,
     ) {
         let applied_index = raft.get_applied().index;
+        let bound = state.timestamp_bound;
+        let allocator = self.allocator.get_or_insert_with(|| {
+            let inherited_bound = find_inherited_bound(raft, state);
+            self.scheduler.start_term(inherited_bound);
+            let mut allocator = TimestampAllocator::new(inherited_bound, reading);
+            allocator.update(reading, bound);
+            propose_first_bound(raft, &mut allocator, config.seed);
+            allocator
+        });
         if applied_index < self.first_index {
             return;
         }
-        let bound = state.timestamp_bound;
-        self.scheduler.start_term(bound);
-        let allocator =
-            self.allocator.get_or_insert_with(|| TimestampAllocator::new(bound, reading));
         allocator.update(reading, bound);
         while let Some(&(origin, count)) = self.timestamp_queue.0.front()
             && let Some(first) = allocator.allocate_timestamps(count.into())
@@ -180,7 +185,7 @@ impl Leadership {
         self.advance_collection_point(raft, state, last_issued, reading, &config.tuning);
     }
 
-    /// Returns the cluster's time, or zero before the first entry of the term is applied.
+    /// Returns the cluster's time, or zero before the first call of [`Self::run_batches`].
     pub fn get_current_ts(&self) -> Timestamp {
         self.allocator.as_ref().map_or(Timestamp::ZERO, TimestampAllocator::get_current_ts)
     }
@@ -190,5 +195,28 @@ impl Leadership {
         self.answers.extract_if(.., |(origin, _)| {
             followers.is_confirmed(origin.member, origin.required_sequence)
         })
+    }
+}
+
+/// Returns the bound after every entry of a new leader's log, which holds all committed ones.
+fn find_inherited_bound(raft: &RaftGroup, state: &State) -> Timestamp {
+    let entries = raft.get_unapplied_append().entries;
+    let bounds = entries.iter().filter(|entry| !entry.data.is_empty()).filter_map(|entry| {
+        let command: Command = codec::decode(&entry.data).expect("a log entry holds a command");
+        command.find_timestamp_bound()
+    });
+    bounds.fold(state.timestamp_bound, Timestamp::max)
+}
+
+/// These entries commit together with the term's first one, so the first timestamp needs no further
+/// round trip. No timestamp is issued before both are applied.
+fn propose_first_bound(raft: &mut RaftGroup, allocator: &mut TimestampAllocator, seed: u64) {
+    let timeline = allocator.take_timeline(seed).map(Command::StartStrictTimeline);
+    let advance = (allocator.take_renewal()).map(|timestamp_bound| Command::Advance {
+        timestamp_bound,
+        collection_point: Timestamp::ZERO,
+    });
+    for command in timeline.into_iter().chain(advance) {
+        raft.propose(command.encode());
     }
 }

@@ -268,3 +268,29 @@ fn members_that_were_paused_for_long_answer_no_store_at_first() {
         assert_eq!(cluster.wait_for_answer(sequence, 1100).is_some(), expected);
     }
 }
+
+/// The request waits for a renewal, and the leader fails before the followers learn of its commit.
+#[test]
+fn successor_continues_above_a_bound_that_it_has_not_applied() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let [leader, followers @ ..] = cluster.get_roles();
+    followers
+        .into_iter()
+        .for_each(|it| cluster.get_node(it).sync_latency = Duration::from_secs(60));
+    cluster.run_for_ms(2000);
+    let sequence = cluster.send_batch(leader, |id| ToPlacement::Timestamps { id, count: 1 });
+    cluster.run_for_ms(20);
+    cluster.send_delays.insert(leader, Duration::from_secs(60));
+    followers
+        .into_iter()
+        .for_each(|it| cluster.get_node(it).sync_latency = Duration::from_millis(1));
+    let Some(FromPlacement::Timestamps { first, .. }) = cluster.wait_for_answer(sequence, 100)
+    else {
+        panic!("the leader has not renewed its bound")
+    };
+
+    cluster.crash_member(leader);
+    followers.into_iter().for_each(|it| cluster.get_node(it).clock_offset_ms = -HOUR_MS);
+    cluster.run_until(10_000, |cluster| cluster.sum_counter(Counter::ElectionsWon) > 1);
+    assert!(get_timestamp(&mut cluster, followers[0]) > first);
+}

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use torpor_proto::NodeId;
-use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters};
+use torpor_proto::{NodeId, RegionId};
+use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
@@ -12,7 +12,7 @@ fn get_zone(peer: NodeId) -> NodeSet {
 }
 
 /// Pauses the placement leader's zone under the load that `start_load` starts.
-pub fn measure_zone_loss_lag(
+fn measure_zone_loss_lag(
     seed: u64,
     round_trip: Duration,
     start_load: impl Fn(&mut Script),
@@ -50,5 +50,23 @@ fn idle_regions_stay_fresh_if_a_distant_zone_fails() {
     for seed in 0..16 {
         let lag = measure_zone_loss_lag(seed, 190 * MILLISECOND, |_| {});
         assert!(lag < MAX_LAG, "the lag is {lag:?} with seed {seed}");
+    }
+}
+
+/// After the placement election, each lock needs a decision and a commit.
+#[test]
+fn feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions() {
+    let start_load = |script: &mut Script| {
+        for (index, client) in script.get_clients().into_iter().cycle().take(12).enumerate() {
+            script.start_loop(client, async move |session, iteration| {
+                let get_region = |offset| RegionId(1 + ((index + iteration + offset) % 6) as u64);
+                let keys = [0, 1 + iteration % 5].map(|offset| get_key(get_region(offset), index));
+                session.commit(create_draft(&keys, iteration.to_string())).await.is_ok()
+            });
+        }
+    };
+    for seed in 0..100 {
+        let lag = measure_zone_loss_lag(seed, 196 * MILLISECOND, start_load);
+        assert!(lag < MAX_LAG, "the feed has stalled for {lag:?} with seed {seed}");
     }
 }
