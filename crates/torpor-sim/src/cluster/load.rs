@@ -74,6 +74,11 @@ impl LoadKind {
 }
 
 impl Cluster {
+    /// Multiplies the CPU time of every worker's steps by `factor`.
+    pub fn set_cpu_slowdown(&mut self, factor: u32) {
+        self.environment.cpu_slowdown = factor;
+    }
+
     /// Runs a light load on slow cores, and adds an overload of each of `kinds` for
     /// `overload_duration`. The checkers judge the served rate, the recovery and any consumer's lag.
     ///

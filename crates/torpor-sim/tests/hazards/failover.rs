@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use torpor_proto::NodeId;
-use torpor_sim::{Fault, Links, NodeSet, filters};
+use torpor_proto::{NodeId, RegionId};
+use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
@@ -72,4 +72,29 @@ fn follower_without_timestamps_replaces_a_leader_with_a_hung_disk() {
         script.start_put("new");
         script.wait_for_new_leader(MAX_LAG);
     });
+}
+
+/// The pre-votes of all regions take the workers longer than a campaign waits for its answers.
+#[test]
+fn campaigns_that_saturate_the_workers_elect_every_region() {
+    const REGION_COUNT: u64 = 3000;
+    let mut config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, REGION_COUNT) };
+    config.store_tuning.hibernation_delay = 4 * SECOND;
+    // No lag bound holds on such cores, so the final checks are omitted.
+    let script = &mut Script::new(config);
+    let regions = (1..=REGION_COUNT).map(RegionId);
+    let regions =
+        Vec::from_iter(regions.filter(|it| script.find_leader(*it) == Some(script.leader)));
+    for chunk in regions.chunks(100) {
+        chunk.iter().for_each(|region| _ = script.start_commit(&[get_key(*region, 0)], "new"));
+        script.advance(20 * MILLISECOND);
+    }
+    script.advance(SECOND / 2);
+    script.set_cpu_slowdown(256);
+    script.cut_power(script.leader);
+
+    script.advance(MAX_LAG);
+    script.wait_until(30 * SECOND, |script| script.get_lag() < SECOND);
+    assert!(script.get_count("campaigns") < 5 * regions.len() as u64);
+    assert_eq!(script.get_count("stalled_leaders"), 0);
 }

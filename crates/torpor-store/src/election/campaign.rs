@@ -164,6 +164,7 @@ impl Replica {
         );
         if !must_wait {
             context.output.counters.increment(Counter::Campaigns);
+            context.elections.timers.budget.started_count += 1;
             self.wake(context).objecting_voters.clear();
             self.adopt_joint_exit(context);
             self.update_group(context, |group| group.campaign());

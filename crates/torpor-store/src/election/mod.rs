@@ -5,6 +5,7 @@
 //! the region's claim changes, and [`campaign`] carries out the result. [`lists`] does so without
 //! waking a hibernated region.
 
+mod budget;
 mod campaign;
 mod disk_probe;
 mod lists;
@@ -14,6 +15,10 @@ mod timers;
 mod view;
 mod voter_sets;
 
+use std::time::Duration;
+
+use torpor_proto::check::Congestion;
+
 use self::disk_probe::DiskProbe;
 pub(crate) use self::lists::ListPhase;
 use self::lists::Lists;
@@ -21,7 +26,7 @@ pub(crate) use self::stall::UncommittedRounds;
 use self::timers::Timers;
 pub(crate) use self::view::Fitness;
 use self::voter_sets::VoterSets;
-use crate::worker::Worker;
+use crate::worker::{Context, Worker};
 
 /// The most regions that reconcile in one step, so that a large store's rounds stay on time.
 const MAX_RECONCILED_REGIONS: usize = 65_536;
@@ -36,6 +41,8 @@ pub(crate) struct Elections {
     pub has_stalled_leader: bool,
     /// In this round, the leaders with an entry that has waited for the response timeout.
     late_leader_count: usize,
+    /// Until this running time, a late commit may be due to the queues of this worker or of a neighbor.
+    congestion_end: Duration,
 }
 
 impl Worker {
@@ -55,6 +62,19 @@ impl Worker {
                 worker.with_replica(*region, |replica, context| replica.reconcile(context));
             },
         );
+    }
+
+    /// Once a round.
+    pub(crate) fn record_congestion(&mut self) {
+        let Context { elections, env, output, .. } = &mut self.context;
+        if env.is_retry_round {
+            let is_congested = output.admission.has_backlog
+                || output.admission.neighbor_congestion >= Congestion::Storage;
+            elections.timers.budget.finish_round(is_congested);
+            if is_congested {
+                elections.congestion_end = env.running_time + env.config.tuning.get_stall_timeout();
+            }
+        }
     }
 
     pub(crate) fn run_election_timers(&mut self) {

@@ -13,6 +13,7 @@ use crate::worker::Context;
 
 /// With this many late leaders in one worker, the fault is the store's and not a region's.
 const MIN_LATE_LEADER_COUNT: usize = 8;
+const CONGESTED_TIMEOUT_FACTOR: u32 = 4;
 
 /// A leader's last index and the running time, for each round whose entries are not all committed.
 #[derive(Default)]
@@ -85,7 +86,11 @@ impl Replica {
         let is_late = commit_wait > context.env.config.tuning.get_response_timeout()
             && self.has_faster_majority(context);
         context.elections.late_leader_count += usize::from(is_late);
-        if progress_wait > timeout || (is_late && commit_wait > timeout) {
+        // Without a faster majority, an election would only add to the queues that delay the commit.
+        let is_congested =
+            can_commit && has_uncommitted_entry && now < context.elections.congestion_end;
+        let progress_timeout = timeout * if is_congested { CONGESTED_TIMEOUT_FACTOR } else { 1 };
+        if progress_wait > progress_timeout || (is_late && commit_wait > timeout) {
             context.output.counters.increment(Counter::StalledLeaders);
             context.elections.has_stalled_leader |= can_commit && has_uncommitted_entry;
             context.output.needs_extra_round = true;

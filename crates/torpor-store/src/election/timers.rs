@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_proto::{MonotonicTime, RegionId};
 
+use super::budget::CampaignBudget;
 use super::view::Trigger;
 
 /// Campaigns start in several small batches, so that both stores and their disks work at once.
@@ -28,6 +29,7 @@ pub(crate) struct Timers {
     deadlines: [BTreeSet<(MonotonicTime, RegionId)>; 3],
     /// No yielding timer fires before this time.
     pub(super) yield_until: MonotonicTime,
+    pub budget: CampaignBudget,
 }
 
 impl Timers {
@@ -101,8 +103,9 @@ impl Timers {
             .min()
     }
 
-    fn count_campaigns(&self) -> usize {
-        self.deadlines[TimerKind::Campaigning as usize].len()
+    fn count_permitted_campaigns(&self, max_campaigns: usize) -> usize {
+        let campaign_count = self.deadlines[TimerKind::Campaigning as usize].len();
+        max_campaigns.saturating_sub(campaign_count).min(self.budget.get_remaining_count())
     }
 
     /// Removes and returns the timers that have fired, as long as further campaigns may start.
@@ -115,9 +118,10 @@ impl Timers {
         while let Some((deadline, region)) = self.find_first(TimerKind::Campaigning).filter(is_due)
         {
             self.schedule(region, deadline, TimerKind::Waiting, Trigger::Timeout);
+            self.budget.expired_count += 1;
         }
         let mut due = Vec::new();
-        while due.len() < max_campaigns.saturating_sub(self.count_campaigns()).min(MAX_BATCH_LENGTH)
+        while due.len() < self.count_permitted_campaigns(max_campaigns).min(MAX_BATCH_LENGTH)
             && let Some((_, region)) = self.find_first_turn().filter(is_due)
         {
             due.extend(self.cancel(region).map(|trigger| (region, trigger)));
@@ -126,7 +130,8 @@ impl Timers {
     }
 
     pub fn poll_timeout(&self, max_campaigns: usize) -> Option<MonotonicTime> {
-        let turn = self.find_first_turn().filter(|_| self.count_campaigns() < max_campaigns);
+        let turn =
+            self.find_first_turn().filter(|_| self.count_permitted_campaigns(max_campaigns) > 0);
         turn.into_iter().chain(self.find_first(TimerKind::Campaigning)).map(|timer| timer.0).min()
     }
 }

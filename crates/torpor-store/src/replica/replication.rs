@@ -121,6 +121,9 @@ impl Replica {
     pub fn win_election(&mut self, context: &mut Context) {
         context.output.counters.increment(Counter::Elections);
         context.elections.timers.cancel(self.get_region_id());
+        if self.get_awake().is_some() {
+            context.elections.timers.budget.record_win();
+        }
         self.request_failover_round(context);
         assert!(self.get_claim().is_none(), "region {} has two leaders", self.get_region_id());
         // The preferred leader may have lost the region to a fault that the checks do not show.

@@ -65,6 +65,7 @@ impl Worker {
         self.check_doubts();
         self.context.check_retained_copies();
         self.check_hand_overs();
+        self.record_congestion();
         self.send_feed_frames();
         self.update_feed_rate_limit();
         if self.context.env.is_retry_round {
