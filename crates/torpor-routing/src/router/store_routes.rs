@@ -24,6 +24,9 @@ const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The routes that have been found wait no longer for the next search.
 const MAX_SEARCH_DELAY: Duration = Duration::from_millis(50);
 const MAX_REGIONS_PER_RANGE: usize = 32;
+/// No further search of one range starts after this time. Until they end, the caller uses none of their
+/// routes, and does not ask the directory for that range.
+const MAX_RANGE_SEARCH_DURATION: Duration = Duration::from_millis(250);
 /// Every store receives the keys of a search. This is their size if they are equally long.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 
@@ -65,7 +68,9 @@ impl<N: Network> Router<N> {
     /// Returns a page for each of the first regions of `range`, or none. They are not cached.
     pub(crate) async fn fetch_routes_from_stores(&self, range: &KeyRange) -> Vec<RoutePage> {
         let (network, mut pages, mut key) = (self.get_network(), Vec::new(), range.start.clone());
+        let deadline = self.compute_deadline(MAX_RANGE_SEARCH_DURATION);
         while pages.len() < MAX_REGIONS_PER_RANGE
+            && network.now() < deadline
             && self.claim_search()
             && let Some(page) = self.find_route_at_stores(&key).await
         {
