@@ -12,10 +12,8 @@ The model that fixed `torpor recover` went through its recorded limits. These st
 | A consumer with a plain timestamp, or only a stored checkpoint, is not told of that rollback | For the same reason, the cluster sees an outage and a request that is valid after an outage. A timestamp can be computed, and a stored checkpoint is part of the copy |
 | A refused region lags for ever, and delays the retirement of its stores' neighbors | A region is now refused only if no running store has its data. The cluster then needs a restore in any case |
 
-Two cases remain open, each with a test in `timelines.rs` that expects its failure.
+Without a surviving member, a recovery loses the named feeds and the settings, and a stale survivor moves a stored checkpoint back.
+Their only copies were on the lost majority, and the command prints what it keeps. No change is skipped: the history is held, and no feed
+is created on demand meanwhile.
 
-- **A checkpoint within 250 ms after a copy of running nodes is accepted.** The copy's timestamp bound is that far ahead, and after a
-  mere crash the same checkpoint is valid. A shorter lead only narrows the window. Closing it needs a sync of a majority of the members between
-  each resolved timestamp and its checkpoint, or a digest of the delivered changes, which the history no longer confirms after its retention.
-- **An abandoned checkpoint is accepted if the members that knew the rollback are lost later.** Refusing every unknown timeline would
-  refuse all valid checkpoints after that recovery. The stores would have to keep the list of timelines.
+One case remains open: [a feed's checkpoint from just after a copy of running nodes](bug-position-just-after-copy.md).

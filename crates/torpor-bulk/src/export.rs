@@ -117,7 +117,10 @@ async fn write_snapshot(
         next_segment = reader.read_segment().await.context("the export is incomplete")?;
     }
     // A rollback during the export would have mixed two histories.
-    client.check_history(summary.checkpoint.get_history_position()).await?;
+    let position = summary.checkpoint.get_history_position();
+    let HistoryPosition { timeline, bound_ts, .. } =
+        client.get_router().extend_history(position, client.get_timeout()).await?;
+    summary.checkpoint = Checkpoint { timeline, bound_ts, ..summary.checkpoint };
     (client.get_router().check_snapshot(range, read_ts, start_ts, client.get_timeout()).await)
         .context("the export is not one snapshot; discard it, and export again")?;
     output.flush().await.context(WRITE_ERROR)?;

@@ -10,7 +10,7 @@ use torpor_proto::disaster::Gap;
 use torpor_proto::named_feed::{FeedUpdate, NamedFeed};
 use torpor_proto::placement::CollectionPoint;
 use torpor_proto::span_points::SpanPoints;
-use torpor_proto::timeline::TimelineId;
+use torpor_proto::timeline::{Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Timestamp, codec};
 
@@ -19,7 +19,7 @@ use crate::directory::{
     Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId,
 };
 use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
-use crate::timelines::{Timeline, Timelines};
+use crate::timelines::Timelines;
 
 /// Collection follows a step of the timestamps at once by at most this much.
 pub(crate) const MAX_COLLECTION_STEP: Duration = Duration::from_secs(60);

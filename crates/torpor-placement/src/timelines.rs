@@ -4,29 +4,12 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use torpor_proto::timeline::{
-    HistoryPosition, MIN_OUTAGE_DURATION, Outage, TimelineId, TimelineStatus,
+    HistoryPosition, Timeline, TimelineId, TimelineRecord, TimelineStatus,
 };
 use torpor_proto::{Error, Timestamp};
 
 /// About 80 KB of an image. The list is longer only while the retained history has more timelines.
 const MAX_TIMELINES: usize = 4096;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Timeline {
-    pub id: TimelineId,
-    /// The earlier timelines of the list have issued nothing above this timestamp.
-    pub previous_end_ts: Timestamp,
-    /// False if the list may lack timelines between `previous_end_ts` and `id`.
-    pub is_contiguous: bool,
-}
-
-impl Timeline {
-    fn get_outage(&self) -> Option<Outage> {
-        let (from_ts, to_ts) = (self.previous_end_ts, self.id.0);
-        (self.is_contiguous && to_ts > from_ts.saturating_add(MIN_OUTAGE_DURATION))
-            .then_some(Outage { from_ts, to_ts })
-    }
-}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Timelines {
@@ -39,6 +22,15 @@ pub(crate) struct Timelines {
 }
 
 impl Timelines {
+    pub fn from_record(record: TimelineRecord) -> Self {
+        Self { entries: record.timelines.into(), first_strict_id: record.first_strict_id }
+    }
+
+    pub fn get_record(&self, bound_ts: Timestamp) -> TimelineRecord {
+        let (timelines, first_strict_id) = (self.entries.clone().into(), self.first_strict_id);
+        TimelineRecord { timelines, first_strict_id, bound_ts }
+    }
+
     /// Keeps every timeline and outage above `history_ts`, where a feed can still start.
     pub fn add_timeline(&mut self, timeline: Timeline, history_ts: Timestamp) {
         // The time before the creation of the cluster is no outage.
@@ -61,6 +53,7 @@ impl Timelines {
         if self.is_timeline_abandoned(position.timeline)
             || self.is_timestamp_abandoned(position)
             || self.has_missed_outage(position)
+            || self.is_bound_abandoned(position)
         {
             return Err(Error::InvalidArgument(format!(
                 "timestamp {timestamp} is from an abandoned history: every node of the cluster was \
@@ -94,7 +87,7 @@ impl Timelines {
     /// timestamp of a millisecond stands for a time that a user chose. The service starts no batch there.
     fn is_timestamp_abandoned(
         &self,
-        HistoryPosition { timeline, timestamp }: HistoryPosition,
+        HistoryPosition { timeline, timestamp, .. }: HistoryPosition,
     ) -> bool {
         let outage = self.list_from(timestamp).next().and_then(Timeline::get_outage);
         let is_chosen_time = timeline == TimelineId::UNKNOWN
@@ -105,12 +98,21 @@ impl Timelines {
     }
 
     /// Detects a history that was still running when this one resumed from a copy of it.
-    fn has_missed_outage(&self, HistoryPosition { timeline, timestamp }: HistoryPosition) -> bool {
+    fn has_missed_outage(
+        &self,
+        HistoryPosition { timeline, timestamp, .. }: HistoryPosition,
+    ) -> bool {
         let Some(first_strict_id) = self.first_strict_id else { return false };
         let later =
             self.list_from(timeline.0.max(first_strict_id.0)).filter(|it| it.id != timeline);
         timeline != TimelineId::UNKNOWN
             && later.take_while(|it| it.id.0 <= timestamp).any(|it| it.get_outage().is_some())
+    }
+
+    /// Detects a history that has passed the bound with which this one was copied from it.
+    fn is_bound_abandoned(&self, position: HistoryPosition) -> bool {
+        let next = self.list_from(position.timeline.0).find(|it| it.id != position.timeline);
+        next.is_some_and(|next| next.is_contiguous && next.previous_end_ts < position.bound_ts)
     }
 
     /// Lists the timelines whose IDs are at least `timestamp`.
@@ -140,7 +142,10 @@ mod tests {
     fn is_accepted(timelines: &Timelines, timeline_seconds: u64, timestamp: Timestamp) -> bool {
         let timeline = TimelineId(create_ts(timeline_seconds));
         timelines
-            .check_position(HistoryPosition { timeline, timestamp }, create_ts(100_000))
+            .check_position(
+                HistoryPosition { timeline, timestamp, ..Default::default() },
+                create_ts(100_000),
+            )
             .is_ok()
     }
 
@@ -192,7 +197,8 @@ mod tests {
         assert_eq!([10, 22].map(|it| is_accepted(&timelines, it, create_ts(25))), [false; 2]);
     }
 
-    /// An open bug: the copy of a running member has a bound that is ahead of its last timestamp.
+    /// An open bug: the copy of a running member has a bound that is ahead of its last timestamp, and
+    /// the checkpoint of a feed has no `bound_ts`.
     #[test]
     #[should_panic = "the abandoned position is accepted"]
     fn position_between_a_copy_of_running_nodes_and_their_bound_is_refused() {
@@ -201,12 +207,18 @@ mod tests {
         assert!(!is_accepted(&timelines, 10, abandoned_ts), "the abandoned position is accepted");
     }
 
-    /// An open bug: only the members know the timelines, and the rollback preceded their loss.
     #[test]
-    #[should_panic = "the abandoned position is accepted"]
-    fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
-        let timelines = create_timelines([(0, 40, false)]);
-        assert!(!is_accepted(&timelines, 22, create_ts(25)), "the abandoned position is accepted");
+    fn position_with_a_bound_above_the_end_of_its_timeline_is_refused() {
+        let (timeline, timestamp) = (TimelineId(create_ts(10)), create_ts(19));
+        for (is_contiguous, bound_ts, expected) in [
+            (true, create_ts(20), true),
+            (true, create_ts(20).next(), false),
+            (false, create_ts(25), true),
+        ] {
+            let timelines = create_timelines([(0, 10, true), (20, 30, is_contiguous)]);
+            let position = HistoryPosition { timeline, timestamp, bound_ts };
+            assert_eq!(timelines.check_position(position, create_ts(40)).is_ok(), expected);
+        }
     }
 
     #[test]

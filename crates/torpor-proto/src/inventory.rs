@@ -9,6 +9,7 @@ use crate::placement::CollectionPoint;
 use crate::raft::LogPosition;
 use crate::region::RegionDescriptor;
 use crate::span_points::SpanPoints;
+use crate::timeline::TimelineRecord;
 use crate::txn::AttemptId;
 use crate::{KeyRange, RegionId, ReplicaId, Timestamp, TxnId};
 
@@ -44,6 +45,9 @@ pub struct Inventory {
     pub commits: Vec<(AttemptId, Timestamp)>,
     /// The highest timestamp that the store has received or stored.
     pub newest_ts: Timestamp,
+    /// The store has saved no timestamp, so it can have received higher ones before its restart.
+    pub may_lack_timestamps: bool,
+    pub timeline_record: TimelineRecord,
     /// The highest ID of a region that the store holds or has held.
     pub last_region_id: RegionId,
     /// The highest ID of a replica that the store has dropped. Only a stopped store reports this.
@@ -85,6 +89,10 @@ impl Inventory {
         self.retained_copies.extend(other.retained_copies);
         self.commits.extend(other.commits);
         self.newest_ts = self.newest_ts.max(other.newest_ts);
+        self.may_lack_timestamps |= other.may_lack_timestamps;
+        if other.timeline_record.bound_ts > self.timeline_record.bound_ts {
+            self.timeline_record = other.timeline_record;
+        }
         self.last_region_id = self.last_region_id.max(other.last_region_id);
         self.last_dropped_replica = self.last_dropped_replica.max(other.last_dropped_replica);
         if let Some(record) = other.loss_record {

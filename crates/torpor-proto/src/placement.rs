@@ -11,7 +11,7 @@ use crate::named_feed::{FeedRequest, FeedResponse};
 use crate::operator::{OperatorRequest, OperatorResponse, RequestTime};
 use crate::region::{RegionCommand, RegionDescriptor};
 use crate::span_points::SpanPoints;
-use crate::timeline::{HistoryPosition, TimelineStatus};
+use crate::timeline::{HistoryPosition, TimelineRecord, TimelineStatus};
 use crate::txn::AttemptId;
 use crate::{ClusterId, Error, Key, KeyRange, NodeId, ReplicaId, Timestamp};
 
@@ -280,6 +280,8 @@ pub enum PlacementRequest {
     GetTopologyAbove(NodeId),
     /// Gives `Timeline` if the position belongs to the history of this cluster.
     CheckHistory(HistoryPosition),
+    /// Gives `Timelines`, which can be stale.
+    GetTimelines,
     /// Like `GetRoutes` for up to [`MAX_ROUTE_RANGES`] ascending ranges. The regions need not be
     /// consecutive, and one that has changed but not reported yet is left out.
     GetRoutesOfRanges {
@@ -315,6 +317,7 @@ pub enum PlacementResponse {
     Feed(FeedResponse),
     RegionSpans(Vec<RegionSpan>),
     Timeline(TimelineStatus),
+    Timelines(TimelineRecord),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

@@ -14,6 +14,9 @@ use crate::Timestamp;
 /// and the time from a copy of every node to the restart from that copy exceeds it.
 pub const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
+/// The members' replicated bound of the timestamps is at most this far ahead of the clock.
+pub const BOUND_LEAD: Duration = Duration::from_millis(250);
+
 /// The timestamp above which a timeline issues. Its counter is random, so two histories do not share
 /// an ID even if their clocks repeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,12 +27,40 @@ impl TimelineId {
     pub const UNKNOWN: Self = Self(Timestamp::ZERO);
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub id: TimelineId,
+    /// The earlier timelines of the list have issued nothing above this timestamp.
+    pub previous_end_ts: Timestamp,
+    /// False if the list may lack timelines between `previous_end_ts` and `id`.
+    pub is_contiguous: bool,
+}
+
+impl Timeline {
+    pub fn get_outage(&self) -> Option<Outage> {
+        let (from_ts, to_ts) = (self.previous_end_ts, self.id.0);
+        (self.is_contiguous && to_ts > from_ts.saturating_add(MIN_OUTAGE_DURATION))
+            .then_some(Outage { from_ts, to_ts })
+    }
+}
+
+/// The timelines of one history up to `bound_ts`. Every store keeps one, which outlasts all members.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineRecord {
+    /// Ascending by ID.
+    pub timelines: Vec<Timeline>,
+    pub first_strict_id: Option<TimelineId>,
+    pub bound_ts: Timestamp,
+}
+
 /// A timestamp, with the history in which it was observed. The default is in every history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryPosition {
     /// A timeline of that history, with no [`Outage`] between it and `timestamp`, or any later one.
     pub timeline: TimelineId,
     pub timestamp: Timestamp,
+    /// Zero, or a later timestamp that was issued before the end of `timeline`.
+    pub bound_ts: Timestamp,
 }
 
 /// This history has issued no timestamp strictly between `from_ts` and `to_ts`.
@@ -57,6 +88,10 @@ pub struct TimelineStatus {
 
 impl TimelineStatus {
     pub fn get_position(&self) -> HistoryPosition {
-        HistoryPosition { timeline: self.timeline, timestamp: self.current_ts }
+        HistoryPosition {
+            timeline: self.timeline,
+            timestamp: self.current_ts,
+            bound_ts: Timestamp::ZERO,
+        }
     }
 }

@@ -171,7 +171,7 @@ async fn write_layer(
         verify_chunks(&writer.directory, existing_chunks, progress).await.context(failure)?;
     }
     let layer = writer.get_layer();
-    let (position, timestamp) = (layer.get_position(), layer.timestamp);
+    let timestamp = layer.timestamp;
     let result = match layer.cursor.clone().expect("the layer is incomplete") {
         Cursor::Key(start) => {
             progress.start_stage("Backing up", None);
@@ -186,7 +186,7 @@ async fn write_layer(
     // A rollback or a recovery during the copy would have mixed two histories.
     let check_layer = async {
         result?;
-        client.check_history(position).await?;
+        writer.get_layer().extend_history(client).await?;
         let (router, timeout) = (client.get_router(), client.get_timeout());
         Ok(router.check_snapshot(KeyRange::default(), timestamp, timestamp, timeout).await?)
     };
@@ -269,7 +269,13 @@ async fn begin_layer(client: &Client, directory: &Path) -> Result<(Manifest, boo
         Some(previous) => Cursor::Timestamp(previous.timestamp),
         None => Cursor::Key(Key::new()),
     };
-    manifest.layers.push(Layer { timestamp, timeline, chunks: Vec::new(), cursor: Some(cursor) });
+    manifest.layers.push(Layer {
+        timestamp,
+        timeline,
+        bound_ts: Timestamp::ZERO,
+        chunks: Vec::new(),
+        cursor: Some(cursor),
+    });
     Ok((manifest, false))
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use torpor_client::{HistoryPosition, Key, TimelineId, Timestamp};
+use torpor_client::{Client, HistoryPosition, Key, TimelineId, Timestamp};
 
 use super::chunk::{Chunk, compute_sha256};
 use crate::invalid_argument;
@@ -29,9 +29,12 @@ pub(super) struct Layer {
     /// The layers up to this one hold the snapshot at this timestamp.
     #[serde(with = "decimal")]
     pub timestamp: Timestamp,
-    /// The ID of the cluster's timeline when the layer began. Release 0.1.0 wrote none.
+    /// The ID of the cluster's timeline at the layer's latest check. Release 0.1.0 wrote none.
     #[serde(default, with = "decimal")]
     pub timeline: Timestamp,
+    /// See [`HistoryPosition::bound_ts`]. It follows every read of a complete layer.
+    #[serde(default, with = "decimal")]
+    pub bound_ts: Timestamp,
     /// Every file is synced before it is listed. The first layer's are in key order, and the other
     /// layers' in commit order.
     pub chunks: Vec<Chunk>,
@@ -41,7 +44,19 @@ pub(super) struct Layer {
 
 impl Layer {
     pub fn get_position(&self) -> HistoryPosition {
-        HistoryPosition { timeline: TimelineId(self.timeline), timestamp: self.timestamp }
+        HistoryPosition {
+            timeline: TimelineId(self.timeline),
+            timestamp: self.timestamp,
+            bound_ts: self.bound_ts,
+        }
+    }
+
+    /// Fails after a rollback of the cluster, and makes any later one refuse what has been read so far.
+    pub async fn extend_history(&mut self, client: &Client) -> Result<()> {
+        let router = client.get_router();
+        let position = router.extend_history(self.get_position(), client.get_timeout()).await?;
+        (self.timeline, self.bound_ts) = (position.timeline.0, position.bound_ts);
+        Ok(())
     }
 }
 
@@ -155,7 +170,8 @@ mod tests {
     fn every_flipped_bit_is_detected() {
         let directory = tempfile::tempdir().unwrap();
         let (timestamp, timeline) = (Timestamp(u64::MAX), Timestamp(1));
-        let layer = Layer { timestamp, timeline, chunks: Vec::new(), cursor: None };
+        let layer =
+            Layer { timestamp, timeline, bound_ts: timestamp, chunks: Vec::new(), cursor: None };
         let manifest = Manifest { id: "1".into(), cluster_id: "2".into(), layers: vec![layer] };
         manifest.save(directory.path()).unwrap();
         let loaded = Manifest::load(directory.path()).unwrap().unwrap();

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use torpor_proto::Timestamp;
-use torpor_proto::timeline::TimelineId;
+pub(crate) use torpor_proto::timeline::BOUND_LEAD;
+use torpor_proto::timeline::{Timeline, TimelineId};
 
 use super::physical_time::PhysicalTime;
 use crate::clock::ClockReading;
-use crate::timelines::Timeline;
 
-pub(crate) const BOUND_LEAD: Duration = Duration::from_millis(250);
 /// The bound is renewed when the clock is this close to it, so that no request waits for a sync.
 const RENEWAL_LEAD: Duration = Duration::from_millis(150);
 /// The space that is kept above the last timestamp, which is ahead of the clock after a quick leader

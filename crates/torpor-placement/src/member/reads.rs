@@ -120,6 +120,10 @@ impl Member {
             PlacementRequest::GetTopology | PlacementRequest::GetTopologyAbove(_) => {
                 return Ok(PlacementResponse::Topology(self.get_topology()));
             }
+            PlacementRequest::GetTimelines => {
+                let record = self.state.timelines.get_record(self.state.timestamp_bound);
+                return Ok(PlacementResponse::Timelines(record));
+            }
             PlacementRequest::GetRoutes { range, limit } => directory.get_routes(range, *limit),
             PlacementRequest::GetRoutesOfRanges { ranges, limit } => {
                 directory.get_routes_of_ranges(ranges, *limit)

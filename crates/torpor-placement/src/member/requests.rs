@@ -106,6 +106,7 @@ impl Member {
             | PlacementRequest::GetTopologyAbove(_)
             | PlacementRequest::GetRoutes { .. }
             | PlacementRequest::GetRoutesOfRanges { .. }
+            | PlacementRequest::GetTimelines
             | PlacementRequest::GetLastRoutes { .. } => return self.start_read(token, request),
             PlacementRequest::GetStatus => Ok(PlacementResponse::Status(self.get_status())),
             PlacementRequest::ReportDivergence(node) => {

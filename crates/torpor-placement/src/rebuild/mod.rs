@@ -18,7 +18,7 @@ use torpor_proto::keys::merge_ranges;
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::NodeInfo;
 use torpor_proto::raft::LogPosition;
-use torpor_proto::timeline::TimelineId;
+use torpor_proto::timeline::{Timeline, TimelineId};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, KeyRange, LogIndex, NodeId, Term, Timestamp, TxnId};
 use torpor_raft::HardState;
@@ -29,7 +29,7 @@ use crate::decisions::DecisionRecord;
 use crate::directory::StoreState;
 use crate::log::Record;
 use crate::state::State;
-use crate::timelines::Timeline;
+use crate::timelines::Timelines;
 
 /// Exceeds what the service can have issued above the newest timestamp that a store received, or
 /// above the clock: one round of the stores, a leader change, and the lead of the bound.
@@ -79,6 +79,8 @@ pub struct Rebuild {
     survivor_ts: Option<Timestamp>,
     /// At least every timestamp that was issued. The new group starts above it.
     end_ts: Timestamp,
+    /// No commit or resolved timestamp is above this one. `None` if a lost store can have had one.
+    used_ts: Option<Timestamp>,
     undecided_locks: BTreeMap<AttemptId, Vec<LockInventory>>,
     /// The commit decisions in the stores' logs.
     logged_commits: BTreeMap<AttemptId, Timestamp>,
@@ -104,6 +106,11 @@ impl Rebuild {
             state.store_collection_point.merge(inventory.collection_point);
         state.span_points = state.span_points.merge(&inventory.span_points);
 
+        if inventory.timeline_record.bound_ts > state.timestamp_bound {
+            state.timestamp_bound = inventory.timeline_record.bound_ts;
+            state.timelines = Timelines::from_record(inventory.timeline_record.clone());
+        }
+
         let mut losses = LossRecord { gaps: state.directory.gaps.to_vec(), pending_from_ts: None };
         losses.merge(inventory.loss_record.clone().unwrap_or_default());
 
@@ -112,6 +119,13 @@ impl Rebuild {
             gap_ends.fold(state.timestamp_bound.max(inventory.newest_ts), Timestamp::max);
         let end_ts =
             newest_ts.max(Timestamp::from_physical_ms(unix_ms)).saturating_add(TIMESTAMP_MARGIN);
+        let running_stores = BTreeSet::from_iter(nodes.stores.iter().map(|(_, info)| info.id));
+        let mut voters = state.directory.regions.totals.copysets.keys().flatten();
+        // A gap over every key stops the feeds anyway, and they can accept it.
+        let used_ts = (losses.pending_from_ts.is_none()
+            && !inventory.may_lack_timestamps
+            && voters.all(|store| running_stores.contains(store)))
+        .then(|| newest_ts.saturating_add(TIMESTAMP_MARGIN));
         let mut undecided_locks: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for lock in list_current_locks(&inventory.replicas) {
             if state.decisions.get_decision(lock.attempt).is_none() {
@@ -123,6 +137,7 @@ impl Rebuild {
             state,
             survivor_ts,
             end_ts,
+            used_ts,
             undecided_locks,
             logged_commits,
             unrecorded_gaps,
@@ -159,8 +174,14 @@ impl Rebuild {
         earlier_gaps.retain(|gap| gap.to_ts > history_ts);
         let feeds = state.feeds.list_feeds().cloned().collect();
         state.feeds.adopt_recovery(history_ts, end_ts);
-        let (id, previous_end_ts) = (TimelineId(end_ts), state.timestamp_bound);
+        let used_ts = self.used_ts.unwrap_or(end_ts);
+        let (id, previous_end_ts) = (TimelineId(used_ts), state.timestamp_bound);
         state.start_timeline(Timeline { id, previous_end_ts, is_contiguous: false });
+        // If the stores run on copies, this outage holds the history that was abandoned.
+        if used_ts < end_ts {
+            let id = TimelineId(end_ts);
+            state.start_timeline(Timeline { id, previous_end_ts: used_ts, is_contiguous: true });
+        }
 
         let (survivor_ts, region_count) = (self.survivor_ts, state.directory.count_regions());
         let report =

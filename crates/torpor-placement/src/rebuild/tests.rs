@@ -4,6 +4,7 @@ use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::named_feed::{ConsumerId, FeedUpdate, RECOVERY_FEED_NAME};
 use torpor_proto::placement::{CollectionPoint, Decision, NodeRole};
 use torpor_proto::region::{Peer, RegionDescriptor};
+use torpor_proto::timeline::{HistoryPosition, TimelineRecord};
 use torpor_proto::{Epoch, RegionId, ReplicaId, codec};
 
 use super::*;
@@ -64,6 +65,13 @@ fn rebuild_state(
 ) -> Result<(State, RebuildReport), Error> {
     let images = survivor.map(|state| Vec::from_iter(state.take_image(256).encode_chunks()));
     let rebuild = Rebuild::new(images.as_slice(), inventory, nodes, UNIX_MS)?;
+    finish_rebuild(rebuild, found_commits)
+}
+
+fn finish_rebuild(
+    rebuild: Rebuild,
+    found_commits: &[(TxnId, Timestamp)],
+) -> Result<(State, RebuildReport), Error> {
     let (records, report) = rebuild.finish(&found_commits.iter().copied().collect());
     let chunks = records.iter().filter_map(|record| match codec::decode(&record[1..]).unwrap() {
         Record::Chunk(chunk) => Some(chunk),
@@ -226,4 +234,36 @@ fn recorded_loss_becomes_a_gap_below_the_retained_history_and_outlasts_all_membe
     assert!(state.timestamp_bound > gap.to_ts);
     assert_eq!(*state.directory.gaps, report.earlier_gaps);
     assert_eq!((report.gap, report.earlier_gaps), (None, vec![gap]));
+}
+
+/// A rollback at 30 s has abandoned the history after 20 s. The stores have run until 50 s.
+#[test]
+fn abandoned_position_is_refused_after_a_recovery_without_a_survivor() {
+    let create_ts = |seconds: u64| Timestamp::from_physical_ms(1000 * seconds).next();
+    let timelines = [(0, 10), (20, 30)].map(|(previous_end, start)| Timeline {
+        id: TimelineId(create_ts(start)),
+        previous_end_ts: create_ts(previous_end),
+        is_contiguous: true,
+    });
+    let (timelines, bound_ts) = (timelines.into(), create_ts(31));
+    let mut inventory = create_inventory([create_replica(1, 1, ["", ""], &[])]);
+    inventory.newest_ts = create_ts(50);
+    inventory.timeline_record = TimelineRecord { timelines, first_strict_id: None, bound_ts };
+    for (stores, may_lack_timestamps, is_end_known) in
+        [(&[4, 5, 6][..], false, true), (&[4, 5, 6], true, false), (&[4], false, false)]
+    {
+        inventory.may_lack_timestamps = may_lack_timestamps;
+        let rebuild = Rebuild::new(&[], &inventory, &create_nodes(stores), 90_000).unwrap();
+        let (state, _) = finish_rebuild(rebuild, &[]).unwrap();
+        let is_accepted = |(timeline_seconds, seconds)| {
+            let (timeline, timestamp) =
+                (TimelineId(create_ts(timeline_seconds)), create_ts(seconds));
+            let position = HistoryPosition { timeline, timestamp, ..Default::default() };
+            state.timelines.check_position(position, create_ts(100)).is_ok()
+        };
+        assert_eq!([(10, 25), (22, 25)].map(is_accepted), [false; 2]);
+        assert_eq!([(10, 15), (30, 35), (40, 50)].map(is_accepted), [true; 3]);
+        // The stores may have been rolled back once more, from 70 s.
+        assert_eq!([(30, 70), (60, 70)].map(is_accepted), [!is_end_known; 2]);
+    }
 }

@@ -10,7 +10,8 @@ use torpor_proto::{ClusterId, Error, Key, Timestamp};
 
 use super::DeliveredSpan;
 
-const FORMAT_PREFIX: &str = "cp1-";
+/// The second is that of a checkpoint with a bound.
+const FORMAT_PREFIXES: [&str; 2] = ["cp1-", "cp2-"];
 /// An error message quotes at most this many characters of a malformed checkpoint.
 const MAX_QUOTED_LENGTH: usize = 120;
 
@@ -21,6 +22,8 @@ pub struct Checkpoint {
     /// The latest timeline that the subscription had confirmed.
     pub timeline: TimelineId,
     pub timestamp: Timestamp,
+    /// See [`HistoryPosition::bound_ts`].
+    pub bound_ts: Timestamp,
     /// Set during an initial scan: the rows from this key on are still to come.
     pub scan_key: Option<Key>,
     /// In a named feed, the consumer that received the checkpoint.
@@ -35,6 +38,7 @@ impl Checkpoint {
             cluster,
             timeline: TimelineId::UNKNOWN,
             timestamp,
+            bound_ts: Timestamp::ZERO,
             scan_key: None,
             consumer: None,
             delivered_spans: Vec::new(),
@@ -64,7 +68,7 @@ impl Checkpoint {
     pub fn get_history_position(&self) -> HistoryPosition {
         let timestamp =
             self.delivered_spans.iter().fold(self.timestamp, |ts, span| ts.max(span.timestamp));
-        HistoryPosition { timeline: self.timeline, timestamp }
+        HistoryPosition { timeline: self.timeline, timestamp, bound_ts: self.bound_ts }
     }
 
     /// Returns the position, if the checkpoint is from `cluster`. Only
@@ -83,12 +87,16 @@ impl Checkpoint {
 
     /// Leaves the checksum and any surplus to the caller, which formats the result again.
     fn parse_fields(text: &str) -> Option<Self> {
-        let mut fields = text.strip_prefix(FORMAT_PREFIX)?.split('-').peekable();
+        let text = FORMAT_PREFIXES.iter().find_map(|prefix| text.strip_prefix(prefix))?;
+        let mut fields = text.split('-').peekable();
         let parse_number = |field: Option<&str>| u64::from_str_radix(field?, 16).ok();
         let cluster = ClusterId(parse_number(fields.next())?);
         let timeline = TimelineId(Timestamp(parse_number(fields.next())?));
         let timestamp = Timestamp(parse_number(fields.next())?);
         let mut checkpoint = Self { timeline, ..Self::new(cluster, timestamp) };
+        if let Some(field) = fields.next_if(|field| field.starts_with('h')) {
+            checkpoint.bound_ts = Timestamp(parse_number(field.get(1..))?);
+        }
         if let Some(field) = fields.next_if(|field| field.starts_with('s')) {
             let index = parse_number(field.get(1..))?.try_into().ok()?;
             let shard = Shard::from((index, parse_number(fields.next())?.try_into().ok()?));
@@ -113,6 +121,10 @@ impl fmt::Display for Checkpoint {
         let Self { cluster, timeline: TimelineId(timeline), timestamp, scan_key, consumer, .. } =
             self;
         let mut fields = format!("{:x}-{:x}-{:x}", cluster.0, timeline.0, timestamp.0);
+        let has_bound = self.bound_ts != Timestamp::ZERO;
+        if has_bound {
+            write!(fields, "-h{:x}", self.bound_ts.0)?;
+        }
         if let Some(ConsumerId { shard, session }) = consumer {
             let (index, encoded_count): (u32, u32) = (*shard).into();
             write!(fields, "-s{index:x}-{encoded_count:x}-{:x}", session.0)?;
@@ -129,7 +141,8 @@ impl fmt::Display for Checkpoint {
         if let Some(scan_key) = scan_key {
             write!(fields, "-k{}", hex::encode(scan_key))?;
         }
-        write!(formatter, "{FORMAT_PREFIX}{fields}-{:08x}", crc32fast::hash(fields.as_bytes()))
+        let prefix = FORMAT_PREFIXES[usize::from(has_bound)];
+        write!(formatter, "{prefix}{fields}-{:08x}", crc32fast::hash(fields.as_bytes()))
     }
 }
 
@@ -172,7 +185,8 @@ mod tests {
             timestamp: Timestamp(0x200),
         };
         let plain = Checkpoint::new(ClusterId(0xabc), Timestamp(0x123));
-        variants.chain([Checkpoint { delivered_spans: vec![span; 2], ..plain }]).collect()
+        let bounded = Checkpoint { bound_ts: Timestamp(0x300), ..plain.clone() };
+        variants.chain([bounded, Checkpoint { delivered_spans: vec![span; 2], ..plain }]).collect()
     }
 
     #[test]

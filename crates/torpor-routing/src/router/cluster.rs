@@ -14,7 +14,7 @@ use torpor_proto::placement::{
 use torpor_proto::read::{Consistency, ReadTarget};
 use torpor_proto::region::{RegionDescriptor, ReplicaStatus};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
+use torpor_proto::timeline::{BOUND_LEAD, HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
@@ -79,6 +79,27 @@ impl<N: Network> Router<N> {
         let mut retry = Retry::new(self.compute_deadline(timeout));
         let response = self.read_placement(&request, Hedging::Enabled, &mut retry).await?;
         expect_response!(response, PlacementResponse::Timeline)
+    }
+
+    /// Checks `position` likewise, and adds a timestamp above the members' present bound, which takes
+    /// [`BOUND_LEAD`]. A cluster that is rolled back to any earlier copy refuses the result, even if
+    /// that copy's bound is above the position.
+    pub async fn extend_history(
+        &self,
+        position: HistoryPosition,
+        timeout: Duration,
+    ) -> Result<HistoryPosition, Error> {
+        let mut bound_ts = self.get_timestamp(timeout).await?;
+        let copied_ts = bound_ts.saturating_add(BOUND_LEAD);
+        // After a rollback, the timestamps can stay below `copied_ts` for any time.
+        let deadline = self.compute_deadline(timeout.max(BOUND_LEAD));
+        while bound_ts <= copied_ts && self.get_network().now() < deadline {
+            let delay = Duration::from_millis(copied_ts.physical_ms() - bound_ts.physical_ms() + 1);
+            self.get_network().sleep_until(self.compute_deadline(delay.min(BOUND_LEAD))).await;
+            bound_ts = self.get_timestamp(timeout).await?;
+        }
+        let timeline = self.check_history(position, timeout).await?.timeline;
+        Ok(HistoryPosition { timeline, bound_ts, ..position })
     }
 
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<Arc<Topology>, Error> {

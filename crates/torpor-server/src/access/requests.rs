@@ -116,6 +116,7 @@ impl Caller {
             PlacementRequest::GetTopology
             | PlacementRequest::GetTopologyAbove(_)
             | PlacementRequest::CheckHistory(_)
+            | PlacementRequest::GetTimelines
             | PlacementRequest::GetStatus => self.check_role(Role::ReadOnly),
             PlacementRequest::GetRoutes { range, limit: _ } => {
                 self.narrow_range(range, |allowed, range| allowed.contains(&range.start))

@@ -28,7 +28,7 @@ use super::tasks::TaskPools;
 use super::topology::list_nearest_members;
 use super::worker::{WorkerDriver, WorkerHandle};
 use crate::bootstrap::client::{Endpoints, create_unexpected_error, retry_attempt};
-use crate::bootstrap::disaster::save_timestamps;
+use crate::bootstrap::disaster::{save_timelines, save_timestamps};
 use crate::bootstrap::{join, membership};
 use crate::clock;
 use crate::data_directory::{DataDirectory, Membership};
@@ -193,6 +193,9 @@ fn start_gateway(process: &Arc<Process>, store: &Arc<Store>, finder: UnownedData
         .get_or_init(|| crate::api::add_services(Routes::default(), router.clone()));
     node.set_core(Arc::new(StoreCore::new(store.clone(), gateway)));
     tokio::spawn(store.clone().delete_unowned_data(finder, router.clone()));
+    let timestamp_store = store.clone();
+    let get_timestamp = move || timestamp_store.control.get_newest_timestamp();
+    tokio::spawn(save_timelines(process.clone(), router.clone(), get_timestamp));
     tokio::spawn(store.clone().refresh_topology(process.clone(), router));
     tokio::spawn(store.clone().follow_placement_members(process.get_identity().zone));
 }

@@ -11,6 +11,7 @@ mod driver;
 mod majority;
 mod service;
 mod survey;
+mod timeline_file;
 mod timestamp_file;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use torpor_proto::{Timestamp, TxnId};
 pub use self::driver::{PlacementRecovery, PlacementRecoveryOptions};
 pub use self::majority::MajorityLoss;
 pub use self::service::{CoreExport, OfflineNode, RecoveryState, handle_request};
+pub use self::timeline_file::save_timelines;
 pub use self::timestamp_file::save_timestamps;
 use crate::data_directory::Membership;
 

@@ -11,6 +11,7 @@ use torpor_proto::{Error, Timestamp, codec};
 use torpor_store::engine::Engine;
 use torpor_witness::StaleReason;
 
+use super::timeline_file::read_timelines;
 use super::timestamp_file::read_timestamp_bound;
 use super::{Fence, NodeReport, PAGE_BYTES, RecoveryRequest, RecoveryResponse, Successor};
 use crate::data_directory::{Identity, name_set_aside_directory};
@@ -158,6 +159,9 @@ async fn create_export(process: &Process) -> Result<Vec<u8>, Error> {
     inventory.collection_point = engine.get_collection_point();
     inventory.span_points = engine.get_span_points_above(Timestamp::ZERO).unwrap_or_default();
     inventory.newest_ts = inventory.newest_ts.max(get_newest_timestamp(process));
+    inventory.may_lack_timestamps =
+        read_timestamp_bound(process.data_directory.get_path()).is_none();
+    inventory.timeline_record = read_timelines(process);
     inventory.loss_record =
         process.data_directory.read_file(LOSSES_FILE).map_err(convert_file_error)?;
     Ok(codec::encode(&inventory))
