@@ -16,11 +16,16 @@ pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A store repeats its list of lagging stores once a second.
 const LAGGING_REPORT_LIFETIME: Duration = Duration::from_millis(1500);
 
+/// A silence between two stores that have both been healthy for this long is no effect of a restart.
+const BROKEN_LINK_DELAY: Duration = Duration::from_secs(3);
+
 pub(crate) struct ReportedStore {
     received_at: MonotonicTime,
     report: StoreReport,
     /// The first of the healthy reports that have followed each other without a timeout or a restart.
     healthy_since: Option<MonotonicTime>,
+    /// The first of the consecutive reports with the same silent neighbor.
+    silent_neighbor_since: MonotonicTime,
     /// When a leader's store last reported a lagging voter on this one.
     lagged_at: Option<MonotonicTime>,
     /// When a report last showed new snapshot chunks.
@@ -66,6 +71,9 @@ impl StoreReports {
         let reported = ReportedStore {
             recent_counts: [counts, second, third],
             received_snapshot_at,
+            silent_neighbor_since: same_process
+                .filter(|it| it.report.silent_neighbor == report.silent_neighbor)
+                .map_or(now, |it| it.silent_neighbor_since),
             received_at: now,
             report,
             healthy_since: (report.health == Health::Healthy).then_some(healthy_since),
@@ -166,7 +174,13 @@ impl<'a> Liveness<'a> {
     }
 
     pub fn get_latest_report(self, store: NodeId) -> Option<StoreReport> {
-        self.reports.stores.get(&store).map(|store| store.report)
+        let reported = self.reports.stores.get(&store)?;
+        let silence = reported.received_at - reported.silent_neighbor_since;
+        let silent_neighbor = reported.report.silent_neighbor.filter(|neighbor| {
+            let durations = [store, *neighbor].map(|it| self.get_healthy_duration(it));
+            durations.iter().all(|it| it.is_some_and(|it| it.min(silence) >= BROKEN_LINK_DELAY))
+        });
+        Some(StoreReport { silent_neighbor, ..reported.report })
     }
 
     pub fn count_regions(self, directory: &Directory) -> RegionCounts {

@@ -120,7 +120,7 @@ pub enum FromPlacement {
     },
     /// Sent once the directory durably holds every reported descriptor, or a newer one for its keys.
     /// One flag for each report: whether the directory's region at its start key has a higher epoch,
-    /// and is another region or lacks the reporting replica. The store then deletes that replica.
+    /// and is another region or lacks the reporting replica, which is not the last copy of its keys.
     Regions {
         id: BatchId,
         is_removed: Vec<bool>,
@@ -134,7 +134,7 @@ pub enum FromPlacement {
     SpanPoints(SpanPoints),
     /// Follows every collection point: the named feed that holds it back, if any.
     HoldingFeed(Option<Box<str>>),
-    /// The encoded answer to a [`ToPlacement::Relayed`].
+    /// An encoded message to pass on to `origin`, such as the answer to a [`ToPlacement::Relayed`].
     Relayed {
         origin: NodeId,
         payload: Vec<u8>,
@@ -214,6 +214,8 @@ pub struct StoreReport {
     pub log_only_count: u64,
     /// The snapshot chunks received since the store started.
     pub snapshot_chunk_count: u64,
+    /// A neighbor that does not answer. A member shows it only while that store has been running.
+    pub silent_neighbor: Option<NodeId>,
 }
 
 /// A request that any member answers, by itself or through the leader.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use torpor_flow::SlownessDetector;
 use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{CollectionPoint, FromPlacement};
-use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp, codec};
 use torpor_raft::RaftGroup;
 
 use self::images::Images;
@@ -30,7 +30,7 @@ use crate::links::Links;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, Outbox};
 use crate::recovery::RecoveredState;
-use crate::scheduler::{COMMAND_LIFETIME, Context};
+use crate::scheduler::{COMMAND_LIFETIME, CommandPath, Context};
 use crate::state::State;
 use crate::status::{Liveness, StoreReports};
 
@@ -276,9 +276,13 @@ impl Member {
         };
         leadership.run_directory(raft, &mut context);
         let deadline_ts = leadership.get_current_ts().saturating_add(COMMAND_LIFETIME);
-        for (to, commands) in leadership.scheduler.take_commands() {
-            let message =
-                NodeMessage::FromPlacement(FromPlacement::Commands(commands, deadline_ts));
+        for (CommandPath { store, relay }, commands) in leadership.scheduler.take_commands() {
+            let mut message = FromPlacement::Commands(commands, deadline_ts);
+            if relay.is_some() {
+                message =
+                    FromPlacement::Relayed { origin: store, payload: codec::encode(&message) };
+            }
+            let (to, message) = (relay.unwrap_or(store), NodeMessage::FromPlacement(message));
             self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
         }
         for to in leadership.scheduler.take_audit_requests(now) {

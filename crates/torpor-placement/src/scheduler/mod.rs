@@ -41,6 +41,7 @@ use self::conditions::StoreConditions;
 use self::hot_regions::HotRegions;
 use self::majority::RemovalRequest;
 use self::merges::Merges;
+pub(crate) use self::operations::CommandPath;
 use self::operations::Operations;
 use self::pass::Pass;
 use self::pass_timer::PassTimer;
@@ -136,7 +137,7 @@ impl Scheduler {
         self.size_update_count += update_count;
     }
 
-    pub fn take_commands(&mut self) -> BTreeMap<NodeId, Vec<RegionCommand>> {
+    pub fn take_commands(&mut self) -> BTreeMap<CommandPath, Vec<RegionCommand>> {
         self.operations.take_commands()
     }
 

@@ -11,6 +11,7 @@ use super::{COMMAND_LIFETIME, Context};
 use crate::clock::RunningTime;
 use crate::counters::Counter;
 use crate::directory::Region;
+use crate::status::NODE_TIMEOUT;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// An operation that has not changed its region's epoch after this long is dropped.
@@ -104,10 +105,17 @@ pub(super) fn describe_stalled_moves(
     })
 }
 
+/// The store that a command is for, and another one that passes it on.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CommandPath {
+    pub store: NodeId,
+    pub relay: Option<NodeId>,
+}
+
 #[derive(Default)]
 pub(super) struct Operations {
     operations: BTreeMap<RegionId, Operation>,
-    outbox: BTreeMap<NodeId, Vec<RegionCommand>>,
+    outbox: BTreeMap<CommandPath, Vec<RegionCommand>>,
     /// How often each region's moves have timed out. Each time doubles the timeout of its next move,
     /// or a region whose snapshot takes longer would be moved and canceled forever.
     move_timeout_counts: BTreeMap<RegionId, u32>,
@@ -134,13 +142,13 @@ impl Operations {
             && !self.operations.contains_key(&record.id)
     }
 
-    pub fn take_commands(&mut self) -> BTreeMap<NodeId, Vec<RegionCommand>> {
+    pub fn take_commands(&mut self) -> BTreeMap<CommandPath, Vec<RegionCommand>> {
         std::mem::take(&mut self.outbox)
     }
 
     /// Sends a command that belongs to no operation.
     pub fn send_once(&mut self, store: NodeId, command: RegionCommand) {
-        self.outbox.entry(store).or_default().push(command);
+        self.outbox.entry(CommandPath { store, relay: None }).or_default().push(command);
     }
 
     /// `region` is available. So is the source of a merge.
@@ -275,9 +283,16 @@ impl Operations {
             return;
         }
         let Some(command) = operation.get_command() else { return };
-        for store in operation.region.record.get_stores() {
-            if context.liveness.is_up(store) {
-                self.outbox.entry(store).or_default().push(command.clone());
+        let (stores, liveness) = (operation.region.record.get_stores(), context.liveness);
+        for store in stores {
+            // It reports only to another member, and may lead the region.
+            let needs_relay = !liveness.is_up(store)
+                && liveness.get_service_silence(store).is_some_and(|it| it < NODE_TIMEOUT);
+            for receiver in stores.into_iter().filter(|it| liveness.is_up(*it)) {
+                if needs_relay || receiver == store {
+                    let path = CommandPath { store, relay: needs_relay.then_some(receiver) };
+                    self.outbox.entry(path).or_default().push(command.clone());
+                }
             }
         }
     }

@@ -57,6 +57,10 @@ impl ClusterOverview {
             (lag_ms > MAX_RESOLVED_LAG_MS)
                 .then(|| format!("store {id} lags by at least {lag_ms} ms"))
         });
+        let links = status.nodes.iter().filter_map(|node| {
+            let neighbor = node.report?.silent_neighbor?;
+            Some(format!("store {} gets no answer from store {neighbor}", node.info.id))
+        });
         let late_feed = (feeds.lag_ms > MAX_FEED_LAG_MS)
             .then(|| format!("a named feed's acknowledgement is {} s old", feeds.lag_ms / 1000));
         let has_full_disk =
@@ -87,6 +91,7 @@ impl ClusterOverview {
             ("node_unknown", describe_count(unknown_count, "nodes whose state is not known yet")),
             ("node_state", join_messages(states)),
             ("leaderless", describe_count(regions.leaderless, "regions without a leader")),
+            ("broken_link", join_messages(links)),
             ("feed_holds_disk", holding_feed.map(describe_holding_feed)),
             ("resolved_lag", join_messages(lags)),
             (
@@ -167,6 +172,9 @@ mod tests {
         });
         check_fault("resolved_lag", "degraded", |it| {
             it.nodes[0].report.as_mut().unwrap().resolved_lag_ms = 18_000
+        });
+        check_fault("broken_link", "degraded", |it| {
+            it.nodes[0].report.as_mut().unwrap().silent_neighbor = Some(NodeId(5))
         });
         check_fault("leaderless", "degraded", |it| it.regions.leaderless = 1);
         check_fault("node_unknown", "unconfirmed", |it| it.nodes[0].is_unknown = true);

@@ -220,3 +220,41 @@ fn delayed_command_of_an_abandoned_merge_removes_no_confirmed_boundary() {
         assert_eq!(script.get_count("merges"), 0);
     });
 }
+
+#[test]
+fn split_completes_although_the_placement_leader_is_cut_from_the_leader_of_the_region() {
+    run_script(|script| {
+        let (leader, member) = (script.leader, script.get_placement_leader().unwrap());
+        let cut = script.cut_links(leader, member);
+        script.advance(2 * MAX_LAG);
+        assert_eq!(script.find_leader(REGION), Some(leader));
+        assert!(is_change_complete(script, ClusterChange::Split(get_key(REGION, 2))));
+        assert_eq!(script.get_placement_leader(), Some(member));
+        script.repair(cut);
+    });
+}
+
+#[test]
+fn status_shows_a_broken_link_and_takes_no_restart_for_one() {
+    let count_broken_links = |script: &mut Script| {
+        let client = script.consumer;
+        let status =
+            script.execute(client, async |session| session.get_router().get_status(MAX_LAG).await);
+        status.unwrap().nodes.iter().filter_map(|node| node.report?.silent_neighbor).count()
+    };
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let cut = script.cut_links(leader, follower);
+        script.advance(2 * MAX_LAG);
+        assert_eq!(count_broken_links(script), 2);
+        script.repair(cut);
+        script.advance(MAX_LAG);
+
+        let mut crash = Some(script.cut_power(follower));
+        for step in 0..60 {
+            assert_eq!(count_broken_links(script), 0, "step {step}");
+            crash.take_if(|_| step == 30).into_iter().for_each(|fault| script.repair(fault));
+            script.advance(200 * MILLISECOND);
+        }
+    });
+}

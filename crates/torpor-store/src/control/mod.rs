@@ -181,7 +181,13 @@ impl Control {
 
     /// Returns the report of the latest round, with the resolved lag as of `now`.
     pub fn get_report(&self, now: MonotonicTime) -> StoreReport {
-        StoreReport { health: self.summary.status.health, ..self.latest_report.get_report(now) }
+        let silent_neighbor =
+            self.liveness.neighbors.keys().copied().rfind(|it| self.liveness.is_silent(*it));
+        StoreReport {
+            health: self.summary.status.health,
+            silent_neighbor,
+            ..self.latest_report.get_report(now)
+        }
     }
 
     pub fn get_slowest_replica(&self) -> Option<&(SlowestReplica, RegionDescriptor)> {
