@@ -305,6 +305,11 @@ impl MockCluster {
             FromPlacement::Commands(commands, _) => {
                 commands.into_iter().for_each(|it| self.handle_command(to, it))
             }
+            FromPlacement::Relayed { origin, payload } => {
+                if !store.is_down {
+                    self.handle_message(origin, torpor_proto::codec::decode(&payload).unwrap())
+                }
+            }
             FromPlacement::AuditRequest => self.send_audit(to),
             FromPlacement::SpanPoints(_) | FromPlacement::HoldingFeed(_) => {}
             FromPlacement::CollectionPoint(point) => {
