@@ -17,7 +17,7 @@ all three replicas, so every get fails.
 - The first version failed `later_store_stops_rolled_back_cluster`: stores that had never heard of a store confirmed it. So one of the
   lists must name it.
 
-**What remains.** With a further store down, the restarted one waits. That store and the two members may be all who saw its last write.
+**What remains.** With a further store down or [restarted](bug-stores-confirm-recent-copy.md), the restarted one waits. That store and the two members may be all who saw its last write.
 
 **Cost.** An answer to a store grows by up to 3 bytes for each store.
 

@@ -34,7 +34,8 @@ pub(crate) enum Body {
     /// The receiver returns those of its own observations that contradict these.
     Query(Vec<Observation>),
     Observations(Vec<Observation>),
-    /// In an answer to a store: every store that the sender knows of.
+    /// In an answer to a store: every store that the sender knows of. A store that may have forgotten
+    /// stamps of the receiver omits it.
     Stores(Vec<NodeId>),
 }
 

@@ -19,6 +19,8 @@ pub(crate) struct Peer {
     remembered: Option<Stamp>,
     /// The value of `remembered` in the log.
     recorded: Option<Stamp>,
+    /// `remembered` comes from the log, so this node may have seen a later stamp before its restart.
+    is_replayed: bool,
     /// Where the predecessors of the remembered incarnation ended.
     lineage: Vec<Stamp>,
     is_lineage_changed: bool,
@@ -42,6 +44,7 @@ impl Peer {
             return false;
         }
         self.contact_time = Some(now);
+        self.is_replayed &= !stamp.is_serving();
         self.remember_stamp(stamp);
         true
     }
@@ -174,6 +177,10 @@ impl Peers {
         self.0.get(&node)?.remembered
     }
 
+    pub fn may_have_forgotten_stamps(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|peer| peer.is_replayed)
+    }
+
     pub fn get_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.0.keys().copied()
     }
@@ -267,7 +274,7 @@ impl Peers {
     fn replay_stamp(&mut self, node: NodeId, stamp: Stamp) {
         let peer = self.get_or_insert(node);
         if peer.remember_stamp(stamp) {
-            peer.recorded = Some(stamp);
+            (peer.recorded, peer.is_replayed) = (Some(stamp), true);
         }
     }
 }

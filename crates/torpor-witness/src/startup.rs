@@ -25,6 +25,8 @@ pub(crate) struct Startup {
     relay_routes: BTreeMap<NodeId, Route>,
     /// Every store that this node or one of its witnesses knows of.
     pub stores: BTreeSet<NodeId>,
+    /// The senders of such lists.
+    pub informed_nodes: BTreeSet<NodeId>,
     /// A witness knows of this store. None does if it joined after the copy of a rolled-back cluster.
     pub is_listed: bool,
     /// Without such an answer, every store that has answered may be on an old disk too.
@@ -64,6 +66,7 @@ impl Startup {
             answered: BTreeSet::new(),
             relay_routes: BTreeMap::new(),
             stores: config.neighbors.iter().copied().collect(),
+            informed_nodes: BTreeSet::new(),
             is_listed: false,
             has_serving_store_answer: false,
             has_met_members,
@@ -180,7 +183,10 @@ impl Startup {
             && self.has_met_members
             && (self.has_serving_store_answer
                 || self.answered.iter().any(|it| config.is_member(*it)))
-            && self.stores.difference(&self.answered).all(|store| *store == config.node)
+            && self.stores.iter().all(|store| {
+                *store == config.node
+                    || (self.answered.contains(store) && self.informed_nodes.contains(store))
+            })
     }
 
     fn has_required_answer(&self, config: &WitnessConfig) -> bool {

@@ -89,6 +89,7 @@ impl Witness {
                 if let Some(startup) = &mut self.startup {
                     startup.is_listed |= stores.contains(&self.config.node);
                     startup.stores.extend(stores);
+                    startup.informed_nodes.insert(from);
                 }
             }
             Body::Query(observations) => {
@@ -136,7 +137,9 @@ impl Witness {
     /// Returns the body of an answer to `requester`. A member inherits all that another remembers, so
     /// a stamp that two members knew is still known to two after a replacement.
     pub(super) fn create_answer_body(&self, now: MonotonicTime, requester: NodeId) -> Body {
-        if !self.config.is_member(requester) {
+        if !self.is_member() && self.peers.may_have_forgotten_stamps(requester) {
+            Body::Empty
+        } else if !self.config.is_member(requester) {
             let start_neighbors = self.config.neighbors.iter().filter(|_| self.startup.is_some());
             let stores = BTreeSet::from_iter(self.stores.iter().chain(start_neighbors).copied());
             Body::Stores(Vec::from_iter(stores))

@@ -155,6 +155,24 @@ fn stores_do_not_confirm_a_store_that_none_of_them_lists() {
 }
 
 #[test]
+fn store_that_has_restarted_since_the_write_does_not_stand_in_for_the_members() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.run_for(510);
+    let old_disk = cluster.copy_disk(STORES[0]);
+    cluster.write_data(STORES[0]);
+    cluster.send_frame(STORES[0], STORES[1], None);
+    cluster.crash_node(STORES[0]);
+    cluster.run_for(50);
+    cluster.start_node(STORES[1]);
+    cluster.run_for(2000);
+    crash_nodes(&mut cluster, &MEMBERS);
+    cluster.discard_frames();
+    cluster.start_with_disk(STORES[0], old_disk);
+    cluster.run_for(3000);
+    assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
+}
+
+#[test]
 fn stores_of_two_zones_confirm_a_copied_member() {
     assert_only_current_disk_serves(
         MEMBERS[0],
