@@ -35,3 +35,13 @@ None of that has been timed. After a failed compaction, flushes can pause for ab
 
 **Tests.** In `tests/processes/limits`: `deletes_on_full_disk_stop_stores.py`, and `last_byte_stops_no_store.py` and
 `deletes_free_disk_without_space.py`, which force the failure.
+
+**Later finds.** A model's independent test of the reserve found three gaps.
+
+| Gap | Fix |
+| --- | --- |
+| A program that wrote for 10 s got an idle store's reserve, through the checkpoint of a disk that becomes full | That checkpoint needs a log above 512 KiB. The first release waits until a released step of 64 KiB stays free |
+| With `log/` and `engine/` on one separate volume, the log found no reserve | It has its own |
+| After a root program had taken ext4's blocks for root, released space did not count as available | A store that runs as root counts those blocks. For another user this stays open |
+
+**Open.** Three stores that 26897c9 had stopped on 120 MB disks all start. But two had no room to flush their logs of 30 MB, so they wait for space, and deletes fail.

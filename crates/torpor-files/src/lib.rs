@@ -10,7 +10,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path};
 
-pub use space::{RESERVE_FILE, SPACE_RETRY_INTERVAL, Volume, resize_reserve, retry_until_space};
+pub use space::{
+    RESERVE_FILE, SPACE_RETRY_INTERVAL, Volume, release_reserve, resize_reserve, retry_until_space,
+};
 
 /// Refuses a URL, and a `~` that no shell has expanded. The operating system would take either for
 /// a subdirectory of the working directory.

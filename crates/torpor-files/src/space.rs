@@ -24,30 +24,40 @@ pub struct Volume {
     pub device: u64,
     /// Includes `reserve_bytes`.
     pub used_bytes: u64,
+    /// What this process can write.
     pub available_bytes: u64,
+    /// The part of `available_bytes` that only root can write.
+    pub privileged_bytes: u64,
     /// What the directory's reserve file holds.
     pub reserve_bytes: u64,
 }
 
 impl Volume {
-    /// Counts like `df`: the blocks that are reserved for root are neither used nor available.
     pub fn measure(directory: &Path) -> io::Result<Self> {
         let statistics = rustix::fs::statvfs(directory)?;
         let block_bytes = statistics.f_frsize;
+        // ext4 keeps about 2% of its blocks, and at most 4,096, from root too.
+        let other_block_count = statistics.f_bavail + (statistics.f_blocks / 40).min(4096);
+        let privileged_bytes = match rustix::process::geteuid().is_root() {
+            true => statistics.f_bfree.saturating_sub(other_block_count) * block_bytes,
+            false => 0,
+        };
         Ok(Self {
+            privileged_bytes,
             device: directory.metadata()?.dev(),
             used_bytes: statistics.f_blocks.saturating_sub(statistics.f_bfree) * block_bytes,
             // Some virtual file systems report no blocks at all.
             available_bytes: match statistics.f_blocks {
                 0 => u64::MAX / 2,
-                _ => statistics.f_bavail * block_bytes,
+                _ => statistics.f_bavail * block_bytes + privileged_bytes,
             },
             reserve_bytes: measure_reserve(directory),
         })
     }
 
+    /// Counts like `df`, without the blocks that are reserved for root.
     pub fn get_total_bytes(self) -> u64 {
-        self.used_bytes + self.available_bytes
+        self.used_bytes + self.available_bytes - self.privileged_bytes
     }
 }
 
@@ -69,7 +79,7 @@ pub fn resize_reserve(directory: &Path, reserve_bytes: u64) -> io::Result<()> {
 
 /// Shortens the reserve of `directory`, or that of its parent on the same file system, by one step.
 /// Returns `false` if neither has one.
-fn release_reserve(directory: &Path) -> bool {
+pub fn release_reserve(directory: &Path) -> bool {
     let _guard = RESERVE_LOCK.lock();
     let shorten_file = |owner: &Path| -> io::Result<bool> {
         let file = File::options().write(true).open(owner.join(RESERVE_FILE))?;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io, mem, thread};
 
-use torpor_files::{RESERVE_FILE, Volume, resize_reserve};
+use torpor_files::{RESERVE_FILE, Volume, release_reserve, resize_reserve};
 use torpor_log::SEGMENT_SUFFIX;
 use torpor_proto::check::DiskState;
 use torpor_rocksdb::{RocksEngine, SpaceUse};
@@ -26,6 +26,7 @@ const RECOVERY_MARGIN_PERCENT: f64 = 1.0;
 const OUT_OF_SPACE_DELAY: Duration = Duration::from_secs(10);
 /// Another program that has just filled the disk may still be writing, and would take a released reserve.
 const RELEASE_DELAY: Duration = Duration::from_secs(3);
+const MIN_FILE_BYTES: u64 = 8 << 10;
 /// A truncated log is smaller, although its file is extended ahead of the writes.
 const MIN_TRUNCATED_LOG_BYTES: u64 = 512 << 10;
 
@@ -36,6 +37,8 @@ pub struct DiskUse {
     pub available_bytes: u64,
     /// With the reserve.
     engine_available_bytes: u64,
+    /// Of the engine's file system.
+    is_last_byte_taken: bool,
     log_bytes: u64,
     /// Follows from the available bytes alone, whatever the percentage.
     min_state: DiskState,
@@ -68,6 +71,14 @@ impl Store {
             }
             if !state.is_full() {
                 release_time = Instant::now() + RELEASE_DELAY;
+            } else if disk.is_last_byte_taken
+                && release_time
+                    .checked_duration_since(Instant::now())
+                    .is_some_and(|it| it < RELEASE_DELAY / 2)
+            {
+                // One step shows whether that program still writes.
+                release_reserve(&directory.get_engine_path());
+                release_time = Instant::now() + RELEASE_DELAY;
             }
             if state != previous_state {
                 self.run_control([ControlInput::SetDiskState(state)]);
@@ -75,7 +86,7 @@ impl Store {
             }
             let is_log_large =
                 disk.log_bytes > MIN_TRUNCATED_LOG_BYTES.max(disk.available_bytes / 8);
-            if state > previous_state
+            if (state > previous_state && disk.log_bytes > MIN_TRUNCATED_LOG_BYTES)
                 || (state.is_full() && is_log_large && checkpoint_time.elapsed() >= CHECK_INTERVAL)
             {
                 checkpoint_time = Instant::now();
@@ -146,6 +157,9 @@ fn update_volumes(
             DiskState::Exhausted => DiskState::Exhausted,
             state => state.max(min_state),
         };
+    } else if log.device != root.device {
+        // The log's writes do not find the reserve in the engine's directory.
+        apply_budget(log_path, log, SpaceBudget::for_metadata(log));
     }
     if ![log.device, engine.device].contains(&root.device) {
         apply_budget(root_path, root, SpaceBudget::for_metadata(root));
@@ -162,6 +176,7 @@ fn update_volumes(
         percent: 100.0 * fractions.into_iter().fold(capacity_fraction, f64::max),
         available_bytes: log.available_bytes.min(engine.available_bytes),
         engine_available_bytes: budget.get_usable_bytes(volume),
+        is_last_byte_taken: engine.available_bytes < MIN_FILE_BYTES,
         log_bytes,
         min_state,
     })

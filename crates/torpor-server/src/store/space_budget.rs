@@ -35,7 +35,7 @@ impl SpaceBudget {
         Self { reserve_bytes, working_bytes: reserve_bytes, ..Self::default() }
     }
 
-    /// For a file system with only the small files of the data directory.
+    /// For a directory whose writes are small, or are counted in another one's budget.
     pub fn for_metadata(volume: Volume) -> Self {
         Self {
             reserve_bytes: MIN_RESERVE_BYTES.min(volume.get_total_bytes() / 4),
@@ -118,8 +118,13 @@ mod tests {
         for (total_bytes, compaction_bytes) in [(120 * MIB, 12 * MIB), (1 << 40, 1600 * MIB)] {
             let table_bytes = total_bytes / 3;
             let engine = SpaceUse { table_bytes, compaction_bytes, ..SpaceUse::default() };
-            let mut volume =
-                Volume { device: 0, used_bytes: total_bytes, available_bytes: 0, reserve_bytes: 0 };
+            let mut volume = Volume {
+                device: 0,
+                used_bytes: total_bytes,
+                available_bytes: 0,
+                privileged_bytes: 0,
+                reserve_bytes: 0,
+            };
             let create_budget = move |engine| SpaceBudget::for_engine(volume, engine, 0, 256 * MIB);
             let budget = create_budget(engine);
             assert_eq!(budget.get_state(volume), DiskState::OutOfSpace);
