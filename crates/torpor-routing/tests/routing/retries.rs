@@ -25,10 +25,16 @@ fn frozen_store_delays_few_reads_and_is_used_again_after_it_resumes() {
         let results = join_all((0..4000).map(get_after)).await;
         assert!(results.iter().all(|(result, duration)| result.is_ok() && *duration < SECOND / 3));
         let probe_count = results.iter().filter(|(_, duration)| *duration > SECOND / 10).count();
-        assert!((1..=4).contains(&probe_count), "{probe_count} reads were delayed");
+        assert_eq!(probe_count, 4);
 
         cluster.lock().faults.frozen.clear();
-        join_all((0..5000).map(get_after)).await;
+        let results = join_all((0..5000).map(get_after)).await;
+        let read_counts = Vec::from_iter(results.chunks(1000).map(|results| {
+            results.iter().filter(|(result, _)| result.as_ref().unwrap().store == NodeId(1)).count()
+        }));
+        // The store serves reads within a second, and a larger share in each further one.
+        assert!(read_counts[0] > 0 && read_counts.is_sorted_by(|a, b| a < b), "{read_counts:?}");
+        assert!(results.iter().all(|(_, duration)| *duration < SECOND / 100));
         assert_eq!(get_after(0).await.0.unwrap().store, NodeId(1));
         assert_eq!(get_after(0).await.0.unwrap().store, NodeId(1));
     });
