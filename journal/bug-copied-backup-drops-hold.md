@@ -15,6 +15,6 @@ alone at the roots of two file systems.
 
 **Two regressions,** from a model's independent test of the fix. A job that stages a new copy for each run used up all 64
 holds, so only the eight newest copies of one manifest now keep one (`tests/processes/bulk/staged_backups_exhaust_holds.py`).
-The previous release's hold never moved, so a successful backup now ends it. That case needs the old binary, and has no test.
+The previous release's hold never moved, so a successful backup now ends it. [Its test](bug-copy-drops-hold-of-previous-release.md) creates such a hold.
 
 **Test.** `only_a_successful_backup_with_keep_history_changes_the_hold_of_its_directory`.

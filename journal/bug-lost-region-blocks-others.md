@@ -16,4 +16,5 @@ every ordinary failover repeated its attempts (see [the cost of the fixes](cost-
 
 **Cost.** A transaction that meets a failover of over 800 ms repeats its attempt.
 
-**Tests.** `transactions_on_a_lost_region_hold_no_lock_and_keep_no_other_transaction_out`.
+**Tests.** `transactions_on_a_lost_region_hold_no_lock_and_keep_no_other_transaction_out` and
+`attempt_keeps_its_locks_through_an_ordinary_failover_and_not_through_a_longer_one`.

@@ -13,4 +13,5 @@
 A model's independent test got answers to 34 of 100 concurrent gets within 10 s, against 100 before the interval and 1 at 26897c9.
 One search now carries the keys of all waiting requests, up to 1,024, and a store finds them in one pass over its replicas.
 
-**Tests.** `tests/processes/operations/route_search_rate_fails_gets.py`, and the benchmark above for the interval.
+**Tests.** `tests/processes/operations/route_search_rate_fails_gets.py`, and
+`interval_between_searches_grows_with_the_nodes_and_the_replicas`.

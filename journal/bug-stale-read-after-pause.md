@@ -14,5 +14,5 @@ would have covered only stores.
 **Tests.** `observation_that_waited_during_a_pause_does_not_set_the_estimate_back`.
 
 **A regression,** from a model's independent test of the fix. A store passed a brief step of its wall clock to Rust clients, which
-then kept it for five times its size. A store now sends a time that depends only on its monotonic clock. That function no longer
-receives the wall clock, so there is no test of its own.
+then kept it for five times its size. A store now sends a time that depends only on its monotonic clock.
+`clock_step_of_a_store_does_not_reach_its_client` tests that.

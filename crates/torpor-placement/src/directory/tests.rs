@@ -188,3 +188,34 @@ fn malformed_page_of_an_image_is_refused() {
     // Memory does not follow the page ID.
     load_chunk(make_chunk(u32::MAX - 1, Page::Initial(1..2))).unwrap();
 }
+
+/// A server masks the boundaries in a response for a caller with prefixes, but not those in an error.
+#[test]
+fn error_for_an_unreported_region_does_not_depend_on_its_boundaries() {
+    let [first_errors, second_errors] = [(6, 10), (7, 11)].map(|(start_index, end_index)| {
+        let mut state = create_state(0);
+        let parent = list_routes(&state).remove(0);
+        for (id, range) in [
+            (parent.id, KeyRange::new(Key::new(), make_key(start_index))),
+            (RegionId(10_000), KeyRange::new(make_key(end_index), Key::new())),
+        ] {
+            let epoch = Epoch(parent.epoch.0 + 2);
+            let report = RegionReport {
+                is_retained: false,
+                descriptor: RegionDescriptor { id, epoch, range, ..parent.clone() },
+                replica: parent.voters[0].replica,
+                statistics: None,
+            };
+            let table = &mut state.directory.regions;
+            table.plan_update(&report).into_iter().for_each(|update| table.apply_update(&update));
+        }
+        let range = KeyRange::new(make_key(8), make_key(9));
+        [
+            state.directory.get_routes(&range, 1).unwrap_err(),
+            state.directory.get_last_routes(&range, 1).unwrap_err(),
+            state.directory.get_routes_of_ranges(&[range], 1).unwrap_err(),
+        ]
+    });
+    assert!(first_errors.iter().all(|it| matches!(it, Error::Unavailable(_))), "{first_errors:?}");
+    assert_eq!(first_errors, second_errors);
+}

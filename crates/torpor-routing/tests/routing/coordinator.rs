@@ -230,3 +230,41 @@ fn attempt_in_thousands_of_regions_gets_time_in_proportion() {
         assert_eq!(cluster.lock().model.decisions.len(), 1);
     });
 }
+
+#[test]
+fn attempt_keeps_its_locks_through_an_ordinary_failover_and_not_through_a_longer_one() {
+    for (failover_ms, is_kept) in [(650, true), (1500, false)] {
+        run_test(0, 4, async move |cluster| {
+            cluster.lock().faults.killed.insert(NodeId(4));
+            let router = cluster.create_router("a");
+            let failover = async {
+                let lock_duration = Duration::from_millis(20);
+                cluster.sleep(lock_duration).await;
+                let locks = cluster.lock().model.locks.clone();
+                assert_eq!(locks.len(), 2);
+                cluster.sleep(Duration::from_millis(failover_ms) - lock_duration).await;
+                assert_eq!(cluster.lock().model.locks, if is_kept { &locks[..] } else { &[] });
+                cluster.lock().model.replace_leader(NodeId(4));
+                locks[0].1.attempt
+            };
+            let (outcome, first_attempt) =
+                join(router.commit(make_commit(&KEY_INDEXES, "v"), TIMEOUT), failover).await;
+            assert_eq!(outcome, Ok(Outcome::Committed(assert_committed_once(&cluster).await)));
+            assert_eq!(cluster.lock().model.finalized == [first_attempt], is_kept);
+        });
+    }
+}
+
+#[test]
+fn coordination_that_waits_for_a_key_until_its_deadline_has_a_definite_error() {
+    run_test(0, 4, async |cluster| {
+        cluster.lock().model.busy_region = Some(RegionId(4));
+        let txn = cluster.create_router("a").prepare_txn(make_commit(&KEY_INDEXES, "v")).unwrap();
+        let gateway = cluster.get_gateway(NodeId(1));
+        let reply = gateway.handle_client_request(Request::Coordinate(txn.into())).await;
+        assert_eq!(reply, Err(Error::Busy(RegionId(4))));
+        cluster.sleep(TIMEOUT).await;
+        let model = &cluster.lock().model;
+        assert!(model.locks.is_empty() && model.writes.is_empty());
+    });
+}

@@ -5,5 +5,6 @@ mod feed;
 mod mock;
 mod reads;
 mod retries;
+mod route_searches;
 mod slow_links;
 mod slow_nodes;

@@ -227,3 +227,15 @@ fn bulk_calls_outlast_an_overload_that_is_longer_than_their_timeout() {
         assert_eq!(cluster.lock().model.writes.len(), 200);
     });
 }
+
+#[test]
+fn commit_fails_once_its_refused_tries_have_taken_900_ms() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        cluster.lock().faults.queue_delays.insert(NodeId(1), SECOND / 10);
+        let result = router.commit(make_commit(&[0], "v"), TIMEOUT).await;
+        assert_eq!(cluster.take_call_count(|_, request| matches!(request, Request::Region(_))), 9);
+        assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+    });
+}

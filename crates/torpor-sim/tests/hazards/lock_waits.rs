@@ -171,3 +171,30 @@ fn leadership_returns_only_after_a_long_queue_at_a_key_has_drained() {
         assert_eq!(script.wait_for_new_leader(SECOND), preferred);
     });
 }
+
+#[test]
+fn waiters_of_one_key_do_not_refuse_the_first_waiters_of_another() {
+    let mut config = create_config(3, 3);
+    config.store_tuning.admission_window = torpor_store::Cost::of_gets(16);
+    run_script_with_config(config, |script| {
+        let (hot_keys, other_keys) = ([get_key(REGION, 5)], [get_key(REGION, 6)]);
+        let decisions = hold_locks(script);
+        // The keys of one holder would share their waiters' count.
+        script.start_commit(&[get_key(REGION, 6), get_key(NEXT_REGION, 6)], "both");
+        script.wait_until(SECOND, |script| script.get_count("locks") == 4);
+        for _ in 0..100 {
+            script.start_commit(&hot_keys, "hot");
+        }
+        script.advance(50 * MILLISECOND);
+        let refusal_count = script.get_count("contention_refusals");
+        assert!(refusal_count > 0, "the waiters of hot_keys have not filled the window");
+
+        let writes = [(); 4].map(|()| script.start_commit(&other_keys, "other"));
+        script.advance(50 * MILLISECOND);
+        assert_eq!(script.get_count("contention_refusals"), refusal_count);
+        script.start_commit(&other_keys, "excess");
+        script.wait_for_count("contention_refusals", 50 * MILLISECOND);
+        script.repair(decisions);
+        writes.into_iter().for_each(|write| _ = script.wait_for_commit(write));
+    });
+}

@@ -4,7 +4,7 @@ use torpor_proto::ReplicaId;
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
 use torpor_proto::region::{Peer, RegionAction, RegionCommand};
 use torpor_routing::Freshness::{At, Fresh};
-use torpor_routing::ReadOptions;
+use torpor_routing::{Network, ReadOptions};
 use torpor_sim::{ClusterConfig, Fault, Links, filters};
 
 use crate::fixture::*;
@@ -319,5 +319,26 @@ fn get_shares_no_read_index_that_was_requested_before_it_began() {
         assert_eq!(earlier_reads.map(|read| script.wait_for_read(read).unwrap()), ["old"; 2]);
         assert_eq!(script.wait_for_read(read), None);
         assert_eq!(script.get_count("joined_gets"), 1);
+    });
+}
+
+#[test]
+fn clock_step_of_a_store_does_not_reach_its_client() {
+    run_script(|script| {
+        let (store, client) = (script.followers[0], script.get_clients()[2]);
+        // With this many readers, a reply leaves between the step and the store's next timestamp.
+        let readers = [(); 20].map(|()| {
+            script.advance(MILLISECOND);
+            script.start_reader(store)
+        });
+        script.advance(SECOND);
+        script.inject(Fault::StepClock { node: store, offset_ms: 3_600_000 });
+        readers[0].success_count.set(0);
+        script.advance(SECOND);
+        assert!(readers[0].success_count.get() > 0);
+        let client_ms = script
+            .execute(client, async |session| session.get_router().get_network().get_cluster_ms());
+        let error_ms = client_ms.abs_diff(script.get_time().to_unix_ms());
+        assert!(error_ms < 200, "the client's time is wrong by {error_ms} ms");
     });
 }

@@ -50,3 +50,45 @@ impl Prefetch {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use torpor_flow::Cost;
+    use torpor_proto::Key;
+    use torpor_proto::request::ClientId;
+    use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Txn};
+
+    use super::super::validation_budget::ValidationBudget;
+    use super::*;
+    use crate::Token;
+    use crate::engine::{MemoryEngine, WriteBatch};
+
+    /// Prefetches the keys of 20 conditions, whose stored values have `value_bytes` each.
+    fn run_prefetch(budget: &ValidationBudget, value_bytes: usize) -> Result<(), Error> {
+        let keys = (0..20).map(|index| Key::from(vec![index]));
+        let puts =
+            keys.clone().map(|key| Mutation::Put { key, value: vec![0; value_bytes].into() });
+        let write = CommittedWrite::new(Timestamp(1), Default::default(), puts.collect());
+        let engine = MemoryEngine::new();
+        engine.write(WriteBatch { writes: vec![write.into()], ..WriteBatch::default() });
+        let conditions = keys.map(|key| Condition { key, expected: Expected::Absent }).collect();
+        let submission = Submission {
+            token: Token(1),
+            client: ClientId(1),
+            deadline: Default::default(),
+            proposal: Proposal::Commit(Txn { conditions, ..Txn::default() }.into()),
+        };
+        Prefetch { region: RegionId(1), submission, meter: budget.create_meter(None) }.run(&engine)
+    }
+
+    #[test]
+    fn spent_budget_ends_only_a_costly_prefetch() {
+        let mut budget = ValidationBudget::default();
+        assert_eq!(run_prefetch(&budget, 100_000), Ok(()));
+        let mut meter = budget.create_meter(None);
+        meter.add_cost(Cost(1_000_000)).unwrap();
+        budget.charge_meter(meter);
+        assert!(matches!(run_prefetch(&budget, 100_000), Err(Error::Overloaded(_))));
+        assert_eq!(run_prefetch(&budget, 10_000), Ok(()));
+    }
+}

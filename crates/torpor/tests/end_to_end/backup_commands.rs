@@ -201,6 +201,34 @@ async fn backup_and_restore_survive_killed_stores_and_a_restore_resumes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_resumes_at_its_first_unwritten_chunk() {
+    let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
+    let (client, target_client) = (source.connect().await, target.connect().await);
+    let directory = source.directory.path().join("backup");
+    // Each row is a layer of one chunk, so no later chunk covers for a skipped one.
+    let rows = generate_rows(3, "value");
+    for (key, value) in &rows {
+        client.put(key.clone(), value.clone()).await.unwrap();
+        back_up(&client, &directory).await.unwrap();
+    }
+    let progress = Progress::default();
+    let start_restore =
+        || restore_backup(&target_client, &directory, RestoreOptions::default(), &progress);
+    let mut restore = pin!(start_restore());
+    advance_until(restore.as_mut(), &progress, |state| state.stage == "Restoring").await;
+    let (path, moved_path) = (directory.join("chunk-00000001.zst"), directory.join("moved"));
+    std::fs::rename(&path, &moved_path).unwrap();
+    restore.await.unwrap_err();
+    for (index, key) in rows.keys().enumerate() {
+        assert_eq!(target_client.get(key.clone()).await.unwrap().is_some(), index == 0);
+    }
+
+    std::fs::rename(&moved_path, &path).unwrap();
+    assert!(start_restore().await.unwrap().is_resumed);
+    assert_rows(&target_client, &rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restore_starts_over_after_foreign_deletes_and_keeps_foreign_rows() {
     let (source, target) = (TestCluster::start().await, TestCluster::start_additional().await);
     let (client, target_client) = (source.connect().await, target.connect().await);

@@ -9,7 +9,7 @@ use torpor_client::{Delivery, FeedEvent, FeedOptions, FeedStart, Key, Mutation, 
 
 use crate::feed_command::filter_lines;
 use crate::grpc::open_channel;
-use crate::harness::{TestCluster, limit_time};
+use crate::harness::{TestCluster, limit_time, wait_until};
 
 /// Returns 1 MB that identifies `key`.
 fn build_value(key: &[u8]) -> Value {
@@ -85,4 +85,30 @@ async fn old_values_above_the_message_limit_reach_every_kind_of_consumer() {
     let parts =
         parts.map(|txn| (txn["changes"].as_array().unwrap().len(), txn["continued"] == true));
     assert_eq!(Vec::from_iter(parts), [(6, true), (4, false)]);
+}
+
+#[tokio::test]
+async fn store_limits_its_open_feed_calls_with_old_values() {
+    /// The limit of a store with the least memory.
+    const MAX_CALL_COUNT: usize = 40;
+    let cluster = TestCluster::start().await;
+    cluster.put("a", "value").await;
+    let stub = TorporClient::new(open_channel(&cluster, 0).await);
+    let open_feed = async |old_values| {
+        limit_time(stub.clone().feed(v1::FeedRequest { old_values, ..Default::default() })).await
+    };
+    // A call frees its permit if it ends, which it can on a starved machine.
+    let mut calls = Vec::new();
+    let status = loop {
+        match open_feed(true).await {
+            Ok(call) => calls.push(call),
+            Err(status) => break status,
+        }
+        assert!(calls.len() <= 3 * MAX_CALL_COUNT, "the store has refused no call");
+    };
+    assert!(status.message().contains(&format!("serves {MAX_CALL_COUNT} Feed calls")), "{status}");
+    assert!(calls.len() >= MAX_CALL_COUNT, "the store served only {} calls", calls.len());
+    open_feed(false).await.unwrap();
+    calls.pop();
+    wait_until("a closed call has freed its permit", async || open_feed(true).await.is_ok()).await;
 }

@@ -50,6 +50,8 @@ pub struct Model {
     pub max_response_rows: usize,
     /// This store refuses every request for a lock.
     pub overloaded_store: Option<NodeId>,
+    /// This region refuses every lock, as if an older transaction held its keys.
+    pub busy_region: Option<RegionId>,
     pub locks: Vec<(RegionId, LockRequest)>,
     pub retry_records: BTreeMap<TxnId, Outcome>,
     pub decision_faults: VecDeque<DecisionFault>,
@@ -85,6 +87,7 @@ impl Model {
             writes: Vec::new(),
             max_response_rows: usize::MAX,
             overloaded_store: None,
+            busy_region: None,
             locks: Vec::new(),
             retry_records: BTreeMap::new(),
             decision_faults: VecDeque::new(),
@@ -238,6 +241,9 @@ impl Model {
                 if self.overloaded_store == Some(store) =>
             {
                 Err(Error::Overloaded("too many pending requests".into()))
+            }
+            RegionOperation::Lock(_) if self.busy_region == Some(region) => {
+                Err(Error::Busy(region))
             }
             RegionOperation::Commit(txn) if txn.is_within(range) => {
                 Ok(Response::Outcome(self.commit_txn(*txn)))
