@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -47,6 +48,8 @@ pub enum Health {
 /// replacing a connection that was only slow, for example behind a large request, loses no call.
 pub struct Connection {
     shared: Arc<Shared>,
+    /// That of its [`Target`].
+    pub slow_transfer_time: Arc<AtomicU64>,
 }
 
 struct Shared {
@@ -145,7 +148,7 @@ impl Connection {
             open_stream(target, shared.progress.clone(), shared.clone().stream_batches()).await?;
         let identity = stream.identity;
         tokio::spawn(shared.clone().run_receiver(stream));
-        Ok((Self { shared }, identity))
+        Ok((Self { shared, slow_transfer_time: target.slow_transfer_time.clone() }, identity))
     }
 
     pub fn get_transfer_time(&self) -> MonotonicTime {

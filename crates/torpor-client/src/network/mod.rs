@@ -102,7 +102,10 @@ impl DirectNetwork {
             is_feed: false,
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),
-            slow_transfer_time: Arc::default(),
+            slow_transfer_time: match &state {
+                LinkState::Connected(connection) => connection.slow_transfer_time.clone(),
+                LinkState::Disconnected | LinkState::Unreachable => Arc::default(),
+            },
         };
         Arc::new(NodeLinks {
             advertised_address: node.addresses.client.clone(),
