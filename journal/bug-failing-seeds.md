@@ -6,8 +6,10 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | Version | Seeds | Failed |
 | --- | --- | --- |
 | 26897c9 | 2,000,000 to 2,019,999 | 15 |
-| d62e3a2, with every fix below | 3,400,000 to 3,407,999 | 3 |
+| d62e3a2 | 3,400,000 to 3,407,999 | 3 |
 | 8c33e59 | 3,500,000 to 3,504,999 | 1 |
+| 53428db | 4,000,000 to 4,019,999 | 6 |
+| Before d6638dc, with the disk probe | 4,100,000 to 4,103,999 | 2 |
 
 ## Fixed
 
@@ -25,7 +27,15 @@ For the two oldest causes, the script was written from their recorded descriptio
 | 3001117, 3004254 | A candidate waited for the objection of an outgoing voter that it never asked | It counts the voters that it asks | `voter_that_is_cut_from_its_leader_with_the_exit_in_its_log_becomes_silent` |
 | 2008873 | A vote request was answered seconds after its election | It is dropped | `delayed_vote_request_of_a_handover_gets_no_answer` |
 | 2003411 | The same for the pre-vote of a silent store | It is dropped | `isolated_store_does_not_answer_the_delayed_pre_votes_of_an_outdated_candidate` |
+| 4011251 | The same for a removed replica | It does not answer | `removed_replica_does_not_answer_the_delayed_pre_vote_of_a_silent_store` |
+| 3404319 | A move's outgoing leader handed over to the store that had just stalled | Among equal logs it prefers a store without probation | `outgoing_leader_does_not_hand_over_to_the_store_that_has_just_stalled` |
+| 4009306 | A stalled leader won again with its longer log, while its successor still created the third voter | It abstains for 1.15 s if the other two are a faster majority | `stalled_leader_leaves_its_successor_the_time_to_create_a_voter` |
+| 3503743 | A client suspected every store, and all members that it knew had been replaced. It never tried a store again | Without a healthy node, half of its topology requests go to a suspected store | `client_that_suspects_every_store_reaches_the_successors_of_all_members` |
+| A script | A feed's search at the stores held a range back for up to 32 searches in a row, and lagged by 1.58 s | It ends after 250 ms | `feed_in_a_reconnected_store_catches_up_during_splits_and_moves` |
 | 2018645 | [A slow pull](bug-slow-pull.md) | | |
+| 3303472, 3402684 | [A member misses a replacement](bug-member-misses-replacement.md) | | |
+| 2002665, 3004034, 4003604 | [An idle store's disk](bug-idle-store-hung-disk.md) | | |
+| 4006649 | [A stall of the service](bug-service-stall-deposes-leaders.md) | | |
 
 The first rejection of a removed leader also told the new term to replicas that a recovery had replaced, which could then have elected a leader.
 An existing script caught that before it was committed.
@@ -36,24 +46,26 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 
 | Seeds | Cause | What was tried |
 | --- | --- | --- |
-| 607076 | Only a log-only replica can commit an inherited or confirmed split | Three options by argument, below. Expected failure |
-| 2002665, 3004034 | Leadership is handed to an idle store whose disk is slow or hung. The region has a leader again after a timeout | A probe from the worker would add syncs to every idle store, and one slow sync would elect all its regions. Not built. Expected failure |
-| 3303472 | A member has missed a replacement, and another's disk hangs. The successor extends its election by the hung sync, and never asks the returning member again | A cap would keep two members with slow disks from ever finishing an election. Not built. Expected failure |
-| 3402684 | The placement leader is demoted during its replacement, and the only member with an equal log is cut off. The demoted one refuses the shorter logs, and does not campaign | Diagnosed only. A region's demoted voter sends a commit notice in that case |
-| 3404319 | A move's outgoing leader hands over to the store that has just stalled, which stalls again | Diagnosed only. `apply_membership` ignores probation when it chooses the successor |
+| 607076 | Only a log-only replica can commit an inherited or confirmed split | [Reduced to one transfer](bug-blocking-pull-waits-for-backlog.md). Expected failure |
+| 4005451 | Stores ask only the members that they know for the topology. They reach only a new one, and one that is stale | A store could ask the unknown node that contacts it, which needs a call to a node without an address in both drivers. Not built. Expected failure |
+| 4101400 | A store answers two appends that were held for 5 s, over a link that loses its answers | Ignoring a silent store's appends would also stop replication over slow links. Not built. Expected failure |
+| 201591, 3405054 | A member refuses stores for 1 s after a pause of 10 s, and a store that reaches no other loses its leaderships | That refusal protects a disaster recovery, and a longer wait of the other voters would use up the lag bound. `region_advances_while_members_refuse_its_leader_after_a_long_pause` shows one election and no stall |
+| 4006806 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
+| 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
 | 3003908 | A child's offer stays blocked, probably by a parent with an uncommitted change of an older term | Not confirmed |
-| 3304724, 3405054 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Read from the elections only |
-| 3503743 | After all three members were replaced within 1.4 s, the recovery check's client still fails at a replaced one. The service has a leader | Not traced further |
+| 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |
-| 2015860, 2017494, 2018899 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, and a catch-up that a transfer made possible | The checker was left as it is |
 
-**The inherited split.**
+## Recorded cases that break no promise
 
-- Its new leader cannot withdraw it, even without a confirmation in its log. The failed leader may have appended one, and takes it as proof of the commit.
-  A second confirmation only moves that window.
-- The resolved timestamp could advance without a commit while the log ends in an unconfirmed split. That would pass the script, but not help a confirmed
-  split, a region with a lock, or any write.
-- Letting the log-only replica accept the split leaves some of the child's writes on one disk, unless recovery and snapshots keep the parent's log for the child.
+| Case | Why | Script |
+| --- | --- | --- |
+| A joint configuration is cut in halves | Two of four voters are no majority | `joint_configuration_that_is_cut_in_halves_commits_nothing_until_the_repair` |
+| 619231: an isolated store campaigns after a delayed check | It still receives checks, which say that its leader is down. The checker counts from the cut | `isolated_store_is_silent_300_ms_after_the_last_delayed_check` |
+| 612350: a read's query is answered late | That is the read's one round trip | `delayed_query_of_a_read_gets_one_answer_and_wakes_nothing` |
+| 6472: a region wakes just before its store's isolation | It may stay awake, but no longer sends | `region_that_wakes_just_before_an_isolation_becomes_silent` |
+| Large puts gave 3.5 s of lag | No longer seen: in none of 562 seeds with that overload, and at most 0.32 s in 100 runs of it alone | `overload.rs` |
+| `requests_complete_soon_after_the_election_that_follows_a_freeze` failed at other seeds | It passes at the seeds 1 to 8 | |
 
 ## Recorded lags, run again
 

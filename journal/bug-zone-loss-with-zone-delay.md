@@ -1,6 +1,6 @@
 # The loss of a distant zone exceeded the lag bound
 
-**Found by** a model's independent check of clients' histories. It is reduced, and **still open**.
+**Found by** a model's independent check of clients' histories. Its script now passes, but at the limit of 200 ms **no margin is left**.
 
 **How it showed.** With 190 ms between zones and 12 cross-region writers, a pause of the placement leader's zone gave 3.1 to 4.7 s of lag.
 
@@ -25,9 +25,40 @@ without an answer. Letting the higher ID abandon its own pre-vote instead would 
 
 On processes, with five clusters on five cores, 3 of 14 losses exceeded the bound, with at most 3.29 s. The others took 2.74 to 3.0 s.
 
-**What remains** is a sum of round trips. Locks keep a region 0.6 to 1 s late before the fault. The first timestamp follows the fault by
-1.17 s: the timeout, the pre-vote, the vote, and two more round trips. Each lock then needs a decision, which takes up to two round trips
-through a follower, a commit, and a check. Saving a round trip in the new placement leader would touch the rule that keeps timestamps unique, and was not tried.
+**Further causes** were waits for a free slot, each of which took a round trip.
 
-**Tests.** `crossing_pre_votes_of_members_split_no_vote` and `late_timestamps_change_the_current_member_only_after_a_whole_cycle`.
-`feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions` is an expected failure.
+| Letter | Cause | Change |
+| --- | --- | --- |
+| A | Each retry of a store was queued again at the member, and batches expired just before their answers arrived | A retry only renews its batch |
+| B | A store's decisions expired just before their answers | A longer timeout |
+| C | A store had two batches of decisions in flight | More, 25 ms apart |
+| M | A member had four | More, after 25 ms |
+| E | A new placement leader proposed its bound after its first entry had committed | It takes the inherited bound from its log, and proposes both at once |
+| F | Each surviving voter first learned of its own lack of timestamps, and left the first turn to the other | An awake replica that has become first campaigns at once |
+| H | A leader repeats its queries only when all have been answered | Not kept: that rule bounds the load |
+
+Prototypes with 12 writers and 196 ms, in which C and M had no delay:
+
+| Changes | Runs above 3 s | Median | Largest lag |
+| --- | --- | --- | --- |
+| None | 42 of 100 | 2.95 s | 3.53 s |
+| A | 26 of 100 | 2.85 s | 3.76 s |
+| M | 21 of 100 | 2.81 s | 3.31 s |
+| E | 13 of 100 | 2.81 s | 3.26 s |
+| A, B | 19 of 100 | 2.85 s | 3.37 s |
+| C, M | 2 of 100 | 2.69 s | 3.16 s |
+| A, B, C, M | 2 of 300 | 2.66 s | 3.20 s |
+| Also F | 2 of 300 | 2.60 s | 3.16 s |
+| Also E | 0 of 300 | 2.48 s | 2.93 s |
+| Also H | 0 of 300 | 2.40 s | 2.88 s |
+
+With the delays, 2 of 200 runs still failed. A feed holds its frames back for a check of its history, which half of the time began at a random
+store. It now begins at the nearest member. The result is 0 of 400, with a median of 2.55 s and at most 2.96 s.
+
+**What remains.** If the consumer's own zone fails instead, 2 of 50 runs reach 3.01 s, with a median of 2.75 s. Locks keep a region up to 1.3 s late
+before the fault, and the election, a decision and a commit follow.
+
+**Cost.** While answers take over 25 ms, a store has up to 16 batches of decisions in flight, and a member 20.
+
+**Tests.** `crossing_pre_votes_of_members_split_no_vote`, `late_timestamps_change_the_current_member_only_after_a_whole_cycle`,
+`feed_stays_fresh_if_a_distant_zone_fails_under_cross_region_transactions` and `successor_continues_above_a_bound_that_it_has_not_applied`.
