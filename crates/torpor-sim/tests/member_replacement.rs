@@ -199,3 +199,24 @@ fn leader_that_is_being_replaced_keeps_leading_while_another_member_is_down() {
     cluster.put(&get_key(RegionId(1), 0), "new").unwrap();
     cluster.verify();
 }
+
+#[test]
+fn client_that_suspects_every_store_reaches_the_successors_of_all_members() {
+    let mut cluster = create_cluster();
+    let client = cluster.get_clients()[1];
+    let cut = cluster.inject(Fault::CutLinks(Links::between(client, cluster.get_stores())));
+    let result = cluster
+        .execute(client, async |session| session.get_router().get_timestamp(3 * SECOND).await);
+    assert!(result.is_err());
+    cluster.advance(SECOND);
+    cluster.repair(cut);
+    for founder in NodeSet::MEMBERS.iter() {
+        replace_member(&mut cluster, founder);
+        cluster.advance(SECOND);
+    }
+    let status =
+        cluster.execute(client, async |session| session.get_router().get_status(10 * SECOND).await);
+
+    assert!(cluster.get_members().contains(status.unwrap().placement_leader.unwrap()));
+    cluster.verify();
+}

@@ -257,6 +257,12 @@ impl<N: Network> Router<N> {
         let is_healthy = |node: &NodeId| !nodes.get_health(*node).direct.is_suspected();
         let mut node = (members.iter().copied().find(is_healthy))
             .or_else(|| self.choose_proxy(*members.first()?))
+            .or_else(|| {
+                // Nothing else may end an old suspicion of every store, so they get half of the tries.
+                let random = network.get_random();
+                let store = nodes.list_nodes(NodeRole::Store, random).first().copied();
+                store.filter(|_| random >> 63 == 0 && !nodes.is_in_store())
+            })
             .or(members.first().copied())?;
         loop {
             let (request, send_time) = (Request::Placement(request.clone().into()), network.now());
