@@ -16,7 +16,7 @@ use torpor_proto::{Timestamp, codec};
 
 use crate::decisions::{DecisionPage, DecisionRecord, DecisionTable};
 use crate::directory::{
-    Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId,
+    Directory, DirectoryCommand, DirectoryHeader, KeyPage, ManualMerge, Page, PageId, RequestRecord,
 };
 use crate::feeds::{FeedTable, FeedUsage, History, LazySpanPoints};
 use crate::timelines::Timelines;
@@ -103,6 +103,7 @@ pub(crate) enum Chunk {
     ManualMerge(ManualMerge),
     /// Follows `Timelines`.
     FirstStrictTimeline(TimelineId),
+    OperatorRequest(RequestRecord),
 }
 
 pub(crate) struct State {
@@ -205,6 +206,8 @@ impl State {
         chunks.extend(region_chunks.into_iter().map(Chunk::Regions));
         chunks.extend(self.directory.gaps.iter().cloned().map(Chunk::Gap));
         chunks.extend(self.directory.manual_merges.list_merges().cloned().map(Chunk::ManualMerge));
+        chunks
+            .extend(self.directory.request_log.list_records().cloned().map(Chunk::OperatorRequest));
         chunks.push_back(Chunk::SpanPoints(SpanPoints::clone(&self.span_points)));
         chunks.push_back(Chunk::Timelines(self.timelines.clone()));
         chunks.extend(self.timelines.first_strict_id.map(Chunk::FirstStrictTimeline));
@@ -234,6 +237,7 @@ impl State {
             Chunk::SplitKeys(pages) => self.directory.load_key_pages(pages),
             Chunk::Gap(gap) => self.directory.apply_command(DirectoryCommand::RecordGap(gap)),
             Chunk::ManualMerge(merge) => self.directory.manual_merges.add_merge(merge),
+            Chunk::OperatorRequest(record) => self.directory.request_log.add_record(record),
             Chunk::SpanPoints(points) => self.span_points = points.into(),
             Chunk::Timelines(timelines) => self.timelines = timelines,
             Chunk::FirstStrictTimeline(id) => self.timelines.first_strict_id = Some(id),

@@ -9,6 +9,7 @@ mod page;
 mod rebuild;
 mod record;
 mod request;
+mod request_log;
 mod split_keys;
 mod table;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub(crate) use self::membership::Membership;
 pub(crate) use self::page::{Page, PageId};
 pub(crate) use self::record::{Copyset, Region, to_copyset};
 pub(crate) use self::request::{DirectoryRequest, Step};
+pub(crate) use self::request_log::{Goal, RequestLog, RequestRecord};
 pub(crate) use self::split_keys::KeyPage;
 pub(crate) use self::table::RegionTable;
 pub(crate) use self::totals::CopysetTotals;
@@ -104,6 +106,7 @@ pub(crate) enum DirectoryCommand {
     UpdateRegions(Vec<RegionUpdate>),
     RecordGap(Gap),
     RecordMerge(ManualMerge),
+    RecordRequest(RequestRecord),
 }
 
 /// Everything whose size follows the store count rather than the region count.
@@ -129,6 +132,7 @@ pub(crate) struct Directory {
     /// One for each disaster recovery. They are never dropped.
     pub gaps: Arc<Vec<Gap>>,
     pub manual_merges: ManualMerges,
+    pub request_log: RequestLog,
 }
 
 impl Directory {
@@ -179,6 +183,7 @@ impl Directory {
             DirectoryCommand::ReserveRegionIds(last_id) => self.last_region_id = last_id,
             DirectoryCommand::RecordGap(gap) => Arc::make_mut(&mut self.gaps).push(gap),
             DirectoryCommand::RecordMerge(merge) => self.manual_merges.add_merge(merge),
+            DirectoryCommand::RecordRequest(record) => self.request_log.add_record(record),
             DirectoryCommand::FixBoundary(key) => self.regions.fix_boundary(&key),
             DirectoryCommand::UpdateRegions(updates) => {
                 updates.iter().for_each(|update| self.regions.apply_update(update));

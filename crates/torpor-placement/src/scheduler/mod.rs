@@ -228,16 +228,17 @@ impl Scheduler {
         time: Option<RequestTime>,
         context: &mut Context,
     ) -> Result<Step, Error> {
+        let mut missing_record = None;
         if let Some(time) = time {
-            self.request_order.check_request(request, time.issued_ts, context)?;
+            missing_record = request_order::check_request(request, time.issued_ts, context)?;
             if self.request_order.is_expired(time, context) {
                 return Ok(make_response(OperatorResponse::Expired));
             }
         }
         self.is_pass_needed |= self.conditions.refresh(context);
         let result = self.dispatch_request(request, context);
-        if let (Ok(_), Some(time)) = (&result, time) {
-            self.request_order.record_request(request, time.issued_ts, context);
+        if let (Ok(Step::Respond(_)), Some(record)) = (&result, missing_record) {
+            return Ok(Step::Propose(DirectoryCommand::RecordRequest(record)));
         }
         match result {
             Err(Error::InvalidArgument(reason)) if self.is_awaiting_reports(context) => {

@@ -73,6 +73,22 @@ fn request_expires_at_its_deadline_and_at_a_failover() {
     assert_eq!(settings, Ok(OperatorResponse::Settings(Default::default())));
 }
 
+#[test]
+fn paused_command_is_still_superseded_under_a_later_leader() {
+    let mut mock = MockCluster::start(1, Tuning::default(), 2, 10);
+    let [drain, undo] =
+        [OperatorRequest::Drain, OperatorRequest::UndoDrain].map(|it| it(NodeId(4)));
+    let [drain_time, undo_time] = [(); 2].map(|()| fetch_request_time(&mut mock, 60));
+    send_request_at(&mut mock, &drain, drain_time).unwrap();
+    send_request_at(&mut mock, &undo, undo_time).unwrap();
+    for member in mock.cluster.get_roles() {
+        mock.cluster.restart_member(member);
+    }
+    mock.run_for_seconds(2);
+    let error = send_request_at(&mut mock, &drain, drain_time).unwrap_err();
+    assert!(error.to_string().contains("superseded"), "{error}");
+}
+
 fn merge_region(mock: &mut MockCluster, key: Key) {
     let response = mock.send_operator_request(OperatorRequest::ChooseMergeBoundary(key));
     let Ok(OperatorResponse::Boundary(boundary)) = response else { panic!("{response:?}") };
