@@ -20,13 +20,13 @@ paused `Batch` streams, a store with `--memory 512MB` ends some of them, and pea
 
 ## What remains
 
-- Once paused calls fill the budget for feed events, a new scan or replay waits 10 s for each budget of them that is ahead in the
-  queue. A shorter timeout would end consumers that merely process a batch for a few seconds. Dropping a paused call's events and
-  reading them again would avoid both, but needs a resumable position inside a message, and was not built.
 - Each budget has a minimum that holds the largest legal message, and these add up to more than a small `--memory`. With eight
-  `Feed` calls of 32 MB of ranges at a time, after the other largest calls, a store of 512 MB peaked at 398 to 632 MiB.
+  `Feed` calls of 32 MB of ranges at a time, after the other largest calls, a store of 512 MB peaked at 398 to 632 MiB. At 256 MB, an idle store
+  has 37 MiB, and one, two and six such calls in sequence take it to 101, 134 and 281 MiB. Each needs its request twice while it is
+  decoded, and its subscription stays for 10 s. The documented 100 MiB of ranges, the 80 MiB for requests and one such copy exceed the
+  limit by themselves, so a fix needs one budget for workers and connections. That was not built.
 
-`tests/processes/open_bugs.toml` names a test for each.
+`tests/processes/open_bugs.toml` names its test.
 
 ## Recorded cases that were examined
 

@@ -64,6 +64,8 @@ pub struct FeedPoll {
     pub ceiling: Timestamp,
     /// Asks for a frame without waiting for a round: to catch up, or after adding regions.
     pub is_immediate: bool,
+    /// Lowers the size at which a frame of history ends, for a consumer that lacks memory.
+    pub max_frame_bytes: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

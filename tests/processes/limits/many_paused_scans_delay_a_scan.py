@@ -15,6 +15,11 @@ with Cluster() as cluster:
     paused_calls = [paused_stub.Feed(pb.FeedRequest(initial_scan=True)) for _ in range(45)]
     time.sleep(2)
     start_time = time.time()
-    next(stub.Feed(pb.FeedRequest(initial_scan=True), timeout=60))
+    call = stub.Feed(pb.FeedRequest(initial_scan=True), timeout=60)
+    events = list(next(call).events)
     delay_s = time.time() - start_time
+    while not any(event.scan_progress.complete for event in events):
+        events += next(call).events
+    keys = [event.row.key for event in events if event.HasField("row")]
+    assert keys == [mutation.put.key for mutation in puts], "the shortened pages have other rows"
     finish(delay_s > 3, "the first rows within 3 s", f"{delay_s:.1f} s")

@@ -94,6 +94,7 @@ impl Connection {
             added: Vec::new(),
             ceiling,
             is_immediate: true,
+            max_frame_bytes: None,
         };
         let timeout = if self.sequence == 0 {
             self.subscription = SubscriptionId(network.get_random());

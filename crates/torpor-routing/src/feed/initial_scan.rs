@@ -2,6 +2,8 @@
 //! changes are those above it, so the two leave no gap and do not overlap.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use torpor_proto::feed::Shard;
@@ -32,6 +34,49 @@ pub(super) struct Page {
     pub next_key: Option<Key>,
 }
 
+/// Shared with the read of the next page, which is prepared before the limit is known. Zero is no limit.
+#[derive(Default)]
+pub(super) struct ReadLimit {
+    max_bytes: AtomicUsize,
+    /// The mean of the previous page.
+    row_bytes: AtomicUsize,
+}
+
+impl ReadLimit {
+    pub fn set_max_bytes(&self, max_bytes: Option<usize>) {
+        self.max_bytes.store(max_bytes.unwrap_or(0), Relaxed);
+    }
+
+    pub fn get_max_bytes(&self) -> usize {
+        Some(self.max_bytes.load(Relaxed)).filter(|bytes| *bytes > 0).unwrap_or(usize::MAX)
+    }
+
+    fn estimate_row_limit(&self) -> u32 {
+        (self.get_max_bytes() / self.row_bytes.load(Relaxed).max(1)).clamp(1, MAX_READ_KEYS) as u32
+    }
+
+    /// Leaves the rows beyond the limit to the next page.
+    fn truncate_page(&self, mut page: Page) -> Page {
+        let (mut row_count, mut byte_count) = (0, 0);
+        while let Some(row) = page.rows.get(row_count).filter(|_| byte_count < self.get_max_bytes())
+        {
+            byte_count += size_of_val(row) + row.key.len() + row.value.len();
+            row_count += 1;
+        }
+        self.row_bytes.store(byte_count / row_count.max(1), Relaxed);
+        if let Some(next_row) = page.rows.get(row_count) {
+            // Copies, since a slice would keep the whole response.
+            page.next_key = Some(Key::copy_from_slice(&next_row.key));
+            let copy_row = |row: &Row| {
+                let [key, value] = [&row.key, &row.value].map(|bytes| Key::copy_from_slice(bytes));
+                Row { key, value, ..row.clone() }
+            };
+            page.rows = page.rows[..row_count].iter().map(copy_row).collect();
+        }
+        page
+    }
+}
+
 impl PageRequest {
     pub fn new(ranges: Arc<[KeyRange]>, scan_key: &Key, shard: Shard, read_ts: Timestamp) -> Self {
         Self { ranges, scan_key: scan_key.clone(), shard, read_ts }
@@ -45,11 +90,15 @@ impl PageRequest {
 
     /// Outlasts every failure of a node. Each replica refuses a snapshot below its collection point
     /// with `TooOld`, which ends the feed.
-    pub async fn read_page<N: Network>(self, router: Router<N>) -> Result<Page, Error> {
+    pub async fn read_page<N: Network>(
+        self,
+        router: Router<N>,
+        limit: Arc<ReadLimit>,
+    ) -> Result<Page, Error> {
         let Some(range) = self.find_remainder(&self.scan_key) else {
             return Ok(Page { rows: Vec::new(), next_key: None });
         };
-        let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
+        let scan = Scan { range, is_reverse: false, row_limit: limit.estimate_row_limit() };
         let options = ReadOptions { freshness: Freshness::At(self.read_ts), store: None };
         loop {
             let read = router.scan_ranges(
@@ -64,7 +113,8 @@ impl PageRequest {
                 Ok(page) => {
                     let rows = page.rows.into_iter().map(|scanned| scanned.row).collect();
                     let remainder = page.remaining.and_then(|it| self.find_remainder(&it.start));
-                    return Ok(Page { rows, next_key: remainder.map(|range| range.start) });
+                    let next_key = remainder.map(|range| range.start);
+                    return Ok(limit.truncate_page(Page { rows, next_key }));
                 }
                 Err(error) if error.is_retryable() => router.wait_for_feed_retry().await,
                 Err(error) => return Err(error),

@@ -43,7 +43,7 @@ pub use self::delivered::{CheckpointTable, DeliveredSpan};
 pub use self::event::{FeedEvent, RegionTable};
 use self::frontier::{Frontier, TICK_INTERVAL};
 use self::gap_filter::GapFilter;
-use self::initial_scan::{Page, PageRequest};
+use self::initial_scan::{Page, PageRequest, ReadLimit};
 pub use self::named::CreateFeedOptions;
 pub use self::old_values::is_placeholder;
 use self::options::Subscription;
@@ -104,6 +104,7 @@ pub struct Feed<N> {
     deferred_completions: VecDeque<Completion>,
     /// It starts when the consumer asks for more, so that one that has paused holds a single page.
     next_page_read: Option<BoxFuture<'static, Completion>>,
+    read_limit: Arc<ReadLimit>,
     events: Vec<FeedEvent>,
     error: Option<Error>,
 }
@@ -187,6 +188,7 @@ impl<N: Network> Feed<N> {
             calls: FuturesUnordered::new(),
             deferred_completions: VecDeque::new(),
             next_page_read: None,
+            read_limit: Arc::default(),
             events: Vec::new(),
             error: None,
         };
@@ -219,6 +221,11 @@ impl<N: Network> Feed<N> {
     /// Makes the feed aim to hold at most `max_bytes`, if that is less than by default.
     pub fn limit_order_buffer(&mut self, max_bytes: usize) {
         self.order_buffer.target_bytes = max_bytes.min(ORDER_BUFFER_BYTES);
+    }
+
+    /// Makes the next pages, and the next frames of history, end once they have `max_bytes`.
+    pub fn limit_reads(&mut self, max_bytes: Option<usize>) {
+        self.read_limit.set_max_bytes(max_bytes);
     }
 
     /// Makes the events hold [placeholders](is_placeholder) for the old values that no frame has
@@ -446,8 +453,12 @@ impl<N: Network> Feed<N> {
         let rescan = self.gap_filter.get_rescan().expect("a rescan is in progress");
         let request =
             PageRequest::new(rescan.ranges[..].into(), scan_key, self.filter.shard, rescan.read_ts);
-        self.next_page_read =
-            Some(request.read_page(self.router.clone()).map(Completion::RescanPage).boxed());
+        self.next_page_read = Some(
+            request
+                .read_page(self.router.clone(), self.read_limit.clone())
+                .map(Completion::RescanPage)
+                .boxed(),
+        );
     }
 
     fn get_ceiling(&self) -> Timestamp {
@@ -481,8 +492,12 @@ impl<N: Network> Feed<N> {
         let Some(scan_key) = scan_key else { return };
         let request =
             PageRequest::new(self.ranges.clone(), scan_key, self.filter.shard, self.start_ts);
-        self.next_page_read =
-            Some(request.read_page(self.router.clone()).map(Completion::ScanPage).boxed());
+        self.next_page_read = Some(
+            request
+                .read_page(self.router.clone(), self.read_limit.clone())
+                .map(Completion::ScanPage)
+                .boxed(),
+        );
     }
 
     fn start_report(&mut self, now: MonotonicTime) {

@@ -70,12 +70,13 @@ impl<N: Network> Feed<N> {
                 return false;
             }
             let router = self.router.clone();
-            let (path, poll, deadline) = connection.build_poll(
+            let (path, mut poll, deadline) = connection.build_poll(
                 router.get_network(),
                 &mut self.frontier,
                 &self.filter,
                 ceiling,
             );
+            poll.max_frame_bytes = self.read_limit.get_max_bytes().try_into().ok();
             let is_live = connection.is_established() && connection.is_direct();
             self.calls.push(Box::pin(async move {
                 let request = Request::PollFeed(Box::new(poll));

@@ -107,6 +107,7 @@ impl Caller {
             added: _,
             ceiling: _,
             is_immediate: _,
+            max_frame_bytes: _,
         } = poll;
         if *sequence == 0 { self.check_feed(ranges) } else { self.check_role(Role::ReadOnly) }
     }

@@ -20,6 +20,7 @@ use crate::grpc::{MEMORY_POLL_INTERVAL, SharedLimits};
 const MAX_LIVE_LAG_MS: u64 = 1000;
 /// Reserved for the next page or frame of a feed that reads history.
 const READ_BYTES: usize = MAX_READ_BYTES + MAX_VALUE_BYTES;
+const MIN_READ_BYTES: usize = 32 << 10;
 /// A read that takes longer has stalled, and a client that takes longer has paused.
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// The check takes another 0.5 s.
@@ -77,10 +78,14 @@ impl<N: Network> FeedSource<N> {
         let Self { feed, limits, memory, .. } = self;
         let lag_ms = clock::get_cluster_ms().saturating_sub(feed.get_resolved_ts().physical_ms());
         let (mut buffer_bytes, mut reservation) = (limits.memory.get_limit_bytes(), None);
+        let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {
+            lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
             reservation = Some(feed.finish_calls_during(reserve_memory(limits, memory)).await);
+            read_bytes = choose_read_bytes(limits, memory);
         }
-        if lag_ms > MAX_LIVE_LAG_MS {
+        feed.limit_reads(read_bytes);
+        if lag_ms > MAX_LIVE_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
             feed.finish_calls_during(limits.catch_up_turns.wait_for_turn()).await;
             // The count includes the original, so a single feed gets a quarter.
@@ -122,6 +127,14 @@ pub async fn run_unless_isolated<N: Network, T>(
         result = read => result,
         result = isolation => result,
     }
+}
+
+/// A call holds a read until its client has taken it. So once a third of the budget is in use, the reads
+/// shrink, and N calls that pause one after another take only about ln(N) / 8 of it.
+fn choose_read_bytes(limits: &SharedLimits, memory: &MemoryAccount) -> Option<usize> {
+    let limit_bytes = limits.feed_event_memory.get_limit_bytes();
+    let share_bytes = limit_bytes / (8 * Arc::strong_count(&limits.lagging_feeds));
+    (memory.count_free_bytes() < limit_bytes / 3 * 2).then_some(share_bytes.max(MIN_READ_BYTES))
 }
 
 async fn reserve_memory(limits: &SharedLimits, memory: &Arc<MemoryAccount>) -> MemoryCharge {

@@ -277,6 +277,7 @@ mod tests {
             added: Vec::new(),
             ceiling: Timestamp::MAX,
             is_immediate: false,
+            max_frame_bytes: None,
         };
         feeds.admit_poll(&mut poll, MonotonicTime(create_time(0).0 - 1000 * pause_ms)).unwrap();
         (0..pause_ms / 100).for_each(|_| feeds.record_round(create_time(0)));

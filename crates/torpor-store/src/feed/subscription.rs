@@ -92,6 +92,7 @@ pub(super) struct Subscription {
     /// The oldest change of the latest frame follows this timestamp.
     frame_from_ts: Option<Timestamp>,
     frame_factor: usize,
+    max_frame_bytes: Option<u32>,
     /// The consumer has had every change and waited for a round, and has not paused since. So any lag
     /// is due to this store, not to the consumer.
     pub is_live: bool,
@@ -132,6 +133,7 @@ impl Subscription {
             was_frame_full: false,
             frame_from_ts: None,
             frame_factor: 1,
+            max_frame_bytes: None,
             is_live: false,
             is_busy: false,
             paused_round_count: 0,
@@ -160,7 +162,7 @@ impl Subscription {
             false => self.frame_factor.div_ceil(2),
         };
         self.pause = (now - self.last_poll_at).max(self.pause / 2);
-        self.is_poll_immediate = poll.is_immediate;
+        (self.is_poll_immediate, self.max_frame_bytes) = (poll.is_immediate, poll.max_frame_bytes);
         self.next_sequence += 1;
         self.last_poll_at = now;
     }
@@ -218,6 +220,9 @@ impl Subscription {
 
     fn get_frame_limit(&self, source: &Source<'_>) -> usize {
         let base_bytes = source.config.tuning.feed_frame_bytes;
+        if let Some(max_bytes) = self.max_frame_bytes.filter(|_| !self.is_live) {
+            return base_bytes.min(max_bytes.max(1) as usize);
+        }
         if !self.is_live && self.exceeds_lag(MAX_RECENT_LAG) {
             return base_bytes;
         }

@@ -44,8 +44,17 @@ fn build_poll(ranges: Vec<KeyRange>) -> Request {
     let (removed, added, ceiling) = (Vec::new(), Vec::new(), Timestamp::MAX);
     let (subscription, sequence, is_immediate) = (SubscriptionId(1), 0, true);
     let filter = Default::default();
-    let poll =
-        FeedPoll { subscription, sequence, ranges, filter, removed, added, ceiling, is_immediate };
+    let poll = FeedPoll {
+        subscription,
+        sequence,
+        ranges,
+        filter,
+        removed,
+        added,
+        ceiling,
+        is_immediate,
+        max_frame_bytes: None,
+    };
     Request::PollFeed(Box::new(poll))
 }
 
