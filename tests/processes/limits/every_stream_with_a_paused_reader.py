@@ -30,6 +30,8 @@ PAUSE_S = 13
 FIXED_WINDOW = [("grpc.http2.bdp_probe", 0)]
 OLD_VALUES = {b"old/%02d" % index: os.urandom(MIB if index % 10 else 300) for index in range(80)}
 ROW_KEYS = [b"row/%04d" % index for index in range(1000)]
+# A store can shorten the pages of ROW_KEYS until all paused scans fit, but not those of these rows.
+LARGE_ROW_KEYS = list(OLD_VALUES)[1:4]
 GET_COUNT = 1200
 
 
@@ -62,6 +64,10 @@ def check_rows(call):
     assert [it.row.key for it in list_events(call) if it.HasField("row")] == ROW_KEYS
 
 
+def check_large_rows(call):
+    assert [it.row.key for it in list_events(call) if it.HasField("row")] == LARGE_ROW_KEYS
+
+
 def check_old_values(call):
     changes = [change for event in list_events(call) for change in event.txn.changes]
     assert sorted((it.key, it.old_value) for it in changes) == list(OLD_VALUES.items()), (
@@ -77,9 +83,9 @@ def check_deleted_count(call):
     assert list(call)[-1].deleted_count == 3000
 
 
-def open_scan(stub, until_ts, **fields):
+def open_scan(stub, until_ts, prefixes=(b"row/",), **fields):
     request = pb.FeedRequest(
-        prefixes=[b"row/"], initial_scan=True, from_ts=until_ts - 1, until_ts=until_ts, **fields
+        prefixes=prefixes, initial_scan=True, from_ts=until_ts - 1, until_ts=until_ts, **fields
     )
     return stub.Feed(request, timeout=4 * TIMEOUT_S)
 
@@ -156,7 +162,7 @@ def get_outcome(function, *arguments):
 
 def pause_above_the_budget(cluster, other, commit_ts):
     stubs = [cluster.create_stub(options=FIXED_WINDOW) for _ in range(3)]
-    scans = [open_scan(stub, commit_ts) for stub in stubs for _ in range(40)]
+    scans = [open_scan(stub, commit_ts, LARGE_ROW_KEYS) for stub in stubs for _ in range(40)]
     batches = [open_batch(stub) for stub in stubs for _ in range(12)]
     time.sleep(3)
     check_rows(open_scan(other, commit_ts))
@@ -167,7 +173,7 @@ def pause_above_the_budget(cluster, other, commit_ts):
     with ThreadPoolExecutor(len(scans) + len(batches)) as pool:
         groups = [
             [pool.submit(get_outcome, check, call) for call in calls]
-            for check, calls in ((check_rows, scans), (check_results, batches))
+            for check, calls in ((check_large_rows, scans), (check_results, batches))
         ]
         return [{result.result() for result in group} - {"ok"} for group in groups]
 
