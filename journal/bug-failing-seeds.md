@@ -10,6 +10,7 @@ this work. None violated safety. The goal of no failure in 50,000 seeds is **not
 | 8c33e59 | 3,500,000 to 3,504,999 | 1 |
 | 53428db | 4,000,000 to 4,019,999 | 6 |
 | Before d6638dc, with the disk probe | 4,100,000 to 4,103,999 | 2 |
+| The same with a new leader's early bound, without the campaign budget | 4,200,000 to 4,209,999 | 1 |
 
 ## Fixed
 
@@ -52,6 +53,9 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 201591, 3405054 | A member refuses stores for 1 s after a pause of 10 s, and a store that reaches no other loses its leaderships | That refusal protects a disaster recovery, and a longer wait of the other voters would use up the lag bound. `region_advances_while_members_refuse_its_leader_after_a_long_pause` shows one election and no stall |
 | 4006806 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
+| 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
+| 1107 | A store answers a pre-vote that was held during its isolation | Not traced. It resembles 4101400 |
+| None | On processes, the children of splits had no leader for 3.4 s when the zone that had missed them returned just as another was cut off | 300 runs of that schedule in the simulator stay below 1.42 s. The checkpoint and deletion that vacate a child's range are suspected. No test |
 | 3003908 | A child's offer stays blocked, probably by a parent with an uncommitted change of an older term | Not confirmed |
 | 3304724 | During faults among the members, a leader is replaced that the checker counts as having timestamps | Not traced. It resembles 3405054 and 4006649 |
 | 3103761 | A removed replica in a joint configuration sends one round of pre-votes 6 s after its restart | Not traced further |

@@ -55,6 +55,9 @@ Prototypes with 12 writers and 196 ms, in which C and M had no delay:
 With the delays, 2 of 200 runs still failed. A feed holds its frames back for a check of its history, which half of the time began at a random
 store. It now begins at the nearest member. The result is 0 of 400, with a median of 2.55 s and at most 2.96 s.
 
+On processes, with two cores for each cluster, 24 losses took 2.31 to 2.83 s. With one core for each, 4 of 28 exceeded the bound, with 3.02 to 5.68 s. All
+four were the third loss of the same round, during which simulator runs shared those cores.
+
 **What remains.** If the consumer's own zone fails instead, 2 of 50 runs reach 3.01 s, with a median of 2.75 s. Locks keep a region up to 1.3 s late
 before the fault, and the election, a decision and a commit follow.
 
