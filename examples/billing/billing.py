@@ -327,9 +327,8 @@ def open_feed(
     try:
         yield from stub.Feed(request)
     except grpc.RpcError as error:
-        if (
-            error.code() == grpc.StatusCode.INVALID_ARGUMENT
-            and "needs_full_scan" in error.details()
+        if error.code() == grpc.StatusCode.INVALID_ARGUMENT and "needs_full_scan" in (
+            error.details() or ""
         ):
             raise AcknowledgedScanError from None
         raise
@@ -425,7 +424,7 @@ def open_channel(endpoint: str, tls_directory: Path | None) -> grpc.Channel:
     files = [(tls_directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
     if not all(files):
         # gRPC aborts on an empty key. Without a certificate the call fails, and is repeated.
-        files = [files[0], None, None]
+        files = files[:1]
     return grpc.secure_channel(endpoint, grpc.ssl_channel_credentials(*files), CHANNEL_OPTIONS)
 
 
