@@ -18,6 +18,6 @@ followers, which answered `conflict` instead of naming the leader. Under load, a
 and the deleted key was not counted. The router now looks the outcome up.
 
 **Limit.** One round trip to the leader, and for gRPC one to the caller, must fit in the reservation. Otherwise a deletion ends
-with `conflict` at its timeout, and an import waits for a pause in the writes.
+with `conflict` at its timeout, and an import waits for a pause in the writes (`hot_key_beyond_a_reservation.py`).
 
 **Test.** `tests/processes/timing/delete_prefix_with_zone_delay.py` and `tests/processes/bulk/distant_import_of_hot_key.py`.

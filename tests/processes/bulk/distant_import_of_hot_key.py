@@ -16,7 +16,7 @@ import torpor
 from harness import BINARY, Cluster, enter_network_namespace, finish
 
 ROUND_TRIP_S = 0.002 if "--control" in sys.argv else float(os.environ.get("ROUND_TRIP_S", 0.25))
-TIMEOUT_S = 90
+TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 90))
 
 
 async def forward_bytes(reader, writer, delay_s):

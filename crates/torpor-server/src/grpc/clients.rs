@@ -25,9 +25,10 @@ const BUDGET_BYTES_PER_OLD_VALUE_FEED: usize = 2 << 20;
 
 pub struct SharedLimits {
     pub memory: Arc<MemoryBudget>,
-    /// The events that `Feed` calls have not sent. No other call uses this budget or the next.
+    /// The events that `Feed` calls have not sent. No other call uses this budget.
     pub feed_event_memory: Arc<MemoryBudget>,
-    /// The requests that `Feed` calls keep for their lifetime.
+    /// The requests that `Feed` calls keep for their lifetime, and the messages of `Batch` streams.
+    /// One stream of the largest messages would leave little of `memory` to anybody else.
     pub feed_request_memory: Arc<MemoryBudget>,
     /// Orders the `Feed` calls that wait for `feed_event_memory`.
     pub feed_memory_queue: Mutex<()>,
@@ -101,7 +102,7 @@ impl SharedLimits {
             memory: self.memory.open_account(),
             acknowledgement_memory: self.memory.open_account(),
             batch_memory: self.memory.open_account(),
-            batch_input_memory: self.memory.open_account(),
+            batch_input_memory: self.feed_request_memory.open_account(),
             window: ReceiveWindow::new(
                 self.memory.get_limit_bytes(),
                 self.window_memory.open_account(),
