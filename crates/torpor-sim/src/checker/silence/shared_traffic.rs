@@ -16,7 +16,7 @@ const CHANGE_DURATION: Duration = Duration::from_secs(6);
 /// more in `WINDOW_DURATION`.
 const MAX_CALM_EXTRA_CHECKS: usize = 8;
 /// Elections and session resets cause extra rounds, up to this rate.
-const MAX_CHECKS_PER_ROUND: usize = 10;
+const MAX_CHECKS_PER_ROUND: usize = 4;
 
 /// Checks that the traffic between two stores does not grow with the number of their regions.
 pub(super) fn check_shared_traffic(
