@@ -1,6 +1,6 @@
 //! A store starts from a disk that lacks only its last write, while the other store with it is down.
 
-use torpor_sim::get_key;
+use torpor_sim::{Fault, NodeSet, get_key};
 
 use crate::fixture::*;
 
@@ -55,4 +55,22 @@ fn leader_that_reaches_one_member_through_its_follower_acknowledges_safely() {
             script.advance(MAX_LAG);
         });
     }
+}
+
+#[test]
+fn leader_acknowledges_while_one_of_its_two_reachable_members_has_a_hung_disk() {
+    run_script(|script| {
+        let (leader, [follower, _]) = script.get_roles();
+        let nodes = script.get_stores() | script.get_members();
+        let get_zone = |peer| NodeSet::from_iter(nodes.iter().filter(|it| is_same_zone(*it, peer)));
+        let own_member = (get_zone(leader) & script.get_members()).to_vec()[0];
+        script.inject(Fault::HangDisk(own_member));
+        script.advance(MAX_LAG);
+        script.cut_links(get_zone(leader), get_zone(follower));
+        script.advance(MAX_LAG);
+        assert_eq!(script.get_leader(REGION), leader);
+        let writer = script.start_writer(get_key(REGION, 1));
+        script.advance(MAX_LAG);
+        assert!(writer.success_count.get() > 20, "{} puts succeeded", writer.success_count.get());
+    });
 }

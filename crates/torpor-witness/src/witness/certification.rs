@@ -4,6 +4,7 @@
 //! acknowledgements, so it sends theirs with its own, and a follower needs no route to a member.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use torpor_proto::{MonotonicTime, NodeId};
 
@@ -17,6 +18,7 @@ use crate::reporter::{CONFIRMATION_TIMEOUT, REPORT_INTERVAL_PER_PEER};
 const MAX_REQUEST_COUNT: usize = 4096;
 /// A member needs a lineage to adopt a stamp of a new incarnation. A whole one has up to 250 bytes.
 const MAX_END_COUNT: usize = 2;
+const SYNC_STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 struct WriterRequests {
@@ -36,11 +38,17 @@ pub(super) struct Certification {
     /// At a member, the answers that wait for the next log batch, and for the sync of the current one.
     unbatched_answers: BTreeMap<(NodeId, Route), CertificationId>,
     unsynced_answers: BTreeMap<(NodeId, Route), CertificationId>,
+    /// When the first answer since the latest sync began to wait.
+    sync_wait_start: Option<MonotonicTime>,
 }
 
 impl Certification {
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
         (!self.writers.is_empty()).then_some(self.send_time)
+    }
+
+    pub fn is_log_stalled(&self, now: MonotonicTime) -> bool {
+        self.sync_wait_start.is_some_and(|start| now - start >= SYNC_STALL_TIMEOUT)
     }
 
     pub fn start_batch(&mut self) {
@@ -96,6 +104,7 @@ impl Witness {
 
     pub(super) fn answer_after_sync(
         &mut self,
+        now: MonotonicTime,
         store: NodeId,
         route: &[NodeId],
         id: CertificationId,
@@ -107,11 +116,13 @@ impl Witness {
         if self.certification.unbatched_answers.is_empty() {
             self.append_record();
         }
+        self.certification.sync_wait_start.get_or_insert(now);
         self.certification.unbatched_answers.insert((store, route.to_vec()), id);
     }
 
     /// Follows the sync of the batch that ends with [`Witness::take_stamp_record`].
     pub fn handle_batch_synced(&mut self) {
+        self.certification.sync_wait_start = None;
         for ((store, route), id) in std::mem::take(&mut self.certification.unsynced_answers) {
             self.send_body(&route, store, Body::PositionsLogged(id));
         }

@@ -76,13 +76,16 @@ impl Witness {
             Body::Report(report) if self.is_member() => {
                 self.needs_urgent_record |= report.has_data;
                 self.flush_reports(now);
-                self.send_body(route, from, Body::Confirmation);
+                // Without the confirmation, the store looks for routes to the members that can certify.
+                if !self.certification.is_log_stalled(now) {
+                    self.send_body(route, from, Body::Confirmation);
+                }
             }
             Body::Empty | Body::Report(_) => {}
             Body::Confirmation => self.reporter.record_confirmation(&self.config, from, route),
             Body::Positions(id, observations) => {
                 self.handle_observations(observations);
-                self.answer_after_sync(from, route, id);
+                self.answer_after_sync(now, from, route, id);
             }
             Body::PositionsLogged(id) => self.handle_logged_positions(from, id),
             Body::Stores(stores) => {
