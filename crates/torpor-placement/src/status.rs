@@ -24,7 +24,7 @@ pub(crate) struct ReportedStore {
     report: StoreReport,
     /// The first of the healthy reports that have followed each other without a timeout or a restart.
     healthy_since: Option<MonotonicTime>,
-    /// The first of the consecutive reports with the same silent neighbor.
+    /// The first of the consecutive reports with the same silent neighbors.
     silent_neighbor_since: MonotonicTime,
     /// When a leader's store last reported a lagging voter on this one.
     lagged_at: Option<MonotonicTime>,
@@ -72,7 +72,7 @@ impl StoreReports {
             recent_counts: [counts, second, third],
             received_snapshot_at,
             silent_neighbor_since: same_process
-                .filter(|it| it.report.silent_neighbor == report.silent_neighbor)
+                .filter(|it| it.report.silent_neighbors == report.silent_neighbors)
                 .map_or(now, |it| it.silent_neighbor_since),
             received_at: now,
             report,
@@ -176,11 +176,12 @@ impl<'a> Liveness<'a> {
     pub fn get_latest_report(self, store: NodeId) -> Option<StoreReport> {
         let reported = self.reports.stores.get(&store)?;
         let silence = reported.received_at - reported.silent_neighbor_since;
-        let silent_neighbor = reported.report.silent_neighbor.filter(|neighbor| {
+        let is_link_broken = |neighbor: &NodeId| {
             let durations = [store, *neighbor].map(|it| self.get_healthy_duration(it));
             durations.iter().all(|it| it.is_some_and(|it| it.min(silence) >= BROKEN_LINK_DELAY))
-        });
-        Some(StoreReport { silent_neighbor, ..reported.report })
+        };
+        let silent_neighbors = reported.report.silent_neighbors.map(|it| it.filter(is_link_broken));
+        Some(StoreReport { silent_neighbors, ..reported.report })
     }
 
     pub fn count_regions(self, directory: &Directory) -> RegionCounts {

@@ -23,7 +23,7 @@ pub enum ToPlacement {
     /// `finalized` lists attempts whose every lock has been resolved through its region's log.
     Decisions { id: BatchId, requests: Vec<DecisionRequest>, finalized: Vec<AttemptId> },
     /// Sent to every member once a second.
-    Report(StoreReport),
+    Report(Box<StoreReport>),
     /// Sent again until it is answered.
     Regions { id: BatchId, reports: Vec<RegionReport> },
     /// Precedes a report if the sender's leaders have had lagging voters since the previous one.
@@ -214,8 +214,8 @@ pub struct StoreReport {
     pub log_only_count: u64,
     /// The snapshot chunks received since the store started.
     pub snapshot_chunk_count: u64,
-    /// A neighbor that does not answer. A member shows it only while that store has been running.
-    pub silent_neighbor: Option<NodeId>,
+    /// Neighbors that do not answer. A member shows only those that have been running.
+    pub silent_neighbors: [Option<NodeId>; 16],
 }
 
 /// A request that any member answers, by itself or through the leader.

@@ -42,7 +42,7 @@ impl Member {
         };
         let (id, request) = match message {
             _ if self.state.directory.is_store_fenced(store) || self.clock.is_resuming() => return,
-            ToPlacement::Report(report) => return self.handle_store_report(store, report),
+            ToPlacement::Report(report) => return self.handle_store_report(store, *report),
             ToPlacement::Audit(audit) => {
                 if let Some(leadership) = &mut self.leadership {
                     leadership.scheduler.handle_audit(store, audit, &self.state.directory);

@@ -238,7 +238,7 @@ fn status_shows_silent_nodes_as_down_also_without_a_leader() {
             StoreReport { leader_count: 100, awake_leader_count: 10, ..Default::default() };
         for _ in 0..3 {
             stores.iter().for_each(|store| {
-                cluster.send_store_message(*store, MEMBER, ToPlacement::Report(report))
+                cluster.send_store_message(*store, MEMBER, ToPlacement::Report(report.into()))
             });
             cluster.run_for_ms(1000);
         }

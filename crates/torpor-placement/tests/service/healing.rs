@@ -275,7 +275,7 @@ fn store_that_reaches_only_a_follower_is_neither_lost_nor_retired() {
     mock.get_store(4).is_down = true;
     let (follower, report) = (mock.cluster.get_roles()[1], mock.get_store(4).report);
     for _ in 0..16 {
-        mock.cluster.send_store_message(NodeId(4), follower, ToPlacement::Report(report));
+        mock.cluster.send_store_message(NodeId(4), follower, ToPlacement::Report(report.into()));
         mock.run_for_seconds(1);
     }
     let (lost, step) = (vec![NodeId(4)], RecoveryStep::ListRegions(Default::default()));

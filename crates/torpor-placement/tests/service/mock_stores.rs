@@ -279,7 +279,11 @@ impl MockCluster {
         for (&id, store) in self.stores.iter_mut().filter(|(_, store)| !store.is_down) {
             if (self.tick_count + u64::from(id.0)).is_multiple_of(1000 / TICK_MS) {
                 for member in MEMBER_IDS {
-                    self.cluster.send_store_message(id, member, ToPlacement::Report(store.report));
+                    self.cluster.send_store_message(
+                        id,
+                        member,
+                        ToPlacement::Report(store.report.into()),
+                    );
                 }
             }
             if store.batch.is_none() {

@@ -58,7 +58,7 @@ impl ClusterOverview {
                 .then(|| format!("store {id} lags by at least {lag_ms} ms"))
         });
         let links = status.nodes.iter().filter_map(|node| {
-            let neighbor = node.report?.silent_neighbor?;
+            let neighbor = node.report?.silent_neighbors.into_iter().flatten().next()?;
             Some(format!("store {} gets no answer from store {neighbor}", node.info.id))
         });
         let late_feed = (feeds.lag_ms > MAX_FEED_LAG_MS)
@@ -174,7 +174,7 @@ mod tests {
             it.nodes[0].report.as_mut().unwrap().resolved_lag_ms = 18_000
         });
         check_fault("broken_link", "degraded", |it| {
-            it.nodes[0].report.as_mut().unwrap().silent_neighbor = Some(NodeId(5))
+            it.nodes[0].report.as_mut().unwrap().silent_neighbors[1] = Some(NodeId(5))
         });
         check_fault("leaderless", "degraded", |it| it.regions.leaderless = 1);
         check_fault("node_unknown", "unconfirmed", |it| it.nodes[0].is_unknown = true);

@@ -235,12 +235,36 @@ fn split_completes_although_the_placement_leader_is_cut_from_the_leader_of_the_r
 }
 
 #[test]
+fn store_that_is_down_hides_no_broken_link() {
+    let script = &mut Script::new(create_config(3, 3));
+    let [first, second, third] = script.get_stores().to_vec().try_into().unwrap();
+    script.cut_links(first, second);
+    script.cut_power(third);
+    script.advance(3 * MAX_LAG);
+    let client = script.consumer;
+    let status =
+        script.execute(client, async |session| session.get_router().get_status(MAX_LAG).await);
+    let nodes = status.unwrap().nodes;
+    let neighbors = Vec::from_iter(
+        nodes.iter().filter_map(|node| node.report).flat_map(|it| it.silent_neighbors).flatten(),
+    );
+    assert_eq!(neighbors, [second, first]);
+}
+
+#[test]
 fn status_shows_a_broken_link_and_takes_no_restart_for_one() {
     let count_broken_links = |script: &mut Script| {
         let client = script.consumer;
         let status =
             script.execute(client, async |session| session.get_router().get_status(MAX_LAG).await);
-        status.unwrap().nodes.iter().filter_map(|node| node.report?.silent_neighbor).count()
+        status
+            .unwrap()
+            .nodes
+            .iter()
+            .filter_map(|node| node.report)
+            .flat_map(|it| it.silent_neighbors)
+            .flatten()
+            .count()
     };
     run_script(|script| {
         let (leader, [follower, _]) = script.get_roles();

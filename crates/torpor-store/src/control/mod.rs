@@ -181,11 +181,11 @@ impl Control {
 
     /// Returns the report of the latest round, with the resolved lag as of `now`.
     pub fn get_report(&self, now: MonotonicTime) -> StoreReport {
-        let silent_neighbor =
-            self.liveness.neighbors.keys().copied().rfind(|it| self.liveness.is_silent(*it));
+        let mut silent_neighbors =
+            self.liveness.neighbors.keys().copied().filter(|it| self.liveness.is_silent(*it));
         StoreReport {
             health: self.summary.status.health,
-            silent_neighbor,
+            silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
             ..self.latest_report.get_report(now)
         }
     }

@@ -260,7 +260,7 @@ impl PlacementClient {
                 let message = ToPlacement::LaggingStores(lagging_stores.clone());
                 output.send(member, NodeMessage::ToPlacement(message));
             }
-            output.send(member, NodeMessage::ToPlacement(ToPlacement::Report(report)));
+            output.send(member, NodeMessage::ToPlacement(ToPlacement::Report(report.into())));
         }
     }
 
