@@ -44,4 +44,6 @@ None of that has been timed. After a failed compaction, flushes can pause for ab
 | With `log/` and `engine/` on one separate volume, the log found no reserve | It has its own |
 | After a root program had taken ext4's blocks for root, released space did not count as available | A store that runs as root counts those blocks. For another user this stays open |
 
-**Open.** Three stores that 26897c9 had stopped on 120 MB disks all start. But two had no room to flush their logs of 30 MB, so they wait for space, and deletes fail.
+Their test is `reserve_outlasts_other_program.py`.
+
+**Open.** `other_program_takes_released_reserve.py` is expected to fail. And three stores that 26897c9 had stopped on 120 MB disks all start. But two had no room to flush their logs of 30 MB, so they wait for space, and deletes fail.

@@ -165,6 +165,28 @@ class Cluster:
                 while True:
                     file.write(bytes(MIB))
 
+    def write_large_rows(self, row_count):
+        """Writes rows of 1 MB, and shortens the history retention."""
+        self.run_command("settings", "--history-retention", "2s").check_returncode()
+        stub = self.create_stub()
+        for index in range(row_count):
+            request = pb.PutRequest(key=b"large/%d" % index, value=os.urandom(1_000_000))
+
+            def put_row(request=request):
+                with contextlib.suppress(grpc.RpcError):
+                    return bool(stub.Put(request, timeout=10, wait_for_ready=True))
+
+            assert wait_until(put_row, 60), f"row {index} was refused"
+
+    def delete_large_rows(self, timeout_s):
+        """Returns whether the deletion commits, and a put succeeds afterwards."""
+        commands = (("delete", "--prefix", "large/", "--yes"), ("put", "key", "value"))
+        return bool(
+            wait_until(
+                lambda: all(self.run_command(*it).returncode == 0 for it in commands), timeout_s
+            )
+        )
+
     def _enforce_memory_limit(self):
         with contextlib.suppress(FileNotFoundError):
             while (
