@@ -10,7 +10,7 @@ one rewrote all data. And a small row's deletion stores its key three times, and
 **Fix.**
 
 - No write without space is fatal. The log and the small files repeat it, and never a failed sync. The engine waits until RocksDB has resumed.
-- Write buffers, files and compactions shrink until one compaction needs a 32nd of the file system, or 12 MiB.
+- Write buffers, files and compactions shrink until one compaction needs a 64th of the file system, or 12 MiB.
 - A reserve file holds the space of two compactions. Its last sixteenth goes only to writes that have failed, in steps of 64 KiB.
 - Deletes are refused only while the accepted ones need the remaining space, so the refusal ends by itself. The collector writes tombstones
   for a quarter of the free space at a time, and repeats a failed compaction. A snapshot's import leaves a compaction's space.
@@ -30,7 +30,7 @@ Keeping room for an unflushed buffer drained it in the same way. The store that 
 its congestion, so a flush that waits for space now counts as stalled.
 A program that keeps writing can still take it then, and the store waits until that program's files are removed.
 
-**Cost.** The reserve's space, so that a store is full at up to 6% less data; smaller write buffers on a file system below about 15 times `--memory`; one more copy of each 64 KiB batch of a flush.
+**Cost.** The reserve's space, which at first was twice as large and counted as used, so that an upgrade at 90% would have refused writes; smaller write buffers on a file system below about 30 times `--memory`; one more copy of each 64 KiB batch of a flush.
 None of that has been timed. After a failed compaction, flushes can pause for about 5 s. Tables that an earlier release wrote on a small disk keep their size until their first compaction.
 
 **Tests.** In `tests/processes/limits`: `deletes_on_full_disk_stop_stores.py`, and `last_byte_stops_no_store.py` and

@@ -38,9 +38,10 @@ impl MemoryBudget {
         }
     }
 
-    /// A full disk regains space only through compactions, so those shrink with `volume_bytes`.
+    /// A full disk regains space only through compactions, so those shrink with `volume_bytes`. Three of
+    /// them fit into the 5% that a store keeps free by default.
     pub fn limit_to_volume(self, volume_bytes: u64) -> Self {
-        let compaction_limit_bytes = (volume_bytes as usize / 32).max(12 * MIB);
+        let compaction_limit_bytes = (volume_bytes as usize / 64).max(12 * MIB);
         let buffer_bytes = self.buffer_bytes.min(compaction_limit_bytes / BUFFERS_PER_COMPACTION);
         Self {
             buffer_bytes,

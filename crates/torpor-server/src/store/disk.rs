@@ -164,11 +164,11 @@ fn update_volumes(
     if ![log.device, engine.device].contains(&root.device) {
         apply_budget(root_path, root, SpaceBudget::for_metadata(root));
     }
-    // New data must not take a released reserve, so that still counts as used.
-    let released_bytes =
-        budget.reserve_bytes.saturating_sub(volume.reserve_bytes).min(volume.available_bytes);
-    let fractions = [(root, 0), (log, 0), (volume, released_bytes)].map(|(it, extra_bytes)| {
-        (it.used_bytes + extra_bytes) as f64 / it.get_total_bytes() as f64
+    // A reserve is free space that the store holds.
+    let fractions = [root, log, engine].map(|volume| {
+        let directories = [root, log, engine].into_iter().filter(|it| it.device == volume.device);
+        let reserve_bytes = directories.map(|it| it.reserve_bytes).sum();
+        volume.used_bytes.saturating_sub(reserve_bytes) as f64 / volume.get_total_bytes() as f64
     });
     let capacity_fraction = (limit.capacity_bytes)
         .map_or(0.0, |bytes| measure_file_bytes(root_path) as f64 / bytes as f64);
