@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use torpor_placement::{Counter, MEMBER_IDS, Tuning};
+use torpor_placement::{Counter, Input, MEMBER_IDS, Tuning};
 use torpor_proto::NodeId;
+use torpor_proto::named_feed::FeedRequest;
+use torpor_proto::placement::PlacementRequest;
 
 use crate::cluster::Cluster;
 use crate::timestamps::get_timestamp;
@@ -142,4 +144,22 @@ fn idle_service_sends_and_writes_little() {
         .map(|counter| cluster.sum_counter(counter) / 100);
     println!("{message_rate} messages/s, {log_byte_rate} log bytes/s");
     assert!(message_rate < 150 && log_byte_rate < 1500);
+}
+
+/// Until then its state may lack a feed that its predecessor has confirmed.
+#[test]
+fn new_leader_lists_no_feeds_before_its_first_entry_is_committed() {
+    let mut cluster = Cluster::start(1, Tuning::default());
+    let [leader, followers @ ..] = cluster.get_roles();
+    cluster.crash_member(leader);
+    cluster.run_until(1000, |cluster| cluster.sum_counter(Counter::ElectionsWon) > 0);
+    let successor = cluster.get_roles()[0];
+    for (sync_latency_ms, is_answered) in [(60_000, false), (1, true)] {
+        for follower in followers {
+            cluster.get_node(follower).sync_latency = Duration::from_millis(sync_latency_ms);
+        }
+        let request = PlacementRequest::Feed(FeedRequest::List);
+        let reply = cluster.call(successor, |token| Input::Request { token, request });
+        assert_eq!(reply.is_ok(), is_answered, "{reply:?}");
+    }
 }

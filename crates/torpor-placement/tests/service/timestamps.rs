@@ -291,6 +291,6 @@ fn successor_continues_above_a_bound_that_it_has_not_applied() {
 
     cluster.crash_member(leader);
     followers.into_iter().for_each(|it| cluster.get_node(it).clock_offset_ms = -HOUR_MS);
-    cluster.run_until(10_000, |cluster| cluster.sum_counter(Counter::ElectionsWon) > 1);
+    cluster.run_until(10_000, |cluster| cluster.sum_counter(Counter::ElectionsWon) > 0);
     assert!(get_timestamp(&mut cluster, followers[0]) > first);
 }

@@ -47,26 +47,3 @@ fn demoted_member_tells_the_candidates_that_the_joint_configuration_has_ended() 
         assert!(lag < MAX_LAG, "the lag is {lag:?} after a crash at {crash_ms} ms");
     }
 }
-
-/// The followers hold the entry, and have not learned that it is committed.
-#[test]
-fn new_placement_leader_lists_the_feed_that_its_predecessor_has_just_created() {
-    run_script(|script| {
-        let leader = script.get_placement_leader().unwrap();
-        let (client, followers) = (script.find_client(leader), NodeSet::MEMBERS - leader);
-        let creation = script.execute(client, async |session| {
-            session.get_router().create_feed("new", Default::default(), None, SECOND).await
-        });
-        creation.unwrap();
-        script.cut_power(leader);
-        script.break_connections(leader, followers);
-
-        let lists = Vec::from_iter(followers.iter().map(|member| {
-            let client = script.find_client(member);
-            script.spawn(client, async |session| session.get_router().list_feeds(MAX_LAG).await)
-        }));
-        for list in lists {
-            assert_eq!(script.wait_for_task(list).unwrap().unwrap().len(), 1);
-        }
-    });
-}
