@@ -375,16 +375,19 @@ pub struct NodeStatus {
     pub is_up: bool,
     /// The node has not been heard, but not for long enough to count as down.
     pub is_unknown: bool,
+    /// Only for a placement member. A store reports its own health.
+    pub is_log_stalled: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
 }
 
 impl NodeStatus {
-    /// Returns `up`, `down`, `unknown`, `disk_full`, `catching_up`, or the health of an unhealthy store.
+    /// Returns `up`, `down`, `unknown`, `disk_full`, `catching_up`, or the health of an unhealthy node.
     pub fn describe_state(&self) -> String {
         match self.report.unwrap_or_default() {
             _ if self.is_unknown => "unknown".into(),
             _ if !self.is_up => "down".into(),
+            _ if self.is_log_stalled => Health::DiskStalled.to_string(),
             report if report.health != Health::Healthy => report.health.to_string(),
             report if report.is_disk_full => "disk_full".into(),
             report if report.is_catching_up => "catching_up".into(),

@@ -16,7 +16,7 @@ use crate::counters::Counter;
 use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
-use crate::status::{Liveness, find_holding_feed, summarize_feeds};
+use crate::status::{Liveness, NODE_TIMEOUT, find_holding_feed, summarize_feeds};
 
 /// Several times the interval at which a diverged node reports.
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -194,10 +194,18 @@ impl Member {
         let directory = &self.state.directory;
         let liveness =
             Liveness::new(&self.clock, self.config.id, &self.store_reports, &self.peer_samples);
+        let is_log_stalled = |node| {
+            let sync_latency = match node == self.config.id {
+                true => Some(self.log.get_sync_latency(self.clock.running)),
+                false => self.peer_samples.get(node).map(|sample| sample.sync_latency),
+            };
+            sync_latency >= Some(NODE_TIMEOUT)
+        };
         let nodes = directory.list_nodes(&self.config).map(|node| NodeStatus {
             info: node.clone(),
             is_up: liveness.is_up(node.id),
             is_unknown: liveness.is_unknown(node.id),
+            is_log_stalled: is_log_stalled(node.id),
             report: liveness.get_latest_report(node.id),
         });
         let current_ts = self.estimate_current_ts();
@@ -207,7 +215,8 @@ impl Member {
                 Some((peer, self.peer_samples.get(peer)?.estimate_unix_ms(&self.clock)))
             })
             .chain([(self.config.id, self.clock.unix_ms)])
-            // Without a leader, timestamps do not advance.
+            // Without a leader, timestamps do not advance. A stalled member applies no new bound.
+            .filter(|_| !is_log_stalled(self.config.id))
             .filter(|_| self.get_leader().is_some() && current_ts != Timestamp::ZERO);
         let get_offset_ms =
             |unix_ms: u64| unix_ms.wrapping_sub(current_ts.physical_ms()).cast_signed();

@@ -1,5 +1,7 @@
 //! A member's status says nothing that it does not know.
 
+use std::time::Duration;
+
 use torpor_placement::{MEMBER_IDS, Tuning};
 use torpor_proto::placement::{ClusterStatus, NodeStatus};
 
@@ -43,6 +45,23 @@ fn stores_are_unknown_and_not_down_after_a_member_restarts_or_resumes() {
         let status = get_status(&mut mock.cluster);
         assert_eq!(list_store_states(&status), ["down", "up", "up"]);
         assert_eq!((status.regions.under_replicated, status.regions.leaderless), (900, 300));
+    }
+}
+
+#[test]
+fn member_with_a_hung_disk_is_stalled_and_blames_no_clock() {
+    for (index, member) in MEMBER_IDS.into_iter().enumerate() {
+        let mut mock = start_cluster();
+        mock.cluster.get_node(member).sync_latency = Duration::from_secs(60);
+        mock.run_for_seconds(10);
+        let status = get_status(&mut mock.cluster);
+        let mut expected_states = ["up"; 6];
+        expected_states[index] = "disk_stalled";
+        assert_eq!(
+            Vec::from_iter(status.nodes.iter().map(NodeStatus::describe_state)),
+            expected_states
+        );
+        assert!(status.clock_offsets_ms.iter().all(|(_, offset_ms)| offset_ms.abs() < 1000));
     }
 }
 

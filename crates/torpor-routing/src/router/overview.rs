@@ -178,7 +178,13 @@ impl<N: Network> Router<N> {
                 NodeRole::Placement => None,
             };
             let report = if let Some(Response::Report(it)) = response { Some(*it) } else { None };
-            NodeStatus { info: info.clone(), is_up: report.is_some(), is_unknown: false, report }
+            NodeStatus {
+                info: info.clone(),
+                is_up: report.is_some(),
+                is_unknown: false,
+                is_log_stalled: false,
+                report,
+            }
         });
         let nodes = join_all(calls).await;
         let reports = nodes.iter().filter_map(|node| node.report);

@@ -140,6 +140,7 @@ mod tests {
                     info,
                     is_up: true,
                     is_unknown: false,
+                    is_log_stalled: false,
                     report: Some(StoreReport::default())
                 };
                 100

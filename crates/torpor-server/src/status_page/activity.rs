@@ -158,7 +158,13 @@ mod tests {
         let nodes = [4, 5].map(|id| {
             let (zone, addresses) = Default::default();
             let info = NodeInfo { id: NodeId(id), role: NodeRole::Store, zone, addresses };
-            NodeStatus { info, is_up: true, is_unknown: false, report: Some(Default::default()) }
+            NodeStatus {
+                info,
+                is_up: true,
+                is_unknown: false,
+                is_log_stalled: false,
+                report: Some(Default::default()),
+            }
         });
         let mut history = ActivityHistory::default();
         for (answer_ms, sample_ms, stores, expected_reads, expected_entries) in [
