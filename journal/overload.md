@@ -62,5 +62,5 @@ caller with bounded concurrency such as an import.
 
 The second run also refused a sixth of an offered 300,000, while its workers were only 56% busy. The guess was that
 single long batches, a round or a page fault, kept the window small. It now shrinks only after two slow batches in a
-row. That change was not measured by itself; [docs/performance.md](../docs/performance.md#latency-against-load) has the
+row. That change was not measured by itself; [performance-of-0.1.0.md](performance-of-0.1.0.md#latency-against-load) has the
 result with it.

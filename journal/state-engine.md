@@ -85,4 +85,4 @@ Tiered compaction is the first thing to retry if the disk's bandwidth becomes th
 
 A scan of buffered rows searched the partition's tree twice for each row, under a new lock. It now copies chunks of 16
 to 1,024 rows in one pass. A page no longer clones each key, which allocated, and a forward scan of flushed rows steps
-through a row in one loop. [docs/performance.md](../docs/performance.md#corners) has their combined result.
+through a row in one loop. [performance-of-0.1.0.md](performance-of-0.1.0.md#corners) has their combined result.

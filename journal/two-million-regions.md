@@ -1,7 +1,7 @@
 # The cost of an idle region
 
 **Problem.** Two million idle regions on 30 stores may take 1 core, 2 MB/s and 1,000 bytes per replica, and a stopped
-store may cost 3 s of lag. The current figures are in [docs/performance.md](../docs/performance.md#region-count).
+store may cost 3 s of lag. The figures are in [performance-of-0.1.0.md](performance-of-0.1.0.md#region-count).
 
 Every comparison here is from a shared 32-core machine at load averages of 50 to 200, so only large differences in
 time count. Unless stated: 30 stores, 200,000 regions, a feed attached, and for the failover one store stopped under
