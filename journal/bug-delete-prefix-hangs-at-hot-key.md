@@ -9,15 +9,15 @@ result after 45 s. An import did the same at 300 ms.
 a waiting writer came first every time.
 
 **Fix.** After such a failure they use a commit that the leader refuses unless its reservation still holds. It needs no read:
-it replaces only writes that arrived before the grant, when the caller was still there. A deletion examines the key's history
-before that reservation, at most 5 s earlier. A key that others delete and create again in between counts as overwritten.
+it replaces only writes that arrived before the grant, when the caller was still there. For a deletion, the leader also
+[examines the last writes](bug-delete-prefix-deletes-recreated-key.md).
 
 **Options that failed.** With 180 ms between zones, a reserved read took 0.55 s at every store, and a timestamp up to 0.8 s. A
 reservation followed by a timestamp for a read set succeeded at one store of three. The first version of the check also ran at
 followers, which answered `conflict` instead of naming the leader. Under load, a resent commit found its reservation used up,
 and the deleted key was not counted. The router now looks the outcome up.
 
-**Limit.** One round trip to the leader, and for gRPC one to the caller, must fit in the reservation. Otherwise a deletion ends
-with `conflict` at its timeout, and an import waits for a pause in the writes (`hot_key_beyond_a_reservation.py`).
+**Limit.** One round trip to the leader, and for gRPC one to the caller, must fit in the reservation. Otherwise there is
+[a last resort](bug-import-never-ends-above-500ms.md).
 
 **Test.** `tests/processes/timing/delete_prefix_with_zone_delay.py` and `tests/processes/bulk/distant_import_of_hot_key.py`.

@@ -67,11 +67,19 @@ pub async fn restore_backup(
     let client = &client.with_overload_wait();
     let hold = HistoryHold::new(client, &format!("restore-{}", manifest.id), RESUME_LEASE);
     let result = run_restore(client, directory, &manifest, &hold, progress).await;
-    // Without a marker there is nothing to resume, whichever run has left the hold.
-    if result.is_ok() || matches!(client.get(RESTORE_MARKER_KEY).await, Ok(None)) {
+    // Without a marker there is nothing to resume, whichever run has left the hold. But after an
+    // outage, the next run needs the hold to recognize a complete restore.
+    let is_final = !result.as_ref().is_err_and(is_transient);
+    if result.is_ok() || is_final && matches!(client.get(RESTORE_MARKER_KEY).await, Ok(None)) {
         hold.release_history().await;
     }
     result
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    use torpor_client::Error;
+    let error = error.downcast_ref::<Error>();
+    error.is_some_and(|it| it.is_retryable() || matches!(it, Error::OutcomeUnknown(_)))
 }
 
 async fn run_restore(
@@ -83,10 +91,14 @@ async fn run_restore(
 ) -> Result<RestoreSummary> {
     const INTERRUPTION: &str = "the restore is incomplete; run it again to resume";
     // A run that was interrupted after its last commit has left only its hold.
-    if let Some(lease) = hold.list_feeds().await.unwrap_or_default().last()
-        && matches!(is_restore_complete(client, manifest, lease.created_ts).await, Ok(true))
-    {
-        return Ok(summarize_layers(manifest, true));
+    let check_completion = async {
+        let Some(lease) = hold.list_feeds().await?.pop() else { return Ok(false) };
+        is_restore_complete(client, manifest, lease.created_ts).await
+    };
+    match check_completion.await {
+        Ok(true) => return Ok(summarize_layers(manifest, true)),
+        Err(error) if is_transient(&error) => return Err(error),
+        _ => {}
     }
     // This only refuses a wrong cluster early. The verification can outlast the history retention.
     Marker::read(client, manifest).await?;

@@ -87,7 +87,7 @@ impl ImportRun {
                 }
                 // The first try's range can include keys between the prefixes of a certificate.
                 Ok(_) | Err(Error::PermissionDenied(_)) if !is_retry => parts.push(txn.mutations),
-                Ok(_) if self.try_put_in_turn(&txn.mutations, resume_time).await? => {
+                Ok(_) if self.try_put_hot_key(&txn.mutations, resume_time).await? => {
                     written_count += 1
                 }
                 // Halving isolates the keys that change too often.
@@ -102,7 +102,7 @@ impl ImportRun {
 
     /// Returns whether it has written a single key that changes too often for a read set. The key was
     /// examined after the pause that ended at `resume_time`.
-    async fn try_put_in_turn(
+    async fn try_put_hot_key(
         &self,
         mutations: &[Mutation],
         resume_time: Option<Instant>,
@@ -110,8 +110,13 @@ impl ImportRun {
         let ([put], false) = (mutations, self.is_if_absent) else { return Ok(false) };
         let (router, timeout) = (self.client.get_router(), self.client.get_timeout());
         let has_no_new_pause = || self.pause_detector.get_resume_time() == resume_time;
-        let write =
-            router.try_write_in_turn(put.clone(), IMPORT_ORIGIN.into(), has_no_new_pause, timeout);
+        let write = router.try_write_hot_key(
+            put.clone(),
+            IMPORT_ORIGIN.into(),
+            None,
+            has_no_new_pause,
+            timeout,
+        );
         Ok(write
             .await?
             .inspect(|commit_ts| self.state.lock().own_commits.push(*commit_ts))

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use torpor_proto::limits::{MAX_LOCK_WAIT, MAX_READ_KEYS, check_key, check_limit};
 use torpor_proto::read::{ReadResponse, ReserveRequest};
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::txn::{Mutation, Outcome, TxnIdentity};
+use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, TxnIdentity};
 use torpor_proto::{Error, Key, MonotonicTime, Timestamp, TxnId};
 
 use super::health::SILENCE_TIMEOUT;
@@ -23,6 +23,10 @@ use crate::route_page::Position;
 
 /// The regions are reserved one after another, all within the time that a reservation lasts.
 pub(crate) const MAX_RESERVED_KEYS: usize = 16;
+const RESERVED_WRITE_TRY_COUNT: usize = 2;
+/// The bounds of the time that a write without a reservation gets to reach its leader.
+const MIN_TRANSIT_TIME: Duration = Duration::from_millis(250);
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(2);
 
 impl<N: Network> Router<N> {
     /// Reserves `reserved_keys` for the transaction `owner`, and reads `keys` in a snapshot that
@@ -88,7 +92,7 @@ impl<N: Network> Router<N> {
     }
 
     /// Is [`Self::try_reserve_key`] without the snapshot, whose round trips shorten the reservation.
-    pub(super) async fn try_reserve_unread_key(
+    async fn try_reserve_unread_key(
         &self,
         key: &Key,
         timeout: Duration,
@@ -101,22 +105,63 @@ impl<N: Network> Router<N> {
         }
     }
 
-    /// Writes a contended key, and replaces no write that follows the caller's departure. It reserves
-    /// the key, and commits only if that reservation still holds, which takes one round trip.
-    /// `is_still_needed` is asked after the grant.
-    pub async fn try_write_in_turn(
+    /// Writes a key that changes too often for a read set, if it has had a value ever since
+    /// `exists_since`. `is_still_needed` is asked just before each commit.
+    pub async fn try_write_hot_key(
         &self,
         mutation: Mutation,
         origin: Bytes,
+        exists_since: Option<Timestamp>,
+        is_still_needed: impl Fn() -> bool,
+        timeout: Duration,
+    ) -> Result<Option<Timestamp>, Error> {
+        let build_request = |max_commit_ts| CommitRequest {
+            conditions: vec![Condition {
+                key: mutation.key().clone(),
+                expected: Expected::History { exists_since, max_commit_ts },
+            }],
+            mutations: vec![mutation.clone()],
+            origin: origin.clone(),
+            ..Default::default()
+        };
+        for _ in 0..RESERVED_WRITE_TRY_COUNT {
+            let request = build_request(Timestamp::MAX);
+            if let Some(commit_ts) =
+                self.try_write_in_turn(request, &is_still_needed, timeout).await?
+            {
+                return Ok(Some(commit_ts));
+            }
+        }
+        // This caller gets no reservation, or outlasts each. So its commit replaces the writes of its
+        // own round trips, but still none that follow a longer delay.
+        let start_time = self.get_network().now();
+        let fresh_ts = self.get_timestamp(timeout).await?;
+        self.confirm_caller(self.compute_deadline(timeout)).await?;
+        let transit_time =
+            (2 * (self.get_network().now() - start_time)).clamp(MIN_TRANSIT_TIME, MAX_TRANSIT_TIME);
+        if is_still_needed()
+            && let Outcome::Committed(commit_ts) =
+                self.commit(build_request(fresh_ts.saturating_add(transit_time)), timeout).await?
+        {
+            return Ok(Some(commit_ts));
+        }
+        Ok(None)
+    }
+
+    /// Reserves the key of `request`, and commits only if that reservation still holds, which takes one
+    /// round trip. So it replaces no write that follows the caller's departure.
+    async fn try_write_in_turn(
+        &self,
+        request: CommitRequest,
         is_still_needed: impl FnOnce() -> bool,
         timeout: Duration,
     ) -> Result<Option<Timestamp>, Error> {
-        let id = self.try_reserve_unread_key(mutation.key(), timeout).await?;
+        let id = self.try_reserve_unread_key(request.mutations[0].key(), timeout).await?;
         if id.is_none() || !is_still_needed() {
             return Ok(None);
         }
         self.confirm_caller(self.compute_deadline(timeout)).await?;
-        let request = CommitRequest { mutations: vec![mutation], origin, id, ..Default::default() };
+        let request = CommitRequest { id, ..request };
         let txn = self.prepare_dated_txn(request, timeout).await?;
         let outcome = match self.with_required_reservation().commit_txn(&txn, timeout).await {
             Err(Error::Conflict) => None,

@@ -28,6 +28,8 @@ const WRITES_PER_SCANNED_ROW: u64 = 8;
 /// A search of the change index also passes the range's earlier versions in the same bucket or buffer.
 const CHANGE_INDEX_COST: u64 = 4000;
 const SEEK_COST: Cost = Cost(5);
+/// About 4,000 small versions of one key.
+const MAX_HISTORY_COST: Cost = Cost(20_000);
 
 /// The engine copies a value at about 3 GB/s, even if only its timestamp is needed.
 pub(super) fn estimate_copy_cost(value_bytes: usize) -> Cost {
@@ -98,12 +100,17 @@ impl Proposer<'_> {
                 continue;
             }
             let version = self.find_newest_version(&group[0].0.key);
+            let newest_ts = version.as_ref().map_or(Timestamp::ZERO, |version| version.commit_ts);
+            let existence_ts = self.trace_existence(group, meter)?;
             let actual = version.and_then(|version| Some((version.value?, version.commit_ts)));
             meter.add_cost(estimate_copy_cost(actual.as_ref().map_or(0, |it| it.0.len())))?;
             let is_met = |expected: &Expected| match (expected, &actual) {
                 (Expected::Absent, None) => true,
                 (Expected::Value(expected), Some((value, _))) => expected == value,
                 (Expected::CommitTs(expected), Some((_, commit_ts))) => expected == commit_ts,
+                (&Expected::History { exists_since, max_commit_ts }, _) => {
+                    newest_ts <= max_commit_ts && exists_since.is_none_or(|ts| existence_ts <= ts)
+                }
                 _ => false,
             };
             let failed = group.iter().find(|(condition, _)| !is_met(&condition.expected));
@@ -115,6 +122,38 @@ impl Proposer<'_> {
         // The outcome is replicated and stored with the value, and then sent to the client.
         meter.add_cost(Cost::of_bytes(2 * actual.as_ref().map_or(0, |it| it.0.len())))?;
         Ok(Some(Outcome::ConditionFailed { condition_index, actual }))
+    }
+
+    /// Returns a timestamp since which the key of `conditions` has always had a value. It goes back as
+    /// far as they ask, within `MAX_HISTORY_COST`.
+    fn trace_existence(
+        &self,
+        conditions: &[(&Condition, u32)],
+        meter: &mut CostMeter,
+    ) -> Result<Timestamp, Error> {
+        let starts = conditions.iter().filter_map(|(condition, _)| match condition.expected {
+            Expected::History { exists_since, .. } => exists_since,
+            _ => None,
+        });
+        let (key, from_ts) = (&conditions[0].0.key, starts.min().unwrap_or(Timestamp::MAX));
+        let (engine, mut oldest_ts, mut total_cost) = (&self.context.env.engine, Timestamp::MAX, 0);
+        let mut unapplied_versions = self.list_unapplied_writes().filter_map(|write| {
+            let value = find_mutation(&write.mutations, key)?.value().cloned();
+            Some(Version { commit_ts: write.commit_ts, value })
+        });
+        while oldest_ts > from_ts && total_cost < MAX_HISTORY_COST.0 {
+            let read_ts = oldest_ts.previous();
+            let version = unapplied_versions.next().or_else(|| engine.get(key, read_ts));
+            let is_retained = read_ts >= engine.get_collection_point().history_ts;
+            let (Some(Version { commit_ts, value: Some(value) }), true) = (version, is_retained)
+            else {
+                break;
+            };
+            let cost = Cost(SEEK_COST.0 + estimate_copy_cost(value.len()).0);
+            meter.add_cost(cost)?;
+            (oldest_ts, total_cost) = (commit_ts, total_cost + cost.0);
+        }
+        Ok(oldest_ts)
     }
 
     /// Lists the unapplied writes, the newest first.

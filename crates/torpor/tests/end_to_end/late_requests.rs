@@ -8,7 +8,9 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use torpor_api::v1::{self, torpor_client::TorporClient};
 use torpor_bulk::{ImportOptions, Progress, RestoreOptions, import_rows, restore_backup};
-use torpor_client::{CommitRequest, CreateFeedOptions, Key, Mutation};
+use torpor_client::{
+    CommitRequest, Condition, CreateFeedOptions, Expected, Key, Mutation, Outcome,
+};
 
 use crate::bulk_support::{
     Rows, advance_until, assert_rows, format_csv, generate_rows, load_rows, send_signal,
@@ -95,6 +97,28 @@ async fn overwritten_keys_are_deleted_in_one_transaction() {
     let lines = cluster.run_json(&format!("feed --from {request_ts} --until {until_ts}")).await;
     let last_txn = lines.iter().rfind(|line| line["type"] == "txn").unwrap();
     assert_eq!(last_txn["changes"].as_array().unwrap().len(), 99);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_condition_fails_after_a_delete_or_a_late_write() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let first_ts = client.put("a", "1").await.unwrap();
+    client.delete("a").await.unwrap();
+    let created_ts = client.put("a", "2").await.unwrap();
+    let last_ts = client.put("a", "3").await.unwrap();
+    for (exists_since, max_commit_ts, is_met) in [
+        (Some(first_ts), last_ts, false),
+        (Some(created_ts), last_ts, true),
+        (None, created_ts, false),
+        (None, last_ts, true),
+    ] {
+        let expected = Expected::History { exists_since, max_commit_ts };
+        let conditions = vec![Condition { key: "a".into(), expected }];
+        let txn = client.prepare_txn(CommitRequest { conditions, ..Default::default() }).unwrap();
+        let outcome = client.commit_txn(&txn).await.unwrap();
+        assert_eq!(matches!(outcome, Outcome::Committed(_)), is_met, "{txn:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,8 +15,6 @@ const MAX_READ_VERSIONS: usize = 16;
 /// The same holds once the scans have taken as long as a feed does.
 const MAX_VERSION_READ_DURATION: Duration = Duration::from_secs(1);
 const MIN_TRY_COUNT: usize = 8;
-/// A try that takes longer was suspended, and examines the history again.
-const MAX_TRY_DURATION: Duration = Duration::from_secs(5);
 
 impl<N: Network> Deletion<N> {
     /// Keeps the versions of those keys that have existed ever since the start.
@@ -47,49 +45,25 @@ impl<N: Network> Deletion<N> {
         }
     }
 
-    /// `key` existed at the start. A reservation keeps it unchanged while its history is examined.
-    /// Between distant zones that outlasts the reservation, so the later tries reserve the key
-    /// afterwards. They count the few writes in between as overwrites.
+    /// `key` existed at the start. Its leader examines a short history, and this router a longer one.
     async fn delete_unless_recreated(&self, key: &Key) -> Result<bool, Error> {
         let Self { router, timeout, .. } = self;
         let (mut checked_ts, deadline) = (self.start_ts, router.compute_deadline(*timeout));
         let is_before = |time| router.get_network().now() < time;
-        let mut id = router.try_reserve_unread_key(key, *timeout).await?;
-        for try_index in (0..).take_while(|index| *index < MIN_TRY_COUNT || is_before(deadline)) {
-            let try_deadline = router.compute_deadline(MAX_TRY_DURATION);
-            let version = match self.read_version(key.clone(), Freshness::Fresh).await? {
-                Some(version)
-                    if self
-                        .list_deleted_keys(vec![version.clone()], checked_ts)
-                        .await?
-                        .is_empty() =>
-                {
-                    version
-                }
-                _ => {
-                    if let Some(id) = id {
-                        router.release_keys(id, [key].into_iter()).await;
-                    }
-                    return Ok(false);
-                }
-            };
-            checked_ts = version.1;
-            let is_deleted = if try_index == 0 || !is_before(try_deadline) {
-                self.confirm_caller().await?;
-                self.try_delete(&[version], None, id.take()).await?
-            } else {
-                let (delete, origin) =
-                    (Mutation::Delete { key: key.clone() }, &self.options.origin);
-                let write = router.try_write_in_turn(
-                    delete,
-                    origin.clone(),
-                    || is_before(try_deadline),
-                    *timeout,
-                );
-                write.await?.is_some()
-            };
-            if is_deleted {
+        for _ in (0..).take_while(|index| *index < MIN_TRY_COUNT || is_before(deadline)) {
+            let (delete, origin) =
+                (Mutation::Delete { key: key.clone() }, self.options.origin.clone());
+            let write =
+                router.try_write_hot_key(delete, origin, Some(checked_ts), || true, *timeout);
+            if write.await?.is_some() {
                 return Ok(true);
+            }
+            let Some(version) = self.read_version(key.clone(), Freshness::Fresh).await? else {
+                return Ok(false);
+            };
+            let from_ts = std::mem::replace(&mut checked_ts, version.1);
+            if !self.list_deleted_keys(vec![version], from_ts).await?.is_empty() {
+                return Ok(false);
             }
         }
         Err(Error::Conflict)
