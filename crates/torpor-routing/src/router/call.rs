@@ -336,7 +336,7 @@ impl<N: Network> Router<N> {
             matches!(request, Request::Region(_) | Request::Coordinate(_)).then(|| {
                 LOSS_TIMEOUT.max(LOSS_TIMEOUT_PER_COST * health.get_shedder(&request).1.0 as u32)
             });
-        let result = if self.should_outlast_transfer(retry, send_time) {
+        let result = if self.should_outlast_transfer(path, retry, send_time) {
             Box::pin(self.call_slow_path(path, request, silence_timeout, loss_timeout, retry)).await
         } else if let Some(loss_timeout) = loss_timeout {
             let call = self.call_path(path, request, retry.deadline.min(send_time + loss_timeout));
@@ -398,8 +398,11 @@ impl<N: Network> Router<N> {
             let deadline = start_time + loss_timeout.unwrap_or(silence_timeout);
             let expiry = async {
                 run_until(network, deadline, silence).await;
-                // TCP pauses after a packet loss, which the full queue of a slow link causes.
-                if !self.detect_slow_transfer(path, start_time, retry) {
+                // TCP pauses after a packet loss, which the full queue of a slow link causes. A store does
+                // not wait for that, since its failover bounds the lag.
+                if !self.shared.nodes.is_in_store()
+                    && !self.detect_slow_transfer(path, start_time, retry)
+                {
                     let pause = self.wait_for_transfer_end(path, MAX_TRANSFER_PAUSE);
                     run_until(network, network.now() + MAX_TRANSFER_PAUSE, pause).await;
                 }

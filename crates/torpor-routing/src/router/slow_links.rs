@@ -15,7 +15,7 @@ use crate::{Network, SLOW_TRANSFER_DURATION};
 
 /// The deadline of a call that ends when its transfer stalls.
 pub(crate) const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(3600);
-/// How long a router assumes that its own link is the slow one.
+/// How long a client assumes that its own link is the slow one.
 const SLOW_LINK_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_SATURATION_AGE: Duration = Duration::from_millis(500);
 
@@ -28,7 +28,17 @@ impl Path {
 impl<N: Network> Router<N> {
     /// Returns whether the next try outlasts a slow transfer. The first one does not, since only that
     /// node's link may be slow, and another replica would then answer sooner.
-    pub(super) fn should_outlast_transfer(&self, retry: &Retry, now: MonotonicTime) -> bool {
+    pub(super) fn should_outlast_transfer(
+        &self,
+        path: Path,
+        retry: &Retry,
+        now: MonotonicTime,
+    ) -> bool {
+        if self.shared.nodes.is_in_store() {
+            // A burst of Raft messages looks like a slow transfer too. It says nothing about the node
+            // behind a proxy, and must not prolong a wait that holds resolved timestamps back.
+            return retry.interrupted_node.is_some() && path.proxy.is_none() && !retry.holds_keys;
+        }
         retry.interrupted_node.is_some() || now.0 < self.shared.slow_link_deadline.load(Relaxed)
     }
 
