@@ -92,3 +92,28 @@ fn placement_requests_leave_a_slow_member_and_return() {
         assert!(count_local_calls().await > 200);
     });
 }
+
+#[test]
+fn store_is_isolated_if_running_stores_of_two_zones_are_silent() {
+    // Stores 1 and 4 are in one zone, 2 and 5 in the next.
+    let cases: [(&[u32], &[u32], bool); 6] = [
+        (&[2, 3, 4, 5, 6], &[], true),
+        (&[3, 4, 6], &[], true),
+        (&[3, 4, 5, 6], &[], true),
+        (&[3, 6], &[], false),
+        (&[3, 6], &[2], false),
+        (&[], &[2, 3], false),
+    ];
+    for (silent_stores, down_stores, expected) in cases {
+        for silent_members in [&[][..], &[7, 8, 9]] {
+            run_test(0, 1, async move |cluster| {
+                let silent_nodes = silent_stores.iter().chain(silent_members);
+                cluster.lock().faults.frozen = silent_nodes.copied().map(NodeId).collect();
+                cluster.lock().faults.killed = down_stores.iter().copied().map(NodeId).collect();
+                let is_isolated = cluster.get_gateway(LOCAL_STORE).get_router().is_isolated().await;
+                let is_outage_unconfirmed = !down_stores.is_empty() && !silent_members.is_empty();
+                assert_eq!(is_isolated, expected || is_outage_unconfirmed, "{silent_stores:?}");
+            });
+        }
+    }
+}

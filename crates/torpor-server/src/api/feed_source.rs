@@ -26,7 +26,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// The check takes another 0.5 s.
 const ISOLATION_CHECK_DELAY: Duration = Duration::from_millis(1500);
 const ISOLATION_MESSAGE: &str =
-    "the store is cut off from the stores of the other zones; resume the feed at another store";
+    "the store is cut off from stores of two zones; resume the feed at another store";
 
 type EventResult = Result<Vec<FeedEvent>, Error>;
 

@@ -15,8 +15,10 @@ use futures::task::LocalSpawnExt;
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 use torpor_proto::feed::FeedPoll;
-use torpor_proto::placement::{Decision, DecisionRequest};
-use torpor_proto::request::{RegionRequest, Reply, Request};
+use torpor_proto::placement::{
+    ClusterStatus, Decision, DecisionRequest, NodeStatus, PlacementRequest, PlacementResponse,
+};
+use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::{AttemptId, Mutation};
 use torpor_proto::{Error, Key, MonotonicTime, NodeId, RegionId, Timestamp, codec};
 use torpor_routing::{
@@ -228,6 +230,9 @@ impl Cluster {
         let reply = match (gateway, request) {
             (Some(gateway), request) if is_client => gateway.handle_client_request(request).await,
             (Some(gateway), request) => gateway.handle_peer_request(request).await,
+            (None, Request::Placement(request)) if *request == PlacementRequest::GetStatus => {
+                Ok(Response::Placement(PlacementResponse::Status(self.get_status()).into()))
+            }
             (None, Request::Placement(request)) => self.lock().model.serve_placement(*request),
             (None, request) => panic!("placement member {node} got {request:?}"),
         };
@@ -238,6 +243,26 @@ impl Cluster {
             self.transfer_bytes(node, codec::encode(&reply).len()).await;
         }
         reply
+    }
+
+    /// Only the killed nodes count as down.
+    fn get_status(&self) -> ClusterStatus {
+        let state = self.lock();
+        let topology = state.model.get_topology();
+        let nodes = topology.nodes.into_iter().map(|info| {
+            let is_up = !state.faults.killed.contains(&info.id);
+            NodeStatus { info, is_up, is_unknown: false, is_log_stalled: false, report: None }
+        });
+        ClusterStatus {
+            cluster: topology.cluster,
+            placement_leader: None,
+            nodes: nodes.collect(),
+            regions: Default::default(),
+            feeds: Default::default(),
+            holding_feed: None,
+            clock_offsets_ms: Vec::new(),
+            diverged_nodes: Vec::new(),
+        }
     }
 
     async fn hang_if(&self, condition: impl FnOnce(&mut State) -> bool) {
