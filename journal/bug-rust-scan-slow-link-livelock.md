@@ -8,8 +8,9 @@
 Between stores, a ping that waited behind a large message also counted as silence.
 
 **Fix.** Both transports report when bytes last moved in a transfer that had lasted 100 ms (`router/slow_links.rs`). Those timeouts wait for such a transfer.
-An operation's first try still ends as before, since only that store's link may be slow. Once one operation has met slow links to two nodes, the router skips that
+An operation's first try still ends as before, since only that store's link may be slow. Once one operation has met slow links to two nodes, a client skips that
 step for a minute. A client with two slow transfers starts no further copy of a route load.
+A burst of Raft messages looks like a slow transfer too, so a store extends no try that holds locks or goes through a proxy. The table's last row predates that limit.
 
 | One run each, with a queue of 100 ms | Before | After |
 | --- | --- | --- |
