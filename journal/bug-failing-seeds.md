@@ -50,7 +50,9 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | 607076 | Only a log-only replica can commit an inherited or confirmed split | [Reduced to one transfer](bug-blocking-pull-waits-for-backlog.md). Expected failure |
 | 4005451 | Stores ask only the members that they know for the topology. They reach only a new one, and one that is stale | A store could ask the unknown node that contacts it, which needs a call to a node without an address in both drivers. Not built. Expected failure |
 | 4101400 | A store answers two appends that were held for 5 s, over a link that loses its answers | Ignoring a silent store's appends would also stop replication over slow links. Not built. Expected failure |
-| 201591, 3405054 | A member refuses stores for 1 s after a pause of 10 s, and a store that reaches no other loses its leaderships | That refusal protects a disaster recovery, and a longer wait of the other voters would use up the lag bound. `region_advances_while_members_refuse_its_leader_after_a_long_pause` shows one election and no stall |
+| 201591, 3405054 | A member refuses stores for 1 s after a pause of 10 s, and a store that reaches no other loses its leaderships | That refusal protects a disaster recovery, and a longer wait of the other voters would use up the lag bound. `region_advances_while_members_refuse_its_leader_after_a_long_pause` shows one election and no stall. Expected failure |
+| 619231 | An isolated store campaigns later than 300 ms after the cut, because it still receives delayed checks which say that its leader is down | It cannot tell its isolation from that. `isolated_store_is_silent_300_ms_after_the_last_delayed_check` bounds its messages. Expected failure |
+| None | An idle region's leadership returns to a store with a slow disk after 5 s | Without [that limit](bug-idle-store-hung-disk.md), such a store could never become a leader. Expected failure |
 | 4006806 | The recovery check sends 40 cross-region writes at once to limits that are scaled down, and one is refused as overloaded | The check was left as it is |
 | 2015860, 2017494, 2018899, 4103825 | Needed work exceeds a budget: an election with a log-only catch-up, a pull's chunks, a catch-up that a transfer made possible, and one of the only voter with timestamps | The checker was left as it is |
 | 4207280 | The scheduler begins moves after the recovery check has found the regions settled, and the audit asks a former voter | Not traced further |
@@ -65,7 +67,6 @@ Five of 3,000 seeds failed because the simulated operator's drain began after th
 | Case | Why | Script |
 | --- | --- | --- |
 | A joint configuration is cut in halves | Two of four voters are no majority | `joint_configuration_that_is_cut_in_halves_commits_nothing_until_the_repair` |
-| 619231: an isolated store campaigns after a delayed check | It still receives checks, which say that its leader is down. The checker counts from the cut | `isolated_store_is_silent_300_ms_after_the_last_delayed_check` |
 | 612350: a read's query is answered late | That is the read's one round trip | `delayed_query_of_a_read_gets_one_answer_and_wakes_nothing` |
 | 6472: a region wakes just before its store's isolation | It may stay awake, but no longer sends | `region_that_wakes_just_before_an_isolation_becomes_silent` |
 | Large puts gave 3.5 s of lag | No longer seen: in none of 562 seeds with that overload, and at most 0.32 s in 100 runs of it alone | `overload.rs` |

@@ -1,6 +1,6 @@
 # Leadership returned to an idle store whose disk hung
 
-**Found by** the simulator's seeds 621586, 623425, 2002665, 3004034 and 4003604. **Fixed** for a disk that hangs or takes over 90 ms.
+**Found by** the simulator's seeds 621586, 623425, 2002665, 3004034 and 4003604. **Fixed** for a disk that hangs. For one that takes over 90 ms, the return is only delayed by 5 s.
 
 **How it showed.** An idle region was handed to its preferred store, which raised its term and could not sync its vote. The region had no leader
 until another election.
@@ -17,3 +17,4 @@ campaign would still cost the handover's message. Without the limit of 5 s in a 
 failed from 50 ms on, and for any duration, so it can still report a return to a slow disk.
 
 **Tests.** `leadership_is_not_handed_to_an_idle_store_whose_disk_hangs` and `slow_disk_of_an_idle_store_delays_the_return_of_its_leadership_by_5_s_at_most`.
+`idle_region_stays_silent_while_its_preferred_store_has_a_slow_disk` is expected to fail.

@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_routing::Freshness;
-use torpor_sim::{Fault, Links, filters};
+use torpor_sim::{Fault, Links, Property, filters};
 
 use crate::fixture::*;
 
@@ -31,10 +31,8 @@ fn assert_store_stays_silent(script: &mut Script, store: NodeId) {
 }
 
 /// The checks in flight say that the leader is down, so the store cannot tell its isolation from that.
-#[test]
-fn isolated_store_is_silent_300_ms_after_the_last_delayed_check() {
-    // The final checks count the 300 ms from the cut instead, so they are omitted.
-    let script = &mut Script::new(create_config(3, 1));
+/// Returns the isolated store 300 ms after the last check has arrived.
+pub fn isolate_store_with_delayed_checks(script: &mut Script) -> NodeId {
     let ((leader, [isolated, other]), delay) = (script.get_roles(), 450 * MILLISECOND);
     script.cut_links(leader, other);
     // The delay rises in steps, so that no gap between two checks ends the link.
@@ -44,9 +42,17 @@ fn isolated_store_is_silent_300_ms_after_the_last_delayed_check() {
     }
     script.inject(Fault::CutLinks(Links::around(isolated)));
     script.advance(delay + 300 * MILLISECOND);
+    isolated
+}
 
+#[test]
+fn isolated_store_is_silent_300_ms_after_the_last_delayed_check() {
+    let script = &mut Script::new(create_config(3, 1));
+    let isolated = isolate_store_with_delayed_checks(script);
     assert!(script.get_count("campaigns") > 0);
     assert_store_stays_silent(script, isolated);
+    // The campaign violates silence: see `known_gaps`.
+    script.run_checkers_except(&[Property::Silence]);
 }
 
 #[test]

@@ -13,7 +13,8 @@ use torpor_proto::{Error, Key, NodeId, RegionId, Timestamp, Value};
 use torpor_routing::{Freshness, Network, ReadOptions};
 use torpor_sim::{
     Cluster, ClusterConfig, ConsumerOptions, Fault, FaultId, FeedProgress, Links, MessageFilter,
-    NodeSet, Pending, Runtime, SentMessage, Session, TxnDraft, VirtualTime, filters, get_key,
+    NodeSet, Pending, Property, Runtime, SentMessage, Session, TxnDraft, VirtualTime, filters,
+    get_key,
 };
 
 pub const REGION: RegionId = RegionId(1);
@@ -95,8 +96,7 @@ pub fn run_script_with_config(mut config: ClusterConfig, steps: impl Fn(&mut Scr
             println!("{}", script.take_trace());
         }
         // The checkers also run after a failed step, because they name the broken promise.
-        script.stop_loops();
-        script.cluster.verify();
+        script.run_checkers();
         result.unwrap_or_else(|panic| resume_unwind(panic));
     }
 }
@@ -418,6 +418,20 @@ impl Script {
         self.start_loop(self.get_clients()[2], async move |session, _| {
             session.get(get_key(REGION, 0), options).await.is_ok()
         })
+    }
+
+    /// Ends the script, and panics at any violation.
+    pub fn run_checkers(mut self) {
+        self.stop_loops();
+        self.cluster.verify();
+    }
+
+    /// Ends the script, and panics at any violation of a property outside `ignored_properties`.
+    pub fn run_checkers_except(&mut self, ignored_properties: &[Property]) {
+        self.stop_loops();
+        let mut violations = self.find_violations();
+        violations.retain(|it| !ignored_properties.contains(&it.property));
+        assert_eq!(violations, []);
     }
 
     fn stop_loops(&mut self) {

@@ -2,7 +2,7 @@
 
 use torpor_proto::NodeId;
 use torpor_routing::Freshness;
-use torpor_sim::{Fault, FaultId, Links, NodeSet, filters};
+use torpor_sim::{Fault, FaultId, Links, NodeSet, Property, filters};
 
 use crate::fixture::*;
 
@@ -220,8 +220,13 @@ fn slow_disk_of_an_idle_store_delays_the_return_of_its_leadership_by_5_s_at_most
         assert_eq!(script.get_count("transfers"), 0);
     });
 
-    // The final checks allow no return to a slow disk, so they are omitted.
     let script = &mut Script::new(create_config(3, 1));
+    return_leadership_to_slow_disk(script);
+    // The return violates silence: see `known_gaps`.
+    script.run_checkers_except(&[Property::Silence]);
+}
+
+pub fn return_leadership_to_slow_disk(script: &mut Script) {
     let node = script.leader;
     make_preferred_leader_idle(script);
     script.inject(Fault::SlowDisk { node, max_latency: 300 * MILLISECOND });
