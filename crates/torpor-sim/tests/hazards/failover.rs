@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::{NodeId, RegionId};
-use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, filters, get_key};
+use torpor_sim::{ClusterConfig, Fault, Links, NodeSet, Property, filters, get_key};
 
 use crate::fixture::*;
 use crate::region_changes::CHILD;
@@ -80,7 +80,6 @@ fn campaigns_that_saturate_the_workers_elect_every_region() {
     const REGION_COUNT: u64 = 3000;
     let mut config = ClusterConfig { worker_counts: vec![1; 3], ..create_config(3, REGION_COUNT) };
     config.store_tuning.hibernation_delay = 4 * SECOND;
-    // No lag bound holds on such cores, so the final checks are omitted.
     let script = &mut Script::new(config);
     let regions = (1..=REGION_COUNT).map(RegionId);
     let regions =
@@ -97,4 +96,7 @@ fn campaigns_that_saturate_the_workers_elect_every_region() {
     script.wait_until(30 * SECOND, |script| script.get_lag() < SECOND);
     assert!(script.get_count("campaigns") < 5 * regions.len() as u64);
     assert_eq!(script.get_count("stalled_leaders"), 0);
+    script.set_cpu_slowdown(1);
+    // The lag bound assumes that the nodes get CPU time.
+    script.run_checkers_except(&[Property::ResolvedFreshness]);
 }

@@ -29,7 +29,7 @@ fn member_that_missed_a_replacement_elects_the_successor_beside_a_hung_disk() {
 #[test]
 fn demoted_member_tells_the_candidates_that_the_joint_configuration_has_ended() {
     for crash_ms in (0..).step_by(5) {
-        let script = &mut Script::new(create_config(3, 1));
+        let mut script = Script::new(create_config(3, 1));
         let leader = script.get_placement_leader().unwrap();
         let [replaced, third] = (NodeSet::MEMBERS - leader).to_vec().try_into().unwrap();
         let joining = script.start_member_replacement(replaced);
@@ -45,5 +45,6 @@ fn demoted_member_tells_the_candidates_that_the_joint_configuration_has_ended() 
 
         let lag = script.measure_max_lag(MAX_LAG + SECOND);
         assert!(lag < MAX_LAG, "the lag is {lag:?} after a crash at {crash_ms} ms");
+        script.run_checkers();
     }
 }
