@@ -1,5 +1,6 @@
 //! Tests of the binary, the Rust client and the gRPC API against real local clusters.
 
+mod abandoned_calls;
 mod backup_commands;
 mod bad_input;
 mod benchmark_commands;
