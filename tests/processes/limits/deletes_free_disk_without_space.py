@@ -8,7 +8,7 @@ import grpc
 from harness import wait_until
 from support import Cluster, build_delete, build_put, finish, pb
 
-BATCH_COUNT, TIMEOUT_S = 100, 240
+BATCH_COUNT, TIMEOUT_S = 150, 240
 
 with Cluster(memory="2GiB", store_disk_size="120M") as cluster:
     stub, deadline = cluster.create_stub(), time.time() + TIMEOUT_S
