@@ -29,6 +29,8 @@ pub(crate) struct Liveness {
     pub holding_feed: Option<Box<str>>,
     /// This store has had timestamps and log syncs throughout the last response timeout.
     pub is_stable: bool,
+    /// Its timestamps have stood still within that time, so the service may answer no decision.
+    pub has_service_stalled: bool,
     /// `None` for a neighbor that does not answer.
     pub neighbors: BTreeMap<NodeId, Option<NeighborLiveness>>,
 }

@@ -209,3 +209,23 @@ fn brief_stall_of_the_service_deposes_no_leader_that_waits_for_a_decision() {
         assert_eq!(script.get_count("elections"), 0);
     });
 }
+
+/// Each commit of the service takes 750 ms, so its timestamps stand still before every renewal.
+#[test]
+fn stopping_leader_is_replaced_while_the_service_commits_slowly() {
+    run_script_with_config(create_config(3, 1), |script| {
+        let followers = NodeSet::MEMBERS - script.get_placement_leader().unwrap();
+        for commit_index in 0..6 {
+            if commit_index == 4 {
+                let fault = Fault::HandOver(script.leader);
+                script.inject(fault);
+            }
+            let hangs =
+                Vec::from_iter(followers.iter().map(|it| script.inject(Fault::HangDisk(it))));
+            script.advance(750 * MILLISECOND);
+            hangs.into_iter().for_each(|hang| script.repair(hang));
+            script.advance(10 * MILLISECOND);
+        }
+        assert_ne!(script.find_leader(REGION), Some(script.leader));
+    });
+}

@@ -72,6 +72,7 @@ pub(super) struct FailureDetector {
     timestamp_received_at: Duration,
     /// The physical time of the latest timestamp, and when the first one with that time arrived.
     physical_time: (u64, Duration),
+    service_stall_end: Duration,
     /// `None` between rounds.
     round_started_at: Option<Duration>,
     /// How long the oldest batch of decision requests has waited. Locks stay without an answer.
@@ -106,6 +107,7 @@ impl FailureDetector {
             last_timestamp_at: Duration::ZERO,
             timestamp_received_at: Duration::ZERO,
             physical_time: Default::default(),
+            service_stall_end: Duration::ZERO,
             round_started_at: None,
             decision_wait: Duration::ZERO,
             sync_wait: Duration::ZERO,
@@ -239,7 +241,7 @@ impl FailureDetector {
         if timestamp.physical_ms() != physical_ms {
             self.physical_time = (timestamp.physical_ms(), self.running_time);
         } else if self.running_time - since >= 2 * self.tuning.round_interval {
-            self.stable_since = self.running_time;
+            self.service_stall_end = self.running_time + self.tuning.get_response_timeout();
         }
     }
 
@@ -383,6 +385,7 @@ impl FailureDetector {
             disk_state: self.disk_state,
             holding_feed: self.holding_feed.clone(),
             is_stable: self.running_time - self.stable_since >= timeout,
+            has_service_stalled: self.running_time < self.service_stall_end,
             neighbors: neighbors.collect(),
         }
     }

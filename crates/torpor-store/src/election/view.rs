@@ -110,7 +110,10 @@ impl View {
             let (fitness, neighbor) =
                 (set.judge_store(store, liveness), liveness.find_answering(store));
             // An outage of the timestamp service makes every store unfit, at slightly different times.
-            let is_better = liveness.is_stable || neighbor.is_some_and(|it| it.is_starved);
+            let awaits_service = liveness.has_service_stalled
+                && liveness.find_status(store).is_some_and(|it| it.health == Health::NoTimestamps);
+            let is_better =
+                (liveness.is_stable && !awaits_service) || neighbor.is_some_and(|it| it.is_starved);
             let is_unhealthy = |it| liveness.status.find_link(it) == Some(LinkState::Unhealthy);
             PeerView {
                 store,
@@ -281,6 +284,7 @@ mod tests {
             disk_state: Default::default(),
             holding_feed: None,
             is_stable: get_health(local) == Health::Healthy && !has_fact("unstable", local),
+            has_service_stalled: false,
             neighbors: others
                 .map(|it| (it, (!has_link_fact("cut", local, it)).then(|| get_neighbor(it))))
                 .collect(),
