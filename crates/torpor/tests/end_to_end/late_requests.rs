@@ -19,7 +19,7 @@ use crate::bulk_support::{
 use crate::grpc::open_channel;
 use crate::harness::{Output, RunningCommand, TEST_TIMEOUT, TestCluster, limit_time};
 
-/// How long the import process stays suspended after the concurrent write.
+/// Longer than the shortest pause that a process detects.
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 
 #[tokio::test(flavor = "multi_thread")]
