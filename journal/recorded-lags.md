@@ -1,0 +1,51 @@
+# The recorded lags, run again
+
+All runs had eight cores and a high priority on a machine at load averages of 90 to 190, whose disk was shared. Each figure is one run, on
+various builds after the fixes for [a feed's start](bug-feed-start-lag.md).
+
+## The independent audit
+
+It partitions real processes under load, and kept the cores 82 to 100% busy. It reported no lost write, wrong answer or broken silence.
+
+| Scenario | Worst lag, s |
+| --- | --- |
+| Partitions; random cuts; lossy links and crashes; an idle cluster | 1.7; 2.0; 1.6; 1.7 |
+| Region changes; overlapping faults; degraded nodes | 2.1; 2.6; 2.2 |
+| Old disks | 1.66 |
+| Drains with a short retention | **4.6** beside other tests, then 2.0. Not diagnosed |
+| Ten operators change regions during random cuts and rotating isolation | **3.6**, then 2.7 |
+| Degraded nodes at 2,000 operations/s | **3.4** |
+| 20,000 regions | **5.3** under rotating isolation, and 1.8 under its other faults |
+
+**Open: two elections of 20,000 regions within 4.5 s.** One store leads them all and is cut off, and the other voter has just returned and missed the previous election.
+The profile is flat, and the cores are saturated. With only this fault, 26897c9 had 2.1 s, and a build from before 55613ae had 2.0 s. Five runs of later builds had
+5.2 to 8.7 s, one of them without the consumer's fixes. So it is probably a regression. Its commit is unknown.
+
+**Open: a zone that has missed a chain of splits returns while another is cut off.** The children had no leader for 3.4 s. The simulator stays below 1.5 s, so the
+suspect is the checkpoint and the deletion that free a child's range.
+
+**Open: a feed that starts at a store whose large packets are dropped** took 3.4 s after the repair. The guess is a route load, whose hedges are sent once in 5 s.
+
+## Earlier records
+
+The methods are `torpor bench scenario` unless stated. `overload` had `--regions 1000`.
+
+| Record | Method | Result |
+| --- | --- | --- |
+| Stale routes from a cut-off member, a late directory, a replica far behind | Their simulator scripts, and seed 460359 | They pass |
+| A reconnected store's feed lagged 4.2 s | The audit's partitions and lossy links | At most 1.7 s |
+| A feed whose poll times out is not live | Not forced | Unchanged, except that a poll now outlasts a slow transfer |
+| Many consumers, up to 12.9 s | `overload`: `many-feeds`, `many-old-values` | 1.0 and 0.9 s |
+| The same on a starved core | `many-feeds`, with five busy loops on one store's core | **3.5 s**, 334 elections, and 0.2 s at the end |
+| A resume, 3.3 s | `feed-resume --warm-up 45s --preload 500MB --rate 27500 --threads 2`, a quarter of the load and the cores | 0.36 s |
+| Overwrites, 6.5 s | `overwrite --retention 2m --memory 256MB`, for 5 minutes instead of 30 | 0.51 s, no error |
+| Overload, up to 28.8 s | `failover --fault none --rate 250000`: half was sent, and 24% served | 1.3 s, no election |
+| Transactions of 8 MB, 702 elections | `overload --case large-txns --duration 30s` | **3.3 s and 403 elections**, then 1.0 s and none. The cause is still unknown |
+| A slow consumer of old values costs writers | `many-keys` with and without `--consumer-pause 500ms` | **65 against 108 a second**, with no congested round: it takes CPU time |
+| A light client fails beside a heavy one | `queue-head` for 10 and 30 s; `greedy-client` | **12 of 2,173 and 73 of 6,185** were refused; none |
+| Some clients of one key commit nothing | `contention --duration 10s` | **Still 0** with 1,000 and 2,000 clients. At 89 to 124 commits a second, there were only 0.4 to 1.2 turns for each |
+| Slow reads for 10 s after a zone's return | `failover --fault pause --stores 6 --zone zone-a --rate 30000` | Read p99 of 346 ms in the first second, then at most 144 ms |
+| A write is refused after the last repair | Seeds 632667 and 647039, and 7300000..7300600 | They pass. The [cause](routing-limits.md) is in the check, and can recur |
+| A failover with 2,000,000 replicas | `failover --fault pause --regions 2000000 --rate 5000` | **6.7 s**, and 8.2 s for 26897c9. Two runs on a busier machine had 17.6 s and, at twice the rate, 9.6 s. Both lagged before the fault |
+
+In that failover, only 78,000 elections were won, of 667,000 regions, so the store's return ended the stall. On these cores the elections are the limit, and no change to the consumer reaches 3 s.
