@@ -3,7 +3,7 @@
 ## The first fixes
 
 26897c9 and dadf6b5 ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Every
-cluster had three stores and 20,000 regions. No run had a violation. This machine is slower than the earlier one of
+cluster had three stores and 20,000 regions. No run had a violation. This machine is slower than machine A of
 [performance.md](../docs/performance.md#versions-and-machines), so only the comparison counts.
 
 | `torpor bench` | Figure | 26897c9 | dadf6b5 |
@@ -35,14 +35,15 @@ time takes it past that. Which fix costs those 4% was not measured.
 ## With replies that wait for every voter
 
 The newest change on the write path is that [a reply waits for every voter, or for two placement members](bug-snapshot-of-last-write.md).
-26897c9 and ef7d62e ran alternately, three times each, on a new machine of the same kind as above. Every cluster had three stores, and no run had a
+26897c9 and ef7d62e ran alternately, three times each, on machine B, a new one of the same kind as above. Every cluster had three stores, and no run had a
 violation. A cell lists its runs in order. A round of all commands took 150 s, in which the virtual CPUs together waited for the host for
 13, 5 and 3 s with 26897c9, and 21, 28 and 3 s with ef7d62e. So the third pair is the least disturbed.
 
 - **The median transaction of the Remora mix takes 1.3 to 1.9 ms longer** at up to 100,000 operations/s: 22% without a fault, and 25 to 42% over a run
   with a failover. The ranges do not overlap. One put at a time takes 0.1 ms longer. That fits the wait for every voter, but no fix was measured by itself.
 - Server CPU per operation is 2 to 3% higher in the runs with a pause. The client's 4% from above did not show again.
-- The simple mix lost no throughput. The worst lag of a pause has the same range, and that of a kill was 410 ms once, against at most 356.
+- The simple mix lost no throughput here, but did [in a later series](#the-simple-mix-again).
+- The worst lag of a pause has the same range, and that of a kill was 410 ms once, against at most 356.
 - Beyond saturation, the Remora mix served 8% less by the medians, and its read p99 at 300,000 doubled. The third pair shows the opposite in both,
   so these runs do not separate a cost from the host's noise.
 
@@ -116,3 +117,72 @@ A pause's worst lag exceeded 0.5 s in four of six runs, against one of six with 
 | | ef7d62e | 297, 285, 298 | 48, 83, 23 | 389, 358, 87 | 77, 155, 41 | 522, 860, 178 | 762, 926, 506 | 65, 67, 65 | 127, 68,981, 18 |
 | 550,000 | 26897c9 | 382, 380, 366 | 216, 268, 264 | 623, 680, 659 | 324, 342, 360 | 1,229, 1,352, 1,327 | 950, 930, 987 | 53, 55, 58 | 804,978, 785,589, 851,673 |
 | | ef7d62e | 349, 308, 385 | 226, 266, 205 | 811, 803, 569 | 375, 389, 371 | 1,417, 1,458, 1,286 | 1,065, 1,012, 954 | 57, 63, 55 | 918,429, 1,135,970, 756,630 |
+
+## A later series
+
+26897c9 and fe358fe ran `scripts/measure-performance.sh corners simple` in the same way, on machine C. A round took 60 s.
+
+| | 26897c9 | fe358fe |
+| --- | --- | --- |
+| The virtual CPUs waited for the host, s | 0.8, 2.5, 43 | 2.6, 16, 36 |
+| A TCP round trip between two threads, ms | 0.08, 0.08, 0.09 | 0.08, 0.10, 0.09 |
+
+The host became busier from round to round, which favors 26897c9, as the first of each pair.
+
+### The simple mix again
+
+No request failed, and no run had a violation.
+
+| Figure | 26897c9 | fe358fe |
+| --- | --- | --- |
+| Thousand operations/s | 579, 552, 374 | **483, 429, 361** |
+| Read p50, ms | 5.57, 5.92, 8.51 | 6.08, 6.82, 7.90 |
+| Read p99, ms | 13.1, 12.9, 18.7 | 14.1, 15.7, 18.7 |
+| Transaction p50, ms | 9.6, 10.0, 15.7 | 12.4, 14.6, 17.8 |
+| Transaction p99, ms | 17.9, 17.9, 28.0 | **31.9, 30.2, 56.1** |
+| Server CPU per operation, µs | 31.5, 31.9, 37.6 | **37.7, 39.4, 40.8** |
+| Client CPU per operation, µs | 9.9, 10.2, 12.4 | 10.9, 11.5, 12.2 |
+
+**This contradicts the series with ef7d62e:** the pairs lost 17, 22 and 4% of their throughput, and the first was hardly disturbed.
+The cause was not determined. It may be a commit between the two: febc1c3 changed the budget of `Batch` messages, and the
+witness code changed too. Or followers may be late more often on this machine, so that more replies wait for the placement members.
+
+### Corners
+
+| Corner | Interface | Operations/s, 26897c9 | Operations/s, fe358fe | p50 in ms, 26897c9 | p50 in ms, fe358fe |
+| --- | --- | --- | --- | --- | --- |
+| One get at a time | Rust | 2,073, 2,036, 1,976 | 2,153, 1,779, 1,822 | 0.48, 0.49, 0.5 | 0.47, 0.55, 0.54 |
+| | gRPC | 1,695, 1,617, 1,435 | 1,673, 1,567, 1,526 | 0.58, 0.6, 0.68 | 0.58, 0.62, 0.64 |
+| | Command line | 85.2, 83.3, 64.6 | 84.3, 72.8, 73.9 | 11.8, 11.7, 15.6 | 11.8, 13.7, 13.3 |
+| One put at a time | Rust | 824, 808, 757 | 797, 632, 632 | 1.19, 1.22, 1.3 | 1.24, 1.54, 1.56 |
+| | gRPC | 721, 694, 596 | 693, 657, 574 | 1.36, 1.4, 1.64 | 1.39, 1.48, 1.7 |
+| | Command line | 77.6, 72.3, 66.5 | 77.5, 64.1, 64.9 | 12.8, 13.9, 15.3 | 12.8, 15.5, 15.1 |
+| Gets of one hot key | Rust | 253,492, 237,986, 229,609 | 251,991, 214,931, 215,080 | 1.95, 2.06, 2.16 | 1.97, 2.28, 2.3 |
+| | gRPC | 29,644, 33,300, 29,320 | 32,929, 30,362, 31,930 | 16.8, 14.7, 16.7 | 15, 16.2, 15.5 |
+| Puts of one hot key | Rust | 63,755, 81,814, 78,121 | 81,572, 71,070, 74,455 | 6.7, 6.12, 6.44 | 6.15, 7.08, 6.71 |
+| | gRPC | 26,908, 28,253, 26,163 | 27,323, 25,134, 27,391 | 18.3, 17.5, 19.1 | 18.1, 19.7, 18 |
+| Contended transfers | Rust | 534, 494, 464 | 454, 394, 403 | 40.3, 52.3, 60.6 | 64.6, 53.3, 63.6 |
+| | gRPC | 462, 505, 471 | 462, 432, 445 | 52.6, 40, 45.9 | 44.8, 50.2, 38.7 |
+| Transactions in 100 regions | Rust | 151, 155, 154 | 150, 144, 138 | 6.07, 6.32, 6.36 | 6.29, 6.82, 7.2 |
+| | gRPC | 151, 153, 142 | 148, 132, 147 | 6.49, 6.46, 6.9 | 6.7, 7.51, 6.74 |
+| | Command line | 52.2, 54.5, 42 | 48.9, 44.2, 44.7 | 18.9, 18.2, 23.5 | 20.2, 21.7, 22.1 |
+| Puts of 1 MiB | Rust | 206, 360, 286 | 356, 306, 249 | 36, 21.4, 23 | 19.9, 20, 23.6 |
+| | gRPC | 281, 342, 284 | 303, 302, 279 | 22.1, 18.8, 22.7 | 20.2, 20.5, 21.9 |
+| | Command line | 48.5, 44.1, 43.4 | 46.5, 35.7, 40 | 20.1, 22.5, 22.6 | 21.3, 27.2, 25 |
+| Gets of 1 MiB | Rust | 958, 852, 851 | 806, 727, 668 | 7.62, 8.92, 9.22 | 9.54, 10.7, 11.5 |
+| | gRPC | 673, 683, 730 | 797, 713, 688 | 11.6, 11.3, 10.7 | 9.98, 11.2, 11.8 |
+| | Command line | 61.3, 59.7, 60.3 | 58.7, 50.2, 48.2 | 15.9, 16.3, 16.2 | 16.6, 20, 20.8 |
+| Gets from many small clients | Rust | 59,128, 53,960, 48,057 | 55,508, 51,322, 47,294 | 1.51, 1.67, 1.86 | 1.62, 1.75, 1.86 |
+| | gRPC | 42,568, 43,457, 39,738 | 44,729, 42,139, 41,009 | 2.01, 2.03, 2.17 | 1.94, 2.05, 2.08 |
+| Scans of 200,000 rows | Rust | 2, 3.2, 2.7 | 2.6, 2.7, 2.3 | 506, 303, 346 | 332, 340, 451 |
+| | gRPC | 2.5, 2.3, 2.9 | 3, 2.7, 2.5 | 400, 423, 336 | 336, 368, 400 |
+| | Command line | 1.5, 1.3, 1.3 | 1.3, 1.2, 1.3 | 673, 766, 863 | 900, 877, 835 |
+| The same in reverse | Rust | 2.4, 2.8, 2.5 | 2.5, 2.4, 2.2 | 319, 356, 416 | 362, 413, 455 |
+| | gRPC | 2.2, 2.2, 2.3 | 2.4, 2.1, 2.2 | 408, 468, 416 | 423, 484, 453 |
+| | Command line | 1.4, 1.1, 1.4 | 1.1, 1.1, 1 | 728, 932, 763 | 951, 979, 1,091 |
+| Scans over 200,000 deleted rows | Rust | 7.5, 8.4, 7.2 | 9.3, 7.5, 9.1 | 114, 110, 121 | 101, 117, 104 |
+| | gRPC | 8.2, 8.3, 7.8 | 8.9, 9.4, 9 | 114, 113, 119 | 101, 103, 104 |
+| Scans of 1,000 rows with 200 versions each | Rust | 102, 117, 87.6 | 112, 103, 104 | 9.27, 8.37, 11.1 | 8.44, 9.27, 8.75 |
+| | gRPC | 104, 82.5, 94.2 | 87, 83.7, 77.8 | 8.98, 10.7, 10.2 | 10.7, 11.4, 11.4 |
+
+Through the Rust client, contended transfers lost 13 to 20% of their rate in the three pairs, and gets of 1 MiB 15 to 22%. Neither was profiled.

@@ -2,7 +2,7 @@
 
 These figures are of version 0.1.0. The two comparisons are with a later version, which still preceded the
 [correctness fixes](cost-of-correctness-fixes.md). [docs/performance.md](../docs/performance.md) has the current figures, and defines
-*quiet* and *shared*. All runs here used its [earlier machine](../docs/performance.md#versions-and-machines), with default
+*quiet* and *shared*. All runs here used its [machine A](../docs/performance.md#versions-and-machines), with default
 settings, fsync on, the feed attached and every answer checked. No run had a violation.
 
 ## Operations per core
