@@ -211,7 +211,11 @@ class Cluster:
 
     def is_running(self, node):
         try:
-            return str(self.directory) in Path(f"/proc/{node['pid']}/cmdline").read_text()
+            if command_line := Path(f"/proc/{node['pid']}/cmdline").read_text():
+                return str(self.directory) in command_line
+            # A starting node executes itself again, and has no command line for a moment.
+            status = Path(f"/proc/{node['pid']}/status").read_text()
+            return "VmSize" in status
         except (FileNotFoundError, ProcessLookupError):
             return False
 
