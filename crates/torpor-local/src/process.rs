@@ -8,7 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{self as system, Pid, Resource, Rlimit, Signal};
@@ -67,10 +67,8 @@ impl Process {
     fn identify_child(pid: i32) -> io::Result<Self> {
         let entry = procfs::process::Process::new(pid).map_err(io::Error::other)?;
         let process = Self { pid, start_time: entry.stat().map_err(io::Error::other)?.starttime };
-        // The arguments appear at the end of exec, and `find_all` needs them.
-        while entry.cmdline().is_ok_and(|arguments| arguments.is_empty()) && process.is_running() {
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        // `find_all` needs them.
+        wait_for_arguments(&entry);
         Ok(process)
     }
 
@@ -83,7 +81,10 @@ impl Process {
             nodes.iter().enumerate().map(|(index, node)| (&node.data_dir, index)).collect();
         let mut processes: Vec<Option<Self>> = vec![None; nodes.len()];
         for entry in procfs::process::all_processes().context("cannot list /proc")?.flatten() {
-            let Ok(arguments) = entry.cmdline() else { continue };
+            let arguments = match nodes.iter().any(|node| node.pid as i32 == entry.pid) {
+                true => wait_for_arguments(&entry),
+                false => entry.cmdline().unwrap_or_default(),
+            };
             let mut tail = arguments.iter().skip_while(|argument| *argument != "--data-dir");
             if let Some(data_directory) = tail.nth(1)
                 && let Some(&index) = indexes.get(&PathBuf::from(data_directory))
@@ -119,6 +120,23 @@ impl Process {
     }
 }
 
+/// A process has no arguments during an exec, and a node executes itself again at its start. One that
+/// has exited, or a kernel thread, has no memory either.
+fn wait_for_arguments(entry: &procfs::process::Process) -> Vec<String> {
+    let deadline = Instant::now() + Duration::from_secs(5);
+    loop {
+        let arguments = entry.cmdline().unwrap_or_default();
+        // An exec during the read cuts the arguments off.
+        if (!arguments.is_empty() && entry.cmdline().is_ok_and(|again| again == arguments))
+            || !entry.stat().is_ok_and(|stat| stat.vsize > 0)
+            || Instant::now() >= deadline
+        {
+            return arguments;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
 impl Node {
     /// Returns the last lines of the node's log, which hold the cause of an exit.
     pub fn read_log_tail(&self) -> String {
@@ -141,6 +159,25 @@ pub fn raise_open_file_limit() {
 mod tests {
     use super::*;
     use crate::manifest::Manifest;
+
+    #[test]
+    fn process_that_executes_itself_again_is_always_found() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut node = Manifest::new(directory.path(), 3, 20_000).unwrap().nodes.remove(0);
+        let (path, name) = (directory.path().to_str().unwrap(), node.role.get_name());
+        fs::write(directory.path().join(name), r#"exec sh "$0" "$@""#).unwrap();
+        let command =
+            ["env", "-C", path, "sh", name, "--data-dir", node.data_dir.to_str().unwrap()];
+        node.command = command.map(Into::into).into();
+        let process = Process::spawn(&node, false).unwrap();
+        node.pid = process.pid as u32;
+        let nodes = [node];
+        let results = (0..300).map(|_| Process::find_all(&nodes).unwrap()[0].is_some());
+        // The first searches can see the arguments of `env`.
+        let results = Vec::from_iter(results.skip_while(|is_found| !is_found));
+        process.send_signal(Signal::KILL).unwrap();
+        assert!(!results.is_empty() && !results.contains(&false), "{results:?}");
+    }
 
     #[test]
     fn process_with_a_reused_id_is_neither_found_nor_signalled() {
