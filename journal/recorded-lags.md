@@ -19,7 +19,9 @@ It partitions real processes under load, and kept the cores 82 to 100% busy. It 
 
 **Open: two elections of 20,000 regions within 4.5 s.** One store leads them all and is cut off, and the other voter has just returned and missed the previous election.
 The profile is flat, and the cores are saturated. With only this fault, 26897c9 had 2.1 s, and a build from before 55613ae had 2.0 s. Five runs of later builds had
-5.2 to 8.7 s, one of them without the consumer's fixes. So it is probably a regression. Its commit is unknown.
+5.2 to 8.7 s, one of them without the consumer's fixes. That looked like a regression, but the
+later binaries were incremental builds, which are slower. In one further run each, on eight cores that were 92 to 94% busy, 53428db lagged
+by 7.0 s, its incremental build by 14.9 s, and 575c4bd by 2.7 s. So the lag follows the lack of CPU time, and varies widely.
 
 **Open: a zone that has missed a chain of splits returns while another is cut off.** The children had no leader for 3.4 s. The simulator stays below 1.5 s, so the
 suspect is the checkpoint and the deletion that free a child's range.
