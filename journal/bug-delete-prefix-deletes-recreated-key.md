@@ -11,4 +11,4 @@ examination as overwrites. That was taken for harmless, because the caller still
 **Fix.** That commit has a condition that the key has had a value ever since the examined version. The leader walks the
 versions in between, about 4,000 at most.
 
-**Test.** `history_condition_fails_after_a_delete_or_a_late_write`.
+**Test.** `history_condition_fails_after_a_delete`.

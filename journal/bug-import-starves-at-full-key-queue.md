@@ -6,7 +6,6 @@
 
 **Cause.** A full queue refuses its youngest reservation, and each try had a new identity.
 
-**Fix.** They fall back to [a commit without a reservation](bug-import-never-ends-above-500ms.md), which runs at the
-next release.
+**Fix.** Their reservations count as a minute old. The first fix, [a commit without a reservation](bug-import-never-ends-above-500ms.md), was undone.
 
 **Test.** `tests/processes/bulk/import_starves_at_full_key_queue.py`.

@@ -27,4 +27,4 @@ That cost was not measured. A region with a nominal majority is inspected only w
 
 `placement_recovery_hides_missed_move.py`, `placement_recovery_hides_two_moves.py` and `placement_recovery_hides_moved_child.py`.
 In the last, the copy has also missed a split. The loss is now reported, but the right half is refused, because
-[the left half's snapshot releases its last copy](bug-child-snapshot-drops-last-parent.md#open).
+[the left half's snapshot releases its last copy](bug-child-snapshot-drops-last-parent.md).

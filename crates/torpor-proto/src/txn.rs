@@ -74,11 +74,10 @@ pub enum Expected {
     Value(Value),
     /// The key exists, and its newest version has this commit timestamp.
     CommitTs(Timestamp),
-    /// For the bulk commands: the key has no version above `max_commit_ts`, and has had a value ever
-    /// since `exists_since`. It also fails if that history is too long to examine.
+    /// For the bulk commands: the key has had a value ever since `exists_since`. It also fails if that
+    /// history is too long to examine.
     History {
-        exists_since: Option<Timestamp>,
-        max_commit_ts: Timestamp,
+        exists_since: Timestamp,
     },
 }
 

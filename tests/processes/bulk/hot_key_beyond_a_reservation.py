@@ -4,5 +4,5 @@ import os
 import runpy
 from pathlib import Path
 
-os.environ["ROUND_TRIP_S"] = "0.5"
+os.environ |= {"ROUND_TRIP_S": "0.5", "TIMEOUT_S": "30"}
 runpy.run_path(str(Path(__file__).with_name("distant_import_of_hot_key.py")))

@@ -110,17 +110,24 @@ impl ImportRun {
         let ([put], false) = (mutations, self.is_if_absent) else { return Ok(false) };
         let (router, timeout) = (self.client.get_router(), self.client.get_timeout());
         let has_no_new_pause = || self.pause_detector.get_resume_time() == resume_time;
-        let write = router.try_write_hot_key(
-            put.clone(),
-            IMPORT_ORIGIN.into(),
-            None,
-            has_no_new_pause,
-            timeout,
-        );
-        Ok(write
-            .await?
-            .inspect(|commit_ts| self.state.lock().own_commits.push(*commit_ts))
-            .is_some())
+        let start_time = Instant::now();
+        while has_no_new_pause() {
+            if start_time.elapsed() >= timeout {
+                return Err(Error::Conflict);
+            }
+            let write = router.try_write_hot_key(
+                put.clone(),
+                IMPORT_ORIGIN.into(),
+                None,
+                has_no_new_pause,
+                timeout,
+            );
+            if let Some(commit_ts) = write.await? {
+                self.state.lock().own_commits.push(commit_ts);
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Also returns whether the request's read set is at the start of a pause.

@@ -24,9 +24,8 @@ use crate::route_page::Position;
 /// The regions are reserved one after another, all within the time that a reservation lasts.
 pub(crate) const MAX_RESERVED_KEYS: usize = 16;
 const RESERVED_WRITE_TRY_COUNT: usize = 2;
-/// The bounds of the time that a write without a reservation gets to reach its leader.
-const MIN_TRANSIT_TIME: Duration = Duration::from_millis(250);
-const MAX_TRANSIT_TIME: Duration = Duration::from_secs(2);
+/// A full queue refuses its youngest reservation, and each try of a bulk command has a new identity.
+const BULK_RESERVATION_AGE_MS: u64 = 60_000;
 
 impl<N: Network> Router<N> {
     /// Reserves `reserved_keys` for the transaction `owner`, and reads `keys` in a snapshot that
@@ -97,7 +96,8 @@ impl<N: Network> Router<N> {
         key: &Key,
         timeout: Duration,
     ) -> Result<Option<TxnId>, Error> {
-        let (owner, keys) = (self.create_identity(), [key.clone()].into_iter().collect());
+        let (mut owner, keys) = (self.create_identity(), [key.clone()].into_iter().collect());
+        owner.first_try_ms = owner.first_try_ms.saturating_sub(BULK_RESERVATION_AGE_MS);
         let request = ReserveRequest { owner, keys, holds_other_keys: false, needs_read: false };
         match self.reserve_region(key, request, self.compute_deadline(timeout)).await {
             Err(Error::Busy(_) | Error::Contended(_) | Error::Overloaded(_)) => Ok(None),
@@ -115,35 +115,22 @@ impl<N: Network> Router<N> {
         is_still_needed: impl Fn() -> bool,
         timeout: Duration,
     ) -> Result<Option<Timestamp>, Error> {
-        let build_request = |max_commit_ts| CommitRequest {
-            conditions: vec![Condition {
-                key: mutation.key().clone(),
-                expected: Expected::History { exists_since, max_commit_ts },
-            }],
-            mutations: vec![mutation.clone()],
-            origin: origin.clone(),
+        let condition = exists_since.map(|exists_since| Condition {
+            key: mutation.key().clone(),
+            expected: Expected::History { exists_since },
+        });
+        let request = CommitRequest {
+            conditions: Vec::from_iter(condition),
+            mutations: vec![mutation],
+            origin,
             ..Default::default()
         };
         for _ in 0..RESERVED_WRITE_TRY_COUNT {
-            let request = build_request(Timestamp::MAX);
             if let Some(commit_ts) =
-                self.try_write_in_turn(request, &is_still_needed, timeout).await?
+                self.try_write_in_turn(request.clone(), &is_still_needed, timeout).await?
             {
                 return Ok(Some(commit_ts));
             }
-        }
-        // This caller gets no reservation, or outlasts each. So its commit replaces the writes of its
-        // own round trips, but still none that follow a longer delay.
-        let start_time = self.get_network().now();
-        let fresh_ts = self.get_timestamp(timeout).await?;
-        self.confirm_caller(self.compute_deadline(timeout)).await?;
-        let transit_time =
-            (2 * (self.get_network().now() - start_time)).clamp(MIN_TRANSIT_TIME, MAX_TRANSIT_TIME);
-        if is_still_needed()
-            && let Outcome::Committed(commit_ts) =
-                self.commit(build_request(fresh_ts.saturating_add(transit_time)), timeout).await?
-        {
-            return Ok(Some(commit_ts));
         }
         Ok(None)
     }

@@ -100,7 +100,6 @@ impl Proposer<'_> {
                 continue;
             }
             let version = self.find_newest_version(&group[0].0.key);
-            let newest_ts = version.as_ref().map_or(Timestamp::ZERO, |version| version.commit_ts);
             let existence_ts = self.trace_existence(group, meter)?;
             let actual = version.and_then(|version| Some((version.value?, version.commit_ts)));
             meter.add_cost(estimate_copy_cost(actual.as_ref().map_or(0, |it| it.0.len())))?;
@@ -108,9 +107,7 @@ impl Proposer<'_> {
                 (Expected::Absent, None) => true,
                 (Expected::Value(expected), Some((value, _))) => expected == value,
                 (Expected::CommitTs(expected), Some((_, commit_ts))) => expected == commit_ts,
-                (&Expected::History { exists_since, max_commit_ts }, _) => {
-                    newest_ts <= max_commit_ts && exists_since.is_none_or(|ts| existence_ts <= ts)
-                }
+                (&Expected::History { exists_since }, _) => existence_ts <= exists_since,
                 _ => false,
             };
             let failed = group.iter().find(|(condition, _)| !is_met(&condition.expected));
@@ -132,7 +129,7 @@ impl Proposer<'_> {
         meter: &mut CostMeter,
     ) -> Result<Timestamp, Error> {
         let starts = conditions.iter().filter_map(|(condition, _)| match condition.expected {
-            Expected::History { exists_since, .. } => exists_since,
+            Expected::History { exists_since } => Some(exists_since),
             _ => None,
         });
         let (key, from_ts) = (&conditions[0].0.key, starts.min().unwrap_or(Timestamp::MAX));

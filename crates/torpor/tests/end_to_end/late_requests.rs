@@ -100,20 +100,15 @@ async fn overwritten_keys_are_deleted_in_one_transaction() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn history_condition_fails_after_a_delete_or_a_late_write() {
+async fn history_condition_fails_after_a_delete() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     let first_ts = client.put("a", "1").await.unwrap();
     client.delete("a").await.unwrap();
     let created_ts = client.put("a", "2").await.unwrap();
     let last_ts = client.put("a", "3").await.unwrap();
-    for (exists_since, max_commit_ts, is_met) in [
-        (Some(first_ts), last_ts, false),
-        (Some(created_ts), last_ts, true),
-        (None, created_ts, false),
-        (None, last_ts, true),
-    ] {
-        let expected = Expected::History { exists_since, max_commit_ts };
+    for (exists_since, is_met) in [(first_ts, false), (created_ts, true), (last_ts, true)] {
+        let expected = Expected::History { exists_since };
         let conditions = vec![Condition { key: "a".into(), expected }];
         let txn = client.prepare_txn(CommitRequest { conditions, ..Default::default() }).unwrap();
         let outcome = client.commit_txn(&txn).await.unwrap();
