@@ -28,7 +28,7 @@ The simulator's figures are from 1,700 seeds. One of them, 1107, failed with eit
 | A burst of 1,000 commits need not succeed (b1dafc4) | Weaker, by the design of [the retry budget](../docs/flow-control.md). Other tests require that of 8 commits, and of 200 bulk commits |
 | An unsent write has a definite error (67875d6) | As strict, since the test again has a connected client whose outcome is unknown |
 | Setups of scripts (9efc570, 750d095, b4f10ea, f2baf8a, b96b5b1, ec88930) | No case loses an assertion |
-| A script's assertion detects four mutations (8244c5e, 8f23537, and `member_answers_before_first_entry` since d08de26), and a crate's test a fifth (4b2fdfd) | Each removal still fails a test. For the first four, no checker shows any longer that a promise needs the rule. The server and RocksDB still have no mutations |
+| A script's assertion detects three mutations (8244c5e, 8f23537), and a crate's test a fourth (4b2fdfd) | Each removal still fails a test. For the first three, no checker shows any longer that a promise needs the rule. The server and RocksDB still have no mutations |
 
 ## Flaky tests
 
