@@ -13,3 +13,5 @@ with its usual failover.
 **Limit.** Each isolated store that a consumer tries still costs about 0.5 s.
 
 **Test.** `tests/processes/limits/python_feed_resumes_in_isolated_zone.py`.
+
+That test allows 6 s, for busy cores. So it shows the stall, and does not check the bound of 3 s.

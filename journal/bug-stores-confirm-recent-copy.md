@@ -15,7 +15,8 @@ message for each of them to every write with a voter down.
 
 **Cost.** Two neighbors that restart together wait for a placement majority, as in 26897c9.
 
-**What remains, by reading.** A leader can reply and crash before any frame with its last position reaches the follower. If the placement
+**What remains.** A leader can reply and crash before any frame with its last position reaches the follower. If the placement
 majority then fails too, the stores confirm a copy that lacks that write.
 
 **Test.** `store_that_has_restarted_since_the_write_does_not_stand_in_for_the_members`.
+`stores_do_not_confirm_a_copy_whose_last_write_none_of_them_has_seen` expects its failure.

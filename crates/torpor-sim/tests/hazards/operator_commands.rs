@@ -236,7 +236,7 @@ fn split_completes_although_the_placement_leader_is_cut_from_the_leader_of_the_r
 
 #[test]
 fn store_that_is_down_hides_no_broken_link() {
-    let script = &mut Script::new(create_config(3, 3));
+    let mut script = Script::new(create_config(3, 3));
     let [first, second, third] = script.get_stores().to_vec().try_into().unwrap();
     script.cut_links(first, second);
     script.cut_power(third);
@@ -249,6 +249,7 @@ fn store_that_is_down_hides_no_broken_link() {
         nodes.iter().filter_map(|node| node.report).flat_map(|it| it.silent_neighbors).flatten(),
     );
     assert_eq!(neighbors, [second, first]);
+    script.run_checkers();
 }
 
 #[test]

@@ -172,6 +172,23 @@ fn store_that_has_restarted_since_the_write_does_not_stand_in_for_the_members() 
     assert_eq!(cluster.get_status(STORES[0]), Status::Starting);
 }
 
+/// Only the members have seen the write's position.
+#[test]
+#[should_panic(expected = "an old disk serves")]
+fn stores_do_not_confirm_a_copy_whose_last_write_none_of_them_has_seen() {
+    let mut cluster = Cluster::create_serving(0);
+    cluster.run_for(510);
+    let old_disk = cluster.copy_disk(STORES[0]);
+    cluster.write_data(STORES[0]);
+    cluster.crash_node(STORES[0]);
+    cluster.run_for(50);
+    crash_nodes(&mut cluster, &MEMBERS);
+    cluster.discard_frames();
+    cluster.start_with_disk(STORES[0], old_disk);
+    cluster.run_for(3000);
+    assert_ne!(cluster.get_status(STORES[0]), Status::Serving, "an old disk serves");
+}
+
 #[test]
 fn stores_of_two_zones_confirm_a_copied_member() {
     assert_only_current_disk_serves(
