@@ -382,6 +382,8 @@ impl Engine for MemoryEngine {
             let mut mutations = slice_mutations(&write.mutations, range).to_vec();
             mutations
                 .retain(|it| shard.contains_change(|| it.key(), || write.header.partition_hash));
+            // The real change index can lack these entries, even that of a key's newest version.
+            mutations.retain(|it| commit_ts > state.visible.span_points.get_key_ts(it.key()));
             if mutations.is_empty() {
                 continue;
             }
