@@ -21,8 +21,12 @@ const SAFETY_PROPERTIES: [&str; 5] = [
 ];
 const LIVENESS_PROPERTIES: [&str; 3] =
     ["P4 resolved timestamp freshness", "P5 silence", "recovery"];
+/// The checkers that run during a simulation report by a panic: a part of its message, and its property.
+const PANICKING_CHECKERS: [(&str, &str); 2] =
+    [("the restart of store ", SAFETY_PROPERTIES[0]), (" repeats a change", SAFETY_PROPERTIES[4])];
 
-/// A mutation can cause an endless loop.
+/// A mutation can cause an endless loop. The timeout counts from the process's last output, so that
+/// it limits one test, and not the sum of all.
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The search for a checker's report ends after this many seeds have failed in another way.
@@ -139,11 +143,14 @@ fn run_process(mut command: Command, is_done: impl Fn(&str) -> bool) -> Result<S
     let file = tempfile::NamedTempFile::new()?;
     command.stdout(file.as_file().try_clone()?).stderr(file.as_file().try_clone()?);
     let mut child = command.spawn().with_context(|| format!("cannot run {command:?}"))?;
-    let deadline = Instant::now() + PROCESS_TIMEOUT;
+    let (mut deadline, mut output_length) = (Instant::now() + PROCESS_TIMEOUT, 0);
     loop {
         std::thread::sleep(POLL_INTERVAL);
         let has_exited = child.try_wait()?.is_some();
         let output = String::from_utf8_lossy(&fs::read(file.path())?).into_owned();
+        if output.len() > output_length {
+            (deadline, output_length) = (Instant::now() + PROCESS_TIMEOUT, output.len());
+        }
         if has_exited || is_done(&output) || Instant::now() >= deadline {
             child.kill()?;
             child.wait()?;
@@ -154,6 +161,9 @@ fn run_process(mut command: Command, is_done: impl Fn(&str) -> bool) -> Result<S
 
 /// Returns the checker whose report `line` is.
 fn parse_checker(line: &str) -> Option<Detector> {
+    if let Some((_, property)) = PANICKING_CHECKERS.iter().find(|(text, _)| line.contains(text)) {
+        return Some(Detector::Checker(property));
+    }
     let (name, _) = line.split_once(" at ")?;
     let mut properties = SAFETY_PROPERTIES.into_iter().chain(LIVENESS_PROPERTIES);
     properties.find(|property| *property == name).map(Detector::Checker)
@@ -193,6 +203,8 @@ mod tests {
         let line = "seed 7 failed P5 silence at 1.5s in region 2: store 4 sent a message";
         assert_eq!(describe_seed(line), "checker (P5 silence): seed 7");
         assert_eq!(describe_seed("seed 8 failed assertion at 1.5s: index"), "assertion: seed 8");
+        let line = "seed 8 failed assertion at 1.5s: the restart of store 4 loses the version";
+        assert_eq!(describe_seed(line), "checker (P1 durability): seed 8");
         assert!(parse_seed_report("9 seeds on 1 threads in 1.0s: 2 failed ").is_none());
 
         let describe_test = |output: &str| {
