@@ -220,15 +220,18 @@ fn leader_that_cannot_renew_its_bound_stops_at_it() {
         let node = cluster.get_node(member);
         (node.clock_offset_ms, node.sync_latency) = (-HOUR_MS, Duration::from_secs(3600));
     }
-    // These batches would pass any bound that is 250 ms ahead.
-    for _ in 0..5000 {
-        let count = MAX_BATCH_LENGTH;
-        let sequence = cluster.send_batch(follower, |id| ToPlacement::Timestamps { id, count });
-        match cluster.wait_for_answer(sequence, 100) {
-            Some(FromPlacement::Timestamps { first, .. }) => newest = first,
-            _ => break,
+    // These batches would pass any bound that is 250 ms ahead, before the leader resigns.
+    let max_bound = newest.saturating_add(Duration::from_millis(300));
+    let create_request = |id| ToPlacement::Timestamps { id, count: MAX_BATCH_LENGTH };
+    'requests: for _ in 0..100 {
+        for sequence in [(); 100].map(|()| cluster.send_batch(follower, create_request)) {
+            match cluster.wait_for_answer(sequence, 100) {
+                Some(FromPlacement::Timestamps { first, .. }) => newest = first,
+                _ => break 'requests,
+            }
         }
     }
+    assert!(newest < max_bound, "{newest:?} is above every bound that can have committed");
     MEMBER_IDS.into_iter().for_each(|member| cluster.crash_member(member));
     for member in MEMBER_IDS {
         cluster.get_node(member).sync_latency = usual_latency;

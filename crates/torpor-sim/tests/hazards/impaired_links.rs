@@ -187,6 +187,25 @@ fn extra_rounds_add_no_entries_for_an_undecided_lock() {
     });
 }
 
+/// No message is lost, so the extra rounds follow each other at their shortest interval.
+#[test]
+fn extra_rounds_for_a_restarted_store_add_no_entries_for_an_undecided_lock() {
+    let mut config = create_config(3, 90);
+    config.worker_counts = vec![1; 3];
+    config.store_tuning.max_claims_per_round = 1;
+    run_script_with_config(config, |script| {
+        script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
+        script.start_cross_region_commit();
+        script.wait_for_count("lock_pushes", SECOND);
+        let (start_time, (_, follower)) = (script.get_time(), script.get_next_region_roles());
+        script.restart_node(follower);
+        script.advance(400 * MILLISECOND);
+        let half_round_count = (script.get_time() - start_time).as_millis() as u64 / 50;
+        let push_count = script.get_count("lock_pushes");
+        assert!(push_count <= 2 * (half_round_count + 1), "{push_count} pushes of two locks");
+    });
+}
+
 #[test]
 fn extra_rounds_keep_the_reports_of_a_merge_within_one_exchange_per_round() {
     let mut config = create_config(3, 36);

@@ -2,6 +2,7 @@
 
 use torpor_proto::ReplicaId;
 use torpor_proto::disaster::RECOVERY_EPOCH_STEP;
+use torpor_proto::message::{NodeMessage, RegionBody, RegionMessage};
 use torpor_proto::region::{Peer, RegionAction, RegionCommand};
 use torpor_routing::Freshness::{At, Fresh};
 use torpor_routing::{Network, ReadOptions};
@@ -267,7 +268,7 @@ fn replaced_majority_that_reaches_the_survivor_confirms_no_read() {
     assert_eq!(majority.map(|store| script.read_value(store, Fresh).unwrap()), ["old"; 2]);
     let put = script.start_put("old");
     let mut appends = std::iter::from_fn(|| script.capture_message(filters::APPENDS, SECOND));
-    let (_, append) = appends.find(|(sent, _)| sent.to == survivor).unwrap();
+    let (_, mut append) = appends.find(|(sent, _)| sent.to == survivor).unwrap();
     script.wait_for_commit(put);
     script.advance(SECOND);
     script.cut_links(majority, members);
@@ -291,7 +292,16 @@ fn replaced_majority_that_reaches_the_survivor_confirms_no_read() {
 
     pauses.into_iter().for_each(|pause| script.repair(pause));
     // An answer to this delayed duplicate would tell the former leader of the new term.
+    script.deliver_message(leader, survivor, append.clone());
+    // The survivor also ignores a term above its own, which the replaced majority can elect.
+    let NodeMessage::Region(RegionMessage { body: RegionBody::Raft(raft), .. }) = &mut append
+    else {
+        panic!("{append:?} is no Raft message")
+    };
+    raft.term.0 = recovered_term.0 + 1;
     script.deliver_message(leader, survivor, append);
+    script.advance(10 * MILLISECOND);
+    assert_eq!(script.get_status(REGION, survivor).term, recovered_term);
     for store in majority.repeat(5) {
         script.advance(SECOND);
         assert_eq!(script.read_value(store, Fresh), None);

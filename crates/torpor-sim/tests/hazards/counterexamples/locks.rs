@@ -115,11 +115,25 @@ fn refusal_is_not_recorded_while_another_attempt_holds_the_lock() {
 
 #[test]
 fn child_of_a_split_blocks_writes_to_a_span_that_a_lock_has_read() {
+    assert_child_blocks_write(|script, draft| {
+        let spans = vec![KeyRange::from_key(&script.key)];
+        draft.read_set = ReadSet { read_ts: script.fetch_timestamp(), spans };
+    });
+}
+
+#[test]
+fn child_of_a_split_blocks_writes_to_the_key_of_a_locks_condition() {
+    assert_child_blocks_write(|script, draft| {
+        draft.conditions = vec![Condition { key: script.key.clone(), expected: Expected::Absent }];
+    });
+}
+
+/// `add_dependency` makes a transaction depend on `script.key`, which is then split off under its lock.
+fn assert_child_blocks_write(add_dependency: impl Fn(&mut Script, &mut TxnDraft)) {
     run_script(|script| {
         script.key = get_key(NEXT_REGION, SPLIT_KEY_INDEX);
-        let spans = vec![KeyRange::from_key(&script.key)];
-        let read_set = ReadSet { read_ts: script.fetch_timestamp(), spans };
-        let draft = TxnDraft { read_set, ..create_draft(&[get_key(REGION, 1)], "reader") };
+        let mut draft = create_draft(&[get_key(REGION, 1)], "reader");
+        add_dependency(script, &mut draft);
         let decision = script.hold_all_messages(filters::COMMIT_DECISION_REQUESTS);
         let client = script.consumer;
         let reader = script.spawn(client, async |session| session.commit(draft).await);

@@ -53,14 +53,25 @@ fn write_that_only_one_replica_has_synced_is_not_acknowledged() {
 
 #[test]
 fn vote_survives_a_power_loss() {
+    run_script(assert_vote_is_durable);
+}
+
+/// A hibernated replica votes in a list, without a Raft group.
+#[test]
+fn vote_of_an_awake_replica_survives_a_power_loss() {
     run_script(|script| {
-        script.hold_all_messages(filters::APPENDS);
-        script.cut_power(script.leader);
-        let voter = script.expect_message(filters::GRANTED_VOTES).from;
-        let term = script.get_status(REGION, voter).term;
-        script.restart_node(voter);
-        assert_eq!(script.get_status(REGION, voter).term, term);
+        script.put_value("new");
+        assert_vote_is_durable(script);
     });
+}
+
+fn assert_vote_is_durable(script: &mut Script) {
+    script.hold_all_messages(filters::APPENDS);
+    script.cut_power(script.leader);
+    let voter = script.expect_message(filters::GRANTED_VOTES).from;
+    let term = script.get_status(REGION, voter).term;
+    script.restart_node(voter);
+    assert_eq!(script.get_status(REGION, voter).term, term);
 }
 
 #[test]

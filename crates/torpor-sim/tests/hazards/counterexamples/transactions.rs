@@ -171,6 +171,17 @@ fn identity_that_is_reused_with_other_contents_is_refused() {
 
 #[test]
 fn scan_below_a_span_point_conflicts_with_a_collected_change() {
+    assert_collected_change_conflicts(1);
+}
+
+/// The validation reads the change index instead of so many rows.
+#[test]
+fn long_scan_below_a_span_point_conflicts_with_a_collected_change() {
+    assert_collected_change_conflicts(5000);
+}
+
+/// The scanned span has `row_count` rows, of which the last one changes.
+fn assert_collected_change_conflicts(row_count: usize) {
     run_script_with_config(create_collection_config(), |script| {
         let (client, ranges) =
             (script.consumer, vec![KeyRange::from_key(&get_key(NEXT_REGION, 0))]);
@@ -181,8 +192,12 @@ fn scan_below_a_span_point_conflicts_with_a_collected_change() {
                 it.get_router().create_feed("late", options, None, SECOND).await
             })
             .unwrap();
+        let create_key = |index: usize| [&script.key[..], &index.to_be_bytes()].concat().into();
+        let keys = Vec::from_iter((0..row_count).map(create_key));
+        let commit = script.start_commit(&keys, "old");
+        script.wait_for_commit(commit);
         let read_ts = script.fetch_timestamp();
-        script.put_value("concurrent");
+        script.put(&keys[row_count - 1], "concurrent").unwrap();
         script.advance(15 * SECOND);
 
         let spans = vec![KeyRange::new(get_key(REGION, 0), get_key(REGION, 9))];
