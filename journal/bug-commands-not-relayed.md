@@ -4,7 +4,7 @@ Found by a model from reading, and reproduced in the simulator. A store that is 
 timestamps through another member, and keeps its leaderships. The scheduler counted it as down and sent it no command, so none of
 those regions split, merged, moved or was repaired.
 
-If another member hears the store, the command now goes through the region's other voters, in the message that already relays
-answers. It keeps its deadline. Such a store still receives no replica, and cannot answer an audit, so a removal that needs it waits.
+The first fix sent the command, with its deadline, through the region's other voters. Such a store still received no replica, and could not
+answer an audit. So [the followers now relay](bug-audits-not-relayed.md) everything.
 
 Test: `split_completes_although_the_placement_leader_is_cut_from_the_leader_of_the_region`.

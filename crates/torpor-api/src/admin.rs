@@ -38,6 +38,7 @@ impl From<NodeSummary> for v1::NodeSummary {
             unknown: node.is_unknown,
             down_ms: node.down_duration.map_or(0, convert_to_ms),
             disk_full: report.is_disk_full,
+            disk_stalled: node.is_disk_stalled,
             replica_count: node.replica_count,
             leader_count: report.leader_count,
             size_bytes: node.size_bytes,

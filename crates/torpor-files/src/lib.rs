@@ -11,7 +11,8 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Component, Path};
 
 pub use space::{
-    RESERVE_FILE, SPACE_RETRY_INTERVAL, Volume, release_reserve, resize_reserve, retry_until_space,
+    RESERVE_FILE, SPACE_RETRY_INTERVAL, Volume, is_space_error, release_reserve, resize_reserve,
+    retry_until_space,
 };
 
 /// Refuses a URL, and a `~` that no shell has expanded. The operating system would take either for

@@ -91,6 +91,10 @@ pub fn release_reserve(directory: &Path) -> bool {
     directory.ancestors().take(2).any(|owner| shorten_file(owner).unwrap_or(false))
 }
 
+pub fn is_space_error(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 /// Repeats `write` for as long as it finds no space in `directory`, and releases the reserve for it.
 ///
 /// The kernel may drop the pages of a failed sync, so `write` may sync only what it has written itself.
@@ -101,9 +105,7 @@ pub fn retry_until_space<T>(
     let mut is_reported = false;
     loop {
         match write() {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
+            Err(error) if is_space_error(&error) => {
                 if release_reserve(directory) {
                     continue;
                 }

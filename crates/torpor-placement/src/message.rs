@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use torpor_proto::message::Lane;
 use torpor_proto::named_feed::FeedRequest;
 use torpor_proto::placement::{
-    BatchId, Decision, DecisionRequest, PlacementRequest, PlacementResponse, RegionReport,
+    BatchId, Decision, DecisionRequest, FromPlacement, PlacementRequest, PlacementResponse,
+    RegionReport, ToPlacement,
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::timeline::HistoryPosition;
@@ -34,7 +35,17 @@ pub(crate) struct Envelope {
     pub link: LinkReport,
     /// The stores that have reported to a follower since its previous message to the leader.
     pub heard_stores: BTreeSet<NodeId>,
+    pub forwarded_messages: Vec<ForwardedMessage>,
     pub body: Body,
+}
+
+/// A report, a list of lagging stores or an audit, on its way to the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ForwardedMessage {
+    pub store: NodeId,
+    /// The member that has received it from `store`.
+    pub member: NodeId,
+    pub message: ToPlacement,
 }
 
 /// Renders the payload of a message between members, for a trace.
@@ -96,6 +107,13 @@ pub(crate) enum Body {
     ReadResult {
         id: BatchId,
         result: Option<Result<PlacementResponse, Error>>,
+    },
+    /// The receiver passes the leader's `message` to `store`, and to `next_member`, which does not
+    /// answer the leader.
+    ToStore {
+        store: NodeId,
+        message: FromPlacement,
+        next_member: Option<NodeId>,
     },
 }
 

@@ -10,6 +10,7 @@ use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use crate::clock::{Clock, PeerSamples, RunningTime};
 use crate::directory::{Directory, NodeRecord, StoreState};
+use crate::log::LogWriter;
 
 /// A node that has been silent for this long is down. Stores report once a second.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -36,10 +37,12 @@ pub(crate) struct ReportedStore {
     pub sent_collection_point: CollectionPoint,
 }
 
-/// Not replicated: every store reports to every member.
+/// Not replicated: every store reports to every member, and the followers forward that to the leader.
 #[derive(Default)]
 pub(crate) struct StoreReports {
     stores: FxHashMap<NodeId, ReportedStore>,
+    /// For each store and member, a time since which that member has had a report directly from it.
+    contacts: FxHashMap<(NodeId, NodeId), RunningTime>,
     /// When this process learned of each new highest node ID, in ascending order.
     join_times: Vec<(NodeId, RunningTime)>,
 }
@@ -83,6 +86,14 @@ impl StoreReports {
         self.stores.entry(store).insert_entry(reported).into_mut()
     }
 
+    pub fn record_contact(&mut self, store: NodeId, member: NodeId, time: RunningTime) {
+        self.contacts.insert((store, member), time);
+    }
+
+    pub fn has_report_within(&self, now: MonotonicTime, store: NodeId, max_age: Duration) -> bool {
+        self.stores.get(&store).is_some_and(|reported| now - reported.received_at < max_age)
+    }
+
     pub fn record_lagging_stores(&mut self, now: MonotonicTime, stores: &[NodeId]) {
         for store in stores {
             self.stores.entry(*store).and_modify(|reported| reported.lagged_at = Some(now));
@@ -104,6 +115,7 @@ pub(crate) struct Liveness<'a> {
     observer: NodeId,
     reports: &'a StoreReports,
     members: &'a PeerSamples,
+    own_sync_latency: Duration,
 }
 
 impl<'a> Liveness<'a> {
@@ -112,9 +124,20 @@ impl<'a> Liveness<'a> {
         observer: NodeId,
         reports: &'a StoreReports,
         members: &'a PeerSamples,
+        log: &LogWriter,
     ) -> Self {
         let Clock { monotonic: now, running: running_time, resumed_at, .. } = *clock;
-        Self { now, running_time, resumed_at, observer, reports, members }
+        let own_sync_latency = log.get_sync_latency(running_time);
+        Self { now, running_time, resumed_at, observer, reports, members, own_sync_latency }
+    }
+
+    /// Returns `false` for a store, which reports its own health.
+    pub fn is_log_stalled(self, member: NodeId) -> bool {
+        let sync_latency = match member == self.observer {
+            true => Some(self.own_sync_latency),
+            false => self.members.get(member).map(|sample| sample.sync_latency),
+        };
+        sync_latency >= Some(NODE_TIMEOUT)
     }
 
     /// Returns `None` for a node that this process has never heard.
@@ -131,6 +154,11 @@ impl<'a> Liveness<'a> {
     pub fn get_service_silence(self, store: NodeId) -> Option<Duration> {
         let relayed = self.members.store_contacts.get(&store).map(|time| self.now - *time);
         relayed.into_iter().chain(self.get_silence(store)).min()
+    }
+
+    /// Only the leader knows this of another `member`.
+    pub fn has_reported_since(self, store: NodeId, member: NodeId, time: RunningTime) -> bool {
+        self.reports.contacts.get(&(store, member)).is_some_and(|contact| *contact >= time)
     }
 
     pub fn is_up(self, node: NodeId) -> bool {

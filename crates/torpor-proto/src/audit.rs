@@ -1,15 +1,23 @@
-//! A store's evidence that its replicas are current. The placement leader requests it before it lets
-//! another store stop or leave.
+//! A store's evidence that its replicas are current, and that it can write. The placement leader
+//! requests it before it lets another store stop or leave.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::check::{DiskState, Health};
 use crate::{NodeId, Timestamp};
 
-/// The voting replicas of one store, by the ascending stores of their regions' voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplicaAudit(pub BTreeMap<[NodeId; 3], CopysetAudit>);
+pub struct ReplicaAudit {
+    /// The voting replicas of one store, by the ascending stores of their regions' voters.
+    pub copysets: BTreeMap<[NodeId; 3], CopysetAudit>,
+    /// The log's disk and the engine's have each synced a write from after this timestamp was issued.
+    pub synced_ts: Timestamp,
+    /// The regular report can be a second older than these two.
+    pub health: Health,
+    pub disk_state: DiskState,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopysetAudit {
@@ -23,7 +31,8 @@ pub struct CopysetAudit {
 
 impl ReplicaAudit {
     pub fn add_replicas(&mut self, copyset: [NodeId; 3], replicas: CopysetAudit) {
-        let total = self.0.entry(copyset).or_insert(CopysetAudit { replica_count: 0, ..replicas });
+        let total =
+            self.copysets.entry(copyset).or_insert(CopysetAudit { replica_count: 0, ..replicas });
         total.replica_count += replicas.replica_count;
         total.resolved_ts = total.resolved_ts.min(replicas.resolved_ts);
         for (total_ts, other_ts) in total.acknowledged_ts.iter_mut().zip(replicas.acknowledged_ts) {
@@ -32,6 +41,11 @@ impl ReplicaAudit {
     }
 
     pub fn add_audit(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(copyset, replicas)| self.add_replicas(copyset, replicas));
+        // One worker probes the log.
+        self.synced_ts = self.synced_ts.max(other.synced_ts);
+        other
+            .copysets
+            .into_iter()
+            .for_each(|(copyset, replicas)| self.add_replicas(copyset, replicas));
     }
 }

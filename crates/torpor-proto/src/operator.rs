@@ -102,6 +102,8 @@ pub struct NodeSummary {
     pub down_duration: Option<Duration>,
     /// That duration is too short for the node to count as down.
     pub is_unknown: bool,
+    /// The node is up, but one of its disks does not answer.
+    pub is_disk_stalled: bool,
     /// A store's latest report.
     pub report: Option<StoreReport>,
     pub replica_count: u64,

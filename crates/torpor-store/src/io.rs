@@ -136,6 +136,9 @@ pub enum ControlInput {
     SetDiskState(DiskState),
     /// Healthy, [`Health::EngineStalled`], or [`Health::DiskStalled`] once the engine takes no more writes.
     SetEngineHealth(Health),
+    /// The engine has a disk of its own, which has synced a write from after this timestamp was issued.
+    /// Without this input, the log's syncs stand for the engine's disk too.
+    SetEngineSyncedTs(Timestamp),
     /// Starts handing over leadership before a stop. [`ControlAction::HandedOver`] follows, unless a
     /// region has no other majority, so the driver needs a timeout.
     HandOver,

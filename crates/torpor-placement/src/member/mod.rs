@@ -3,6 +3,7 @@
 mod images;
 mod peers;
 mod reads;
+mod relays;
 mod replication;
 mod requests;
 mod transfer;
@@ -11,9 +12,8 @@ use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 
 use torpor_flow::SlownessDetector;
-use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::placement::{CollectionPoint, FromPlacement};
-use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp, codec};
+use torpor_proto::{LogIndex, MonotonicTime, NodeId, Term, Timestamp};
 use torpor_raft::RaftGroup;
 
 use self::images::Images;
@@ -25,10 +25,10 @@ use crate::config::{MemberConfig, to_replica_id};
 use crate::counters::{Counter, Counters};
 use crate::election::ElectionTimer;
 use crate::io::{Action, Input};
-use crate::leader::{BOUND_LEAD, Leadership};
+use crate::leader::{BOUND_LEAD, Leadership, LogSyncs};
 use crate::links::Links;
 use crate::log::{LogWriter, Record};
-use crate::message::{Body, Outbox};
+use crate::message::{Body, ForwardedMessage, Outbox};
 use crate::recovery::RecoveredState;
 use crate::scheduler::{COMMAND_LIFETIME, CommandPath, Context};
 use crate::state::State;
@@ -57,6 +57,8 @@ pub struct Member {
     reads: Reads,
     peer_samples: PeerSamples,
     links: Links,
+    /// Of the latest term that this member has led.
+    log_syncs: LogSyncs,
     disk_slowness: SlownessDetector,
     transfer_backoff: TransferBackoff,
     /// When each member is due to get a message.
@@ -64,6 +66,8 @@ pub struct Member {
     store_reports: StoreReports,
     /// The stores that have reported since the previous message toward the leader.
     heard_stores: BTreeSet<NodeId>,
+    /// For that message too.
+    forwarded_messages: Vec<ForwardedMessage>,
     /// Until when the status names each node that has reported its divergence.
     divergence_deadlines: BTreeMap<NodeId, MonotonicTime>,
     /// Another member has applied the removal of this one.
@@ -105,10 +109,12 @@ impl Member {
             reads: Reads::default(),
             peer_samples: PeerSamples::default(),
             links: Links::default(),
+            log_syncs: LogSyncs::default(),
             disk_slowness: SlownessDetector::default(),
             transfer_backoff: TransferBackoff::default(),
             presence_deadlines: Default::default(),
             heard_stores: BTreeSet::new(),
+            forwarded_messages: Vec::new(),
             divergence_deadlines: BTreeMap::new(),
             store_reports: StoreReports::default(),
             is_removal_reported: false,
@@ -256,39 +262,28 @@ impl Member {
         let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
         leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
-        let mut caught_up_members = (self.state.directory.membership.list_members())
-            .filter(|id| leadership.followers.is_caught_up(now, *id, raft.get_commit().index));
+        self.log_syncs.record_progress(now, raft, self.state.directory.membership);
         let mut context = Context {
             now,
             current_ts: leadership.get_current_ts(),
             attempt_expiry_ts: self.state.decisions.get_collection_point(),
             links: &self.links,
-            caught_up_members: std::array::from_fn(move |_| caught_up_members.next()),
+            log_syncs: &self.log_syncs,
             directory: &self.state.directory,
             liveness: Liveness::new(
                 &self.clock,
                 self.config.id,
                 &self.store_reports,
                 &self.peer_samples,
+                &self.log,
             ),
             config: &self.config,
             counters: &mut self.counters,
         };
         leadership.run_directory(raft, &mut context);
         let deadline_ts = leadership.get_current_ts().saturating_add(COMMAND_LIFETIME);
-        for (CommandPath { store, relay }, commands) in leadership.scheduler.take_commands() {
-            let mut message = FromPlacement::Commands(commands, deadline_ts);
-            if relay.is_some() {
-                message =
-                    FromPlacement::Relayed { origin: store, payload: codec::encode(&message) };
-            }
-            let (to, message) = (relay.unwrap_or(store), NodeMessage::FromPlacement(message));
-            self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
-        }
-        for to in leadership.scheduler.take_audit_requests(now) {
-            let message = NodeMessage::FromPlacement(FromPlacement::AuditRequest);
-            self.actions.push(Action::Send { to, lane: Lane::Interactive, message });
-        }
+        let commands = leadership.scheduler.take_commands();
+        let audited_stores = leadership.scheduler.take_audit_requests(now);
         leadership.followers.send_heartbeats(now, raft, &mut self.outbox);
         for (origin, result) in leadership.take_confirmed_answers() {
             if origin.member == self.config.id {
@@ -304,5 +299,11 @@ impl Member {
             }
         }
         leadership.followers.repair_logs(now, raft, &mut self.outbox);
+        for (CommandPath { store, is_relayed }, commands) in commands {
+            self.send_to_store(store, FromPlacement::Commands(commands, deadline_ts), is_relayed);
+        }
+        for store in audited_stores {
+            self.send_to_store(store, FromPlacement::AuditRequest, true);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Messages between members, and the changes of role that they and the timers cause.
 
+use std::mem;
 use std::time::Duration;
 
 use torpor_proto::message::NodeMessage;
@@ -17,7 +18,7 @@ use crate::leader::{Leadership, MAX_PROMPT_ROUND_TRIP};
 use crate::message::{Body, Envelope};
 
 /// The longest silence toward another member, which needs this one's liveness, clock and probe.
-const PRESENCE_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const PRESENCE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 
 impl Member {
@@ -26,8 +27,17 @@ impl Member {
             Ok(envelope) if from != self.config.id => envelope,
             _ => return self.counters.add(Counter::InvalidMessages, 1),
         };
-        let Envelope { term, commit, unix_ms, third_clock, sync_latency, link, heard_stores, body } =
-            envelope;
+        let Envelope {
+            term,
+            commit,
+            unix_ms,
+            third_clock,
+            sync_latency,
+            link,
+            heard_stores,
+            forwarded_messages,
+            body,
+        } = envelope;
         // An unknown sender is heard, since it may have joined after what this member has applied.
         if matches!(body, Body::Removal) {
             self.is_removal_reported = true;
@@ -54,6 +64,7 @@ impl Member {
         if !self.is_leader() && !self.is_removal_reported {
             self.raft.observe_commit(commit);
         }
+        self.handle_forwarded_messages(from, forwarded_messages);
         self.handle_body(from, body);
     }
 
@@ -75,6 +86,9 @@ impl Member {
             }
             (Body::Read { id, request }, _) => self.handle_peer_read(from, id, &request),
             (Body::ReadResult { id, result }, _) => self.finish_relayed_read(id, result),
+            (Body::ToStore { store, message, next_member }, _) => {
+                self.relay_to_store(store, message, next_member);
+            }
             (Body::SnapshotChunk(chunk), _) => {
                 if self.accept_leader(from, chunk.transfer.term) {
                     self.handle_snapshot_chunk(from, chunk);
@@ -148,6 +162,7 @@ impl Member {
             self.leadership
                 .insert(leadership)
                 .set_point_observation(self.peer_samples.point_observation);
+            self.log_syncs = Default::default();
             self.counters.add(Counter::ElectionsWon, 1);
         }
     }
@@ -279,9 +294,14 @@ impl Member {
         let sync_latency = self.log.get_sync_latency(now);
         self.counters.add(Counter::MemberMessagesSent, self.outbox.len() as u64);
         let next_peer = self.find_peer_toward_leader().or(self.get_leader());
+        if next_peer.is_none() {
+            self.forwarded_messages.clear();
+        }
         for (to, body) in self.outbox.drain(..) {
-            let heard_stores = match Some(to) == next_peer {
-                true => std::mem::take(&mut self.heard_stores),
+            let (heard_stores, forwarded_messages) = match Some(to) == next_peer {
+                true => {
+                    (mem::take(&mut self.heard_stores), mem::take(&mut self.forwarded_messages))
+                }
                 false => Default::default(),
             };
             let third_clock = self.peer_samples.find_third_clock(to, &self.clock, MAX_SAMPLE_AGE);
@@ -295,6 +315,7 @@ impl Member {
                 sync_latency,
                 link,
                 heard_stores,
+                forwarded_messages,
                 body,
             });
             self.actions.push(Action::Send {

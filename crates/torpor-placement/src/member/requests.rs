@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::named_feed::NamedFeed;
 use torpor_proto::placement::{
     BatchId, ClusterStatus, FromPlacement, MAX_BATCH_LENGTH, NodeStatus, PlacementRequest,
@@ -16,7 +15,7 @@ use crate::counters::Counter;
 use crate::directory::{DirectoryRequest, JoinRequest};
 use crate::io::{Action, Token};
 use crate::message::{BatchRequest, DecisionBatch};
-use crate::status::{Liveness, NODE_TIMEOUT, find_holding_feed, summarize_feeds};
+use crate::status::{Liveness, find_holding_feed, summarize_feeds};
 
 /// Several times the interval at which a diverged node reports.
 const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,13 +43,14 @@ impl Member {
             _ if self.state.directory.is_store_fenced(store) || self.clock.is_resuming() => return,
             ToPlacement::Report(report) => return self.handle_store_report(store, *report),
             ToPlacement::Audit(audit) => {
-                if let Some(leadership) = &mut self.leadership {
-                    leadership.scheduler.handle_audit(store, audit, &self.state.directory);
-                }
-                return;
+                let Some(leadership) = &mut self.leadership else {
+                    return self.forward_to_leader(store, ToPlacement::Audit(audit));
+                };
+                return leadership.scheduler.handle_audit(store, audit, &self.state.directory);
             }
             ToPlacement::LaggingStores(stores) => {
-                return self.store_reports.record_lagging_stores(self.clock.monotonic, &stores);
+                self.store_reports.record_lagging_stores(self.clock.monotonic, &stores);
+                return self.forward_to_leader(store, ToPlacement::LaggingStores(stores));
             }
             ToPlacement::Regions { id, reports }
                 if reports.len() <= MAX_BATCH_LENGTH as usize
@@ -76,6 +76,8 @@ impl Member {
         if !self.is_leader() {
             self.heard_stores.insert(store);
         }
+        self.forward_to_leader(store, ToPlacement::Report(report.into()));
+        self.store_reports.record_contact(store, self.config.id, self.clock.running);
         let point = self.state.store_collection_point;
         let region_count = self.state.directory.count_regions();
         let reported = self.store_reports.record(self.clock.monotonic, store, report, region_count);
@@ -89,8 +91,7 @@ impl Member {
                 FromPlacement::HoldingFeed(find_holding_feed(self.list_feeds(), point));
             let messages = [FromPlacement::CollectionPoint(point), holding_feed];
             for message in messages.into_iter().chain(span_message) {
-                let message = NodeMessage::FromPlacement(message);
-                self.actions.push(Action::Send { to: store, lane: Lane::Interactive, message });
+                self.send_to_store(store, message, false);
             }
         }
     }
@@ -192,20 +193,18 @@ impl Member {
 
     pub fn get_status(&self) -> ClusterStatus {
         let directory = &self.state.directory;
-        let liveness =
-            Liveness::new(&self.clock, self.config.id, &self.store_reports, &self.peer_samples);
-        let is_log_stalled = |node| {
-            let sync_latency = match node == self.config.id {
-                true => Some(self.log.get_sync_latency(self.clock.running)),
-                false => self.peer_samples.get(node).map(|sample| sample.sync_latency),
-            };
-            sync_latency >= Some(NODE_TIMEOUT)
-        };
+        let liveness = Liveness::new(
+            &self.clock,
+            self.config.id,
+            &self.store_reports,
+            &self.peer_samples,
+            &self.log,
+        );
         let nodes = directory.list_nodes(&self.config).map(|node| NodeStatus {
             info: node.clone(),
             is_up: liveness.is_up(node.id),
             is_unknown: liveness.is_unknown(node.id),
-            is_log_stalled: is_log_stalled(node.id),
+            is_log_stalled: liveness.is_log_stalled(node.id),
             report: liveness.get_latest_report(node.id),
         });
         let current_ts = self.estimate_current_ts();
@@ -216,7 +215,7 @@ impl Member {
             })
             .chain([(self.config.id, self.clock.unix_ms)])
             // Without a leader, timestamps do not advance. A stalled member applies no new bound.
-            .filter(|_| !is_log_stalled(self.config.id))
+            .filter(|_| !liveness.is_log_stalled(self.config.id))
             .filter(|_| self.get_leader().is_some() && current_ts != Timestamp::ZERO);
         let get_offset_ms =
             |unix_ms: u64| unix_ms.wrapping_sub(current_ts.physical_ms()).cast_signed();

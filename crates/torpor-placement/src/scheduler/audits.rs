@@ -25,8 +25,8 @@ struct Demand {
 #[derive(Default)]
 pub(super) struct Audits {
     demands: BTreeMap<NodeId, Demand>,
-    /// Each copyset with the directory's region count when the audit arrived.
-    answers: BTreeMap<NodeId, BTreeMap<Copyset, (CopysetAudit, u64)>>,
+    /// Each audit with the directory's region counts when it arrived.
+    answers: BTreeMap<NodeId, (ReplicaAudit, BTreeMap<Copyset, u64>)>,
 }
 
 fn count_regions(copyset: Copyset, directory: &Directory) -> u64 {
@@ -56,9 +56,13 @@ impl Audits {
     }
 
     pub fn record_audit(&mut self, store: NodeId, audit: ReplicaAudit, directory: &Directory) {
-        let copysets = (audit.0.into_iter())
-            .map(|(copyset, replicas)| (copyset, (replicas, count_regions(copyset, directory))));
-        self.answers.insert(store, copysets.collect());
+        let region_counts =
+            audit.copysets.keys().map(|it| (*it, count_regions(*it, directory))).collect();
+        self.answers.insert(store, (audit, region_counts));
+    }
+
+    pub fn find_audit(&self, store: NodeId) -> Option<&ReplicaAudit> {
+        Some(&self.answers.get(&store)?.0)
     }
 
     /// Returns the latest audit of `copyset` at `store`, unless that store lacked one of its replicas.
@@ -69,7 +73,8 @@ impl Audits {
         copyset: Copyset,
         directory: &Directory,
     ) -> Option<CopysetAudit> {
-        let (audit, region_count) = *self.answers.get(&store)?.get(&copyset)?;
+        let (audit, region_counts) = self.answers.get(&store)?;
+        let (audit, region_count) = (*audit.copysets.get(&copyset)?, region_counts[&copyset]);
         (audit.replica_count >= region_count.min(count_regions(copyset, directory)))
             .then_some(audit)
     }

@@ -1,12 +1,13 @@
 //! The one rule by which a store may stop or leave.
 //!
 //! Each of its regions needs two other voters that have *shown*, after the request began, that they
-//! hold every commit up to then and reach each other. The absence of a complaint is no evidence: nobody
-//! reports the lagging voter of a region without a leader.
+//! hold every commit up to then, can write and reach each other. The absence of a complaint is no
+//! evidence: nobody reports the lagging voter of a region without a leader, or an idle store's hung disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use torpor_proto::check::Health;
 use torpor_proto::region::{MovePhase, RegionAction};
 use torpor_proto::{NodeId, Timestamp};
 
@@ -39,6 +40,10 @@ pub(super) enum Defect {
     UnconfirmedReplicas,
     #[strum(to_string = "it has not confirmed that it reaches store {peer}")]
     UnconfirmedLink { peer: NodeId },
+    #[strum(to_string = "it has not confirmed that it can write to its disks")]
+    UnconfirmedSync,
+    #[strum(to_string = "its disk has no space")]
+    NoSpace,
 }
 
 pub(super) struct MajorityLoss {
@@ -116,9 +121,8 @@ impl Scheduler {
         request_ts: Timestamp,
         context: &Context,
     ) -> Option<MajorityLoss> {
-        let oldest_ts = context.current_ts.saturating_sub(EVIDENCE_TIMEOUT);
-        let evidence =
-            Evidence { audits: &self.audits, stopped, min_ts: request_ts.max(oldest_ts) };
+        let min_ts = get_min_evidence_ts(request_ts, context);
+        let evidence = Evidence { audits: &self.audits, stopped, min_ts };
         let loss =
             find_loss(stopped, |store, it| evidence.find_defect(store, it, context), context);
         let copysets = list_voter_sets(stopped, context).into_keys();
@@ -128,18 +132,28 @@ impl Scheduler {
                 None => self.audits.end_demand(store),
             }
         }
-        loss.map(|loss| MajorityLoss { is_pending: request_ts > oldest_ts, ..loss })
+        loss.map(|loss| MajorityLoss { is_pending: min_ts == request_ts, ..loss })
     }
 }
 
-struct Evidence<'a> {
-    audits: &'a Audits,
-    stopped: &'a BTreeSet<NodeId>,
-    min_ts: Timestamp,
+/// Returns `request_ts` for as long as the request waits for its evidence.
+pub(super) fn get_min_evidence_ts(request_ts: Timestamp, context: &Context) -> Timestamp {
+    request_ts.max(context.current_ts.saturating_sub(EVIDENCE_TIMEOUT))
+}
+
+pub(super) struct Evidence<'a> {
+    pub audits: &'a Audits,
+    pub stopped: &'a BTreeSet<NodeId>,
+    pub min_ts: Timestamp,
 }
 
 impl Evidence<'_> {
-    fn find_defect(&self, store: NodeId, copyset: Copyset, context: &Context) -> Option<Defect> {
+    pub fn find_defect(
+        &self,
+        store: NodeId,
+        copyset: Copyset,
+        context: &Context,
+    ) -> Option<Defect> {
         // The new voters of a joint configuration are no copyset yet. The audit of the old ones covers
         // the region.
         context.directory.regions.totals.copysets.get(&copyset)?;
@@ -152,7 +166,15 @@ impl Evidence<'_> {
             });
         match silent_peer {
             Some((peer, _)) => Some(Defect::UnconfirmedLink { peer }),
-            None => (audit.resolved_ts < self.min_ts).then_some(Defect::UnconfirmedReplicas),
+            None if audit.resolved_ts < self.min_ts => Some(Defect::UnconfirmedReplicas),
+            None => self.find_write_defect(store),
+        }
+    }
+
+    fn find_write_defect(&self, store: NodeId) -> Option<Defect> {
+        match self.audits.find_audit(store).filter(|audit| audit.synced_ts >= self.min_ts) {
+            Some(audit) => (audit.health != Health::Healthy).then_some(Defect::Unavailable),
+            None => Some(Defect::UnconfirmedSync),
         }
     }
 }

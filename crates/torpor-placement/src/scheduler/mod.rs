@@ -51,6 +51,7 @@ use crate::clock::RunningTime;
 use crate::config::{MemberConfig, SchedulerTuning};
 use crate::counters::Counters;
 use crate::directory::{Copyset, Directory, DirectoryCommand, PageId, Region, Step, StoreState};
+use crate::leader::LogSyncs;
 use crate::links::Links;
 use crate::status::Liveness;
 
@@ -79,8 +80,7 @@ pub(crate) struct Context<'a> {
     pub directory: &'a Directory,
     pub liveness: Liveness<'a>,
     pub links: &'a Links,
-    /// The other members that have nearly all of the log.
-    pub caught_up_members: [Option<NodeId>; 3],
+    pub log_syncs: &'a LogSyncs,
     pub config: &'a MemberConfig,
     pub counters: &'a mut Counters,
 }

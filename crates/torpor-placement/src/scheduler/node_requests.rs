@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use torpor_proto::check::Health;
 use torpor_proto::operator::{
     NodeList, NodeState, NodeSummary, OperatorResponse, Progress, Setting,
 };
@@ -258,12 +259,16 @@ fn summarize_node(info: &NodeInfo, view: &View, context: &Context) -> NodeSummar
         Some(StoreState::Draining) => NodeState::Draining,
         Some(StoreState::Removing | StoreState::Removed) => NodeState::Removed,
     };
+    let health = liveness.get_latest_report(id).unwrap_or_default().health;
+    let is_disk_stalled = liveness.is_log_stalled(id)
+        || matches!(health, Health::DiskStalled | Health::EngineStalled);
     NodeSummary {
         info: info.clone(),
         state,
         down_duration: (!liveness.is_up(id))
             .then(|| liveness.get_silence(id).unwrap_or(liveness.get_listening_duration(id))),
         is_unknown: liveness.is_unknown(id),
+        is_disk_stalled: is_disk_stalled && liveness.is_up(id),
         report: liveness.get_latest_report(id),
         replica_count: store.replica_count,
         preferred_leader_count: store.leader_count,

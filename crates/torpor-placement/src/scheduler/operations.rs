@@ -11,7 +11,6 @@ use super::{COMMAND_LIFETIME, Context};
 use crate::clock::RunningTime;
 use crate::counters::Counter;
 use crate::directory::Region;
-use crate::status::NODE_TIMEOUT;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// An operation that has not changed its region's epoch after this long is dropped.
@@ -105,11 +104,11 @@ pub(super) fn describe_stalled_moves(
     })
 }
 
-/// The store that a command is for, and another one that passes it on.
+/// The store that a command is for, and whether the other members pass it on too.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CommandPath {
     pub store: NodeId,
-    pub relay: Option<NodeId>,
+    pub is_relayed: bool,
 }
 
 #[derive(Default)]
@@ -148,7 +147,7 @@ impl Operations {
 
     /// Sends a command that belongs to no operation.
     pub fn send_once(&mut self, store: NodeId, command: RegionCommand) {
-        self.outbox.entry(CommandPath { store, relay: None }).or_default().push(command);
+        self.outbox.entry(CommandPath { store, is_relayed: true }).or_default().push(command);
     }
 
     /// `region` is available. So is the source of a merge.
@@ -283,17 +282,11 @@ impl Operations {
             return;
         }
         let Some(command) = operation.get_command() else { return };
-        let (stores, liveness) = (operation.region.record.get_stores(), context.liveness);
-        for store in stores {
-            // It reports only to another member, and may lead the region.
-            let needs_relay = !liveness.is_up(store)
-                && liveness.get_service_silence(store).is_some_and(|it| it < NODE_TIMEOUT);
-            for receiver in stores.into_iter().filter(|it| liveness.is_up(*it)) {
-                if needs_relay || receiver == store {
-                    let path = CommandPath { store, relay: needs_relay.then_some(receiver) };
-                    self.outbox.entry(path).or_default().push(command.clone());
-                }
-            }
+        // The first try may have been lost on a cut link.
+        let is_relayed = context.now > operation.started_at;
+        let stores = operation.region.record.get_stores();
+        for store in stores.into_iter().filter(|store| context.liveness.is_up(*store)) {
+            self.outbox.entry(CommandPath { store, is_relayed }).or_default().push(command.clone());
         }
     }
 }

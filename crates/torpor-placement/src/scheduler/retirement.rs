@@ -25,6 +25,8 @@ fn describe_retirement_blocker(node: NodeId, context: &Context) -> Option<String
     let is_live = |other| {
         liveness.is_up(other)
             && liveness.get_silence(other).is_some_and(|it| it + NODE_TIMEOUT <= silence)
+            && (!directory.membership.has_member(node)
+                || context.log_syncs.has_synced_since(other, now.saturating_sub(NODE_TIMEOUT)))
     };
     (!directory.membership.has_quorum(is_live))
         .then(|| format!("the placement service has no majority without node {node}"))

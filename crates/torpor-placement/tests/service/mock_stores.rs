@@ -309,11 +309,6 @@ impl MockCluster {
             FromPlacement::Commands(commands, _) => {
                 commands.into_iter().for_each(|it| self.handle_command(to, it))
             }
-            FromPlacement::Relayed { origin, payload } => {
-                if !store.is_down {
-                    self.handle_message(origin, torpor_proto::codec::decode(&payload).unwrap())
-                }
-            }
             FromPlacement::AuditRequest => self.send_audit(to),
             FromPlacement::SpanPoints(_) | FromPlacement::HoldingFeed(_) => {}
             FromPlacement::CollectionPoint(point) => {
@@ -340,7 +335,8 @@ impl MockCluster {
         if self.stores[&store].is_down {
             return;
         }
-        let (mut audit, resolved_ts) = (ReplicaAudit::default(), Timestamp::MAX);
+        let resolved_ts = Timestamp::MAX;
+        let mut audit = ReplicaAudit { synced_ts: resolved_ts, ..Default::default() };
         let replica =
             CopysetAudit { replica_count: 1, resolved_ts, acknowledged_ts: [resolved_ts; 3] };
         for region in self.regions.values() {

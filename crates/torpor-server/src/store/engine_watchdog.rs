@@ -13,6 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
+use torpor_files::is_space_error;
+use torpor_proto::Timestamp;
 use torpor_proto::check::Health;
 use torpor_rocksdb::RocksEngine;
 use torpor_store::ControlInput;
@@ -88,8 +90,13 @@ impl Store {
         let mut probes = vec![Probe::spawn(FLUSH_STALL_TIMEOUT, is_flush_progressing)?];
         let engine_path = directory.get_engine_path();
         if engine_path.metadata()?.dev() != directory.get_log_path().metadata()?.dev() {
+            self.run_control([ControlInput::SetEngineSyncedTs(Timestamp::ZERO)]);
+            let store = self.clone();
             probes.push(Probe::spawn(self.config.tuning.get_stall_timeout(), move || {
-                let _ = sync_probe_file(&engine_path);
+                let timestamp = store.control.get_newest_timestamp();
+                if sync_probe_file(&engine_path).err().is_none_or(|it| is_space_error(&it)) {
+                    store.run_control([ControlInput::SetEngineSyncedTs(timestamp)]);
+                }
                 true
             })?);
         }

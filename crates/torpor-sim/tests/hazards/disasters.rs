@@ -535,3 +535,16 @@ fn delayed_step_of_an_abandoned_recovery_removes_no_store() {
         script.execute(client, async |session| session.get_router().list_nodes(SECOND).await);
     assert!(nodes.unwrap().nodes.iter().all(|node| node.state == NodeState::Active));
 }
+
+#[test]
+fn regions_are_recovered_although_the_placement_leader_is_cut_from_the_survivor() {
+    let script = &mut create_script();
+    let stores = script.get_replica_stores(REGION).to_vec();
+    let member = script.get_placement_leader().unwrap();
+    let cut = script.cut_links(member, stores[0]);
+    stores[1..].iter().for_each(|store| _ = script.cut_power(*store));
+    assert_eq!(recover_regions(script, &stores[1..]).0.len(), 2);
+    assert_eq!(script.get_placement_leader(), Some(member));
+    script.repair(cut);
+    assert_keys_are_served(script);
+}

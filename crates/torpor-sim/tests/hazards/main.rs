@@ -33,6 +33,7 @@ mod resolved_timestamps;
 mod restarts;
 mod routes;
 mod slow_nodes;
+mod stop_evidence;
 mod timestamp_service;
 mod unapplied_splits;
 mod verification;

@@ -22,7 +22,7 @@ fn is_change_complete(script: &mut Script, change: ClusterChange) -> bool {
     follow_change(script, change).last().unwrap().remaining_count == 0
 }
 
-fn can_stop(script: &mut Script, store: NodeId) -> bool {
+pub fn can_stop(script: &mut Script, store: NodeId) -> bool {
     let client = script.consumer;
     let reasons = script.execute(client, async move |session| {
         session.get_router().check_stop(vec![store], MAX_LAG).await

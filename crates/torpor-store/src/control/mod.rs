@@ -71,8 +71,8 @@ struct RunningRound {
     sync_wait: Duration,
     congestion: Congestion,
     counts: StoreReport,
-    /// With the member that has requested it.
-    audit: Option<(NodeId, ReplicaAudit)>,
+    /// With the members that have requested it.
+    audit: Option<(BTreeSet<NodeId>, ReplicaAudit)>,
     slowest: Option<Box<(SlowestReplica, RegionDescriptor)>>,
     neighbors: BTreeSet<NodeId>,
     log_only_stores: BTreeSet<NodeId>,
@@ -93,8 +93,9 @@ pub struct Control {
     new_collection_point: Option<CollectionPoint>,
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
-    /// The member that gets an audit from the next round.
-    audit_requester: Option<NodeId>,
+    /// The members that get an audit from the next round.
+    audit_requesters: BTreeSet<NodeId>,
+    engine_synced_ts: Timestamp,
     round: u64,
     /// When the latest round started, and the workers' running time then.
     round_time: (MonotonicTime, Duration),
@@ -145,7 +146,8 @@ impl Control {
             new_collection_point: None,
             new_span_points: None,
             vacancy_request: VacancyRequest::default(),
-            audit_requester: None,
+            audit_requesters: BTreeSet::new(),
+            engine_synced_ts: Timestamp::MAX,
             liveness: Arc::new(detector.get_liveness(|_| false)),
             detector,
             placement: PlacementClient::new(&config),
@@ -242,6 +244,7 @@ impl Control {
             ControlInput::SetPlacementMembers(members) => self.placement.set_members(members),
             ControlInput::SetDiskState(state) => self.detector.disk_state = state,
             ControlInput::SetEngineHealth(health) => self.detector.engine_health = health,
+            ControlInput::SetEngineSyncedTs(timestamp) => self.engine_synced_ts = timestamp,
             // The store then suspects itself, so its followers campaign by the ordinary rules.
             ControlInput::HandOver => {
                 self.detector.is_stopping = true;
@@ -381,7 +384,7 @@ impl Control {
                 }
             }
             FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
-            FromPlacement::AuditRequest => self.audit_requester = Some(from),
+            FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),
             FromPlacement::Timestamps { id, first } => {
@@ -458,10 +461,12 @@ impl Control {
         self.round_time = (now, running_time);
         let closed_sessions = mem::take(&mut self.closed_sessions);
         let vacancy_request = mem::take(&mut self.vacancy_request);
+        let is_audit_requested = !self.audit_requesters.is_empty();
         let mut needs_disk_probe = !self.detector.disk_state.is_full()
             && (self.sessions.iter()).any(|(id, session)| {
                 session.has_pending_returns() && self.liveness.is_answering(*id)
             });
+        needs_disk_probe |= is_audit_requested;
         let mut inputs: Vec<_> = (0..self.config.worker_count)
             .map(|_| RoundInput {
                 round_ts,
@@ -470,7 +475,7 @@ impl Control {
                 collection_point: self.new_collection_point.take(),
                 span_points: self.new_span_points.take(),
                 vacancy_request: vacancy_request.clone(),
-                is_audit_requested: self.audit_requester.is_some(),
+                is_audit_requested,
                 needs_disk_probe: mem::take(&mut needs_disk_probe),
                 closed_sessions: closed_sessions.clone(),
                 sessions: Vec::new(),
@@ -500,7 +505,8 @@ impl Control {
                 is_disk_full: self.liveness.disk_state.is_full(),
                 ..StoreReport::default()
             },
-            audit: self.audit_requester.take().map(|member| (member, ReplicaAudit::default())),
+            audit: is_audit_requested
+                .then(|| (mem::take(&mut self.audit_requesters), ReplicaAudit::default())),
             slowest: None,
             neighbors: BTreeSet::new(),
             log_only_stores: BTreeSet::new(),
@@ -598,11 +604,23 @@ impl Control {
         }
     }
 
+    fn send_audit(&mut self, members: BTreeSet<NodeId>, audit: ReplicaAudit) {
+        let audit = ReplicaAudit {
+            synced_ts: audit.synced_ts.min(self.engine_synced_ts),
+            health: self.detector.get_status().health,
+            disk_state: self.detector.disk_state,
+            ..audit
+        };
+        for member in members {
+            self.output.send(member, NodeMessage::ToPlacement(ToPlacement::Audit(audit.clone())));
+        }
+    }
+
     fn finish_round(&mut self, now: MonotonicTime, running: RunningRound) {
         self.detector.finish_round(running.sync_wait);
         self.slowest = running.slowest;
-        if let Some((member, audit)) = running.audit {
-            self.output.send(member, NodeMessage::ToPlacement(ToPlacement::Audit(audit)));
+        if let Some((members, audit)) = running.audit {
+            self.send_audit(members, audit);
         }
         self.placement.set_relays(running.log_only_stores);
         let slowest_replica = self.slowest.as_ref().map(|slowest| slowest.0);

@@ -1,9 +1,11 @@
 //! Measures the log disk of a store that is about to hand over or receive idle leaderships. An idle
-//! store has no other sync, and a leadership that reaches a hung disk costs an election.
+//! store has no other sync, and a leadership that reaches a hung disk costs an election. An audit uses
+//! the same probe to show that the store can write.
 
 use std::time::Duration;
 
 use torpor_flow::SLOW_LATENCY;
+use torpor_proto::Timestamp;
 
 use crate::worker::Context;
 
@@ -14,6 +16,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 pub(super) struct DiskProbe {
     sequence: u64,
     written_at: Duration,
+    round_ts: Timestamp,
+    /// Of the previous probe, which is synced.
+    previous_round_ts: Timestamp,
 }
 
 impl Context {
@@ -25,9 +30,23 @@ impl Context {
             return age >= SLOW_LATENCY;
         }
         if is_needed && age >= PROBE_INTERVAL {
-            *probe =
-                DiskProbe { sequence: log.require_record(), written_at: self.env.running_time };
+            *probe = DiskProbe {
+                sequence: log.require_record(),
+                written_at: self.env.running_time,
+                round_ts: self.env.round_ts,
+                previous_round_ts: probe.round_ts,
+            };
         }
         false
+    }
+
+    /// Returns a timestamp that was issued before the newest synced probe was written.
+    pub(crate) fn get_probed_ts(&self) -> Timestamp {
+        let probe = &self.elections.disk_probe;
+        if self.output.log.is_synced(probe.sequence) {
+            probe.round_ts
+        } else {
+            probe.previous_round_ts
+        }
     }
 }

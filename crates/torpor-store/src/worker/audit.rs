@@ -28,10 +28,10 @@ impl Worker {
                 CopysetAudit { replica_count: 1, resolved_ts, acknowledged_ts },
             );
         }
-        for (copyset, replicas) in &mut audit.0 {
+        for (copyset, replicas) in &mut audit.copysets {
             replicas.acknowledged_ts =
                 copyset.map(|store| sessions.get_watermarks(store).acknowledged);
         }
-        audit
+        ReplicaAudit { synced_ts: self.context.get_probed_ts(), ..audit }
     }
 }

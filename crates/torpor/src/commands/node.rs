@@ -147,7 +147,8 @@ fn format_json(node: &v1::NodeSummary, leader_id: u32) -> JsonObject {
         .add("state", get_state(node))
         .add("up", node.up)
         .add("down_ms", (!node.up).then_some(node.down_ms))
-        .add("membership", &*node.membership);
+        .add("membership", &*node.membership)
+        .add("disk_stalled", node.disk_stalled);
     if node.role != "store" {
         return object.add("leader", node.id == leader_id);
     }
@@ -166,6 +167,7 @@ fn format_row(node: &v1::NodeSummary, leader_id: u32) -> [String; 10] {
     let down_duration = humantime::format_duration(Duration::from_secs(node.down_ms / 1000));
     let mut states = vec![match get_state(node) {
         "down" => format!("down for {down_duration}"),
+        _ if node.disk_stalled => "disk stalled".into(),
         state => state.into(),
     }];
     states.extend(Some(node.membership.clone()).filter(|membership| membership != "active"));
