@@ -8,8 +8,17 @@
 
 **Fix.** Each member notes on its monotonic clock when it first saw that point. As leader it counts the time since then as real.
 
-**Still open.** A leader that has restarted has no such note. If all members have, an outage and a step leave the same disks and
-the same clock readings. Failing the shard at a step would lose changes, so it fails late
-(`shard_fails_at_once_after_an_outage_beyond_its_max_hold`). A survivor could pass its note to a restarted leader. That is not built.
+**Second fix.** A leader that had restarted had no such note. Now the other members and the stores report the age of their own newest
+point, and the leader takes the highest. A store's report can arrive after the first new point, so for its first minute a leader starts
+its step filters again whenever the proven outage grows. Only first-hand ages are passed on, since an age that went back and forth would
+follow the fastest clock. A point that is over a minute behind the stored one is ignored: a longer retention may have held the point
+still in between. The cost is about 20 bytes in each store report.
 
-**Test.** `shard_fails_at_once_after_a_partition_beyond_its_max_hold`.
+**Still open: every node has restarted.** Take two histories. In one, all nodes are off for two hours. In the other, they are off for a
+second, and start with clocks that are two hours ahead. Disks, wall clocks and monotonic clocks are then identical. The shard must fail in
+the first, and failing it in the second loses changes, so no rule serves both. It fails late, by at most the history retention. No writes
+happen during an outage, so the shard still holds no more than `--max-hold` of writes. A stored boot ID and uptime would cover machines
+that did not reboot; that is not built.
+
+**Tests.** `shard_fails_at_once_after_a_partition_beyond_its_max_hold`, `shard_fails_at_once_after_an_outage_that_only_*` and
+`step_of_the_clocks_during_a_short_outage_fails_no_shard`. `shard_fails_at_once_after_an_outage_beyond_its_max_hold` is expected to fail.

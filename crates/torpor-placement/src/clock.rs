@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_proto::disaster::PLACEMENT_CONTACT_TIMEOUT;
-use torpor_proto::placement::CollectionPoint;
 use torpor_proto::{MonotonicTime, NodeId};
 
 /// The time for which this process has been running, without its pauses.
@@ -98,16 +97,6 @@ pub(crate) struct PeerSamples {
     pub store_contacts: BTreeMap<NodeId, MonotonicTime>,
     /// The voters of the other two zones. Only their clocks and disks count.
     pub voters: [NodeId; 2],
-    /// The latest collection point that a leader has replicated to this member.
-    pub point_observation: Option<PointObservation>,
-}
-
-/// When a member first saw the stored point. Its monotonic clock proves that at least the time since
-/// then has passed, so an outage that it has run through is no step.
-#[derive(Clone, Copy)]
-pub(crate) struct PointObservation {
-    pub point: CollectionPoint,
-    pub time: MonotonicTime,
 }
 
 impl PeerSamples {

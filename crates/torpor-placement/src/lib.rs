@@ -18,6 +18,7 @@ mod links;
 mod log;
 mod member;
 mod message;
+mod point_age;
 mod rebuild;
 mod recovery;
 mod scheduler;

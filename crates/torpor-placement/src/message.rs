@@ -9,7 +9,7 @@ use torpor_proto::message::Lane;
 use torpor_proto::named_feed::FeedRequest;
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, FromPlacement, PlacementRequest, PlacementResponse,
-    RegionReport, ToPlacement,
+    PointAge, RegionReport, ToPlacement,
 };
 use torpor_proto::raft::{LogPosition, RaftMessage};
 use torpor_proto::timeline::HistoryPosition;
@@ -33,6 +33,8 @@ pub(crate) struct Envelope {
     pub third_clock: Option<(NodeId, u64)>,
     pub sync_latency: Duration,
     pub link: LinkReport,
+    /// Only while the stored point is late.
+    pub point_age: Option<PointAge>,
     /// The stores that have reported to a follower since its previous message to the leader.
     pub heard_stores: BTreeSet<NodeId>,
     pub forwarded_messages: Vec<ForwardedMessage>,

@@ -107,6 +107,13 @@ impl CollectionPoint {
     }
 }
 
+/// A node's newest collection point, and the time on its monotonic clock since it learned of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PointAge {
+    pub point: CollectionPoint,
+    pub age: Duration,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromPlacement {
     Timestamps {
@@ -216,6 +223,7 @@ pub struct StoreReport {
     pub snapshot_chunk_count: u64,
     /// Neighbors that do not answer. A member shows only those that have been running.
     pub silent_neighbors: [Option<NodeId>; 16],
+    pub point_age: Option<PointAge>,
 }
 
 /// A request that any member answers, by itself or through the leader.

@@ -7,13 +7,16 @@ use torpor_proto::{MonotonicTime, Timestamp};
 use torpor_raft::RaftGroup;
 
 use super::Leadership;
-use crate::clock::{ClockReading, PointObservation};
+use crate::clock::ClockReading;
 use crate::config::Tuning;
+use crate::point_age::PointObservations;
 use crate::state::{Command, MAX_COLLECTION_STEP, State};
 
 /// While timestamps are ahead of the median clock by at most this much, retry records are collected
 /// by that clock, so that a gRPC client which takes `first_try_ms` from its own clock can write.
 const MAX_RETRY_EXTENSION: Duration = Duration::from_secs(24 * 3600);
+/// For this long, a new leader accepts evidence of the length of the outage before its term.
+const OUTAGE_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Tells elapsed time from a step of the timestamps, which would otherwise collect recent history
 /// and the retry records of transactions in flight.
@@ -21,7 +24,18 @@ const MAX_RETRY_EXTENSION: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct CollectionClock {
     history: StepFilter,
     retry_records: StepFilter,
-    first_observation: Option<PointObservation>,
+    inherited: Option<InheritedPoint>,
+    observations: PointObservations,
+}
+
+/// What the earlier leaders had reached when this one first computed a point.
+struct InheritedPoint {
+    point: CollectionPoint,
+    history_ts: Option<Timestamp>,
+    retry_ts: Option<Timestamp>,
+    time: MonotonicTime,
+    /// The proven age of `point` at `time`.
+    age: Duration,
 }
 
 /// Ignores each step for one retention period, after which everything before it is old enough.
@@ -34,18 +48,18 @@ struct StepFilter {
 }
 
 impl StepFilter {
-    /// `find_point` gives the point that an earlier leader has reached, so that a step stays ignored
+    /// `inherited_ts` is the point that an earlier leader would have by now, so that a step stays ignored
     /// across leader changes.
     fn remove_steps(
         &mut self,
         (last_issued, now): (Timestamp, MonotonicTime),
         retention: Duration,
-        find_point: impl FnOnce() -> Option<(Timestamp, MonotonicTime)>,
+        inherited_ts: Option<Timestamp>,
     ) -> Timestamp {
-        let (previous_ts, previous_time) = *self.previous.get_or_insert_with(|| {
-            find_point()
-                .map_or((last_issued, now), |(ts, time)| (ts.saturating_add(retention), time))
-        });
+        let (previous_ts, previous_time) = *self.previous.get_or_insert((
+            inherited_ts.map_or(last_issued, |ts| ts.saturating_add(retention)),
+            now,
+        ));
         let expected_ts = previous_ts.saturating_add(now - previous_time);
         if last_issued > expected_ts.saturating_add(MAX_COLLECTION_STEP) {
             self.steps.push((expected_ts, now));
@@ -62,6 +76,30 @@ impl StepFilter {
 }
 
 impl CollectionClock {
+    /// Returns the points of the history and of the retry records. The filters start again from them if
+    /// another node has just shown that the outage was longer.
+    fn extrapolate_inherited_point(
+        &mut self,
+        state: &State,
+        now: MonotonicTime,
+    ) -> [Option<Timestamp>; 2] {
+        let inherited = self.inherited.get_or_insert_with(|| InheritedPoint {
+            point: state.store_collection_point,
+            history_ts: find_history_point(state),
+            retry_ts: find_retry_point(state),
+            time: now,
+            age: Duration::ZERO,
+        });
+        let elapsed = now - inherited.time;
+        let age = self.observations.get_age(inherited.point, now).saturating_sub(elapsed);
+        if age > inherited.age && elapsed < OUTAGE_EVIDENCE_TIMEOUT {
+            inherited.age = age;
+            (self.history, self.retry_records) = Default::default();
+        }
+        [inherited.history_ts, inherited.retry_ts]
+            .map(|ts| Some(ts?.saturating_add(inherited.age + elapsed)))
+    }
+
     /// Is bounded by an issued timestamp, so it never passes a fresh read. The named feeds lower it
     /// when it is applied.
     fn compute_point(
@@ -71,15 +109,9 @@ impl CollectionClock {
         reading: ClockReading,
     ) -> CollectionPoint {
         let (settings, current) = (&state.directory.settings, (last_issued, reading.monotonic));
-        let observation =
-            self.first_observation.filter(|it| it.point == state.store_collection_point);
-        let time = observation.map_or(reading.monotonic, |it| it.time);
-        let history_ts = (self.history).remove_steps(current, settings.history_retention, || {
-            Some((find_history_point(state)?, time))
-        });
-        let retry_ts = (self.retry_records).remove_steps(current, settings.retry_window, || {
-            Some((find_retry_point(state)?, time))
-        });
+        let [history_ts, retry_ts] = self.extrapolate_inherited_point(state, reading.monotonic);
+        let history_ts = self.history.remove_steps(current, settings.history_retention, history_ts);
+        let retry_ts = self.retry_records.remove_steps(current, settings.retry_window, retry_ts);
         let retry_ts = Timestamp::from_physical_ms(reading.median_ms)
             .clamp(retry_ts.saturating_sub(MAX_RETRY_EXTENSION), retry_ts);
         CollectionPoint {
@@ -108,8 +140,8 @@ fn find_history_point(state: &State) -> Option<Timestamp> {
 }
 
 impl Leadership {
-    pub fn set_point_observation(&mut self, observation: Option<PointObservation>) {
-        self.collection_clock.first_observation = observation;
+    pub fn set_point_observations(&mut self, observations: PointObservations) {
+        self.collection_clock.observations = observations;
     }
 
     /// Waits for a directory entry in flight, which may be a setting that retains more.

@@ -29,6 +29,7 @@ use crate::leader::{BOUND_LEAD, Leadership, LogSyncs};
 use crate::links::Links;
 use crate::log::{LogWriter, Record};
 use crate::message::{Body, ForwardedMessage, Outbox};
+use crate::point_age::PointObservations;
 use crate::recovery::RecoveredState;
 use crate::scheduler::{COMMAND_LIFETIME, CommandPath, Context};
 use crate::state::State;
@@ -56,6 +57,7 @@ pub struct Member {
     batcher: Batcher,
     reads: Reads,
     peer_samples: PeerSamples,
+    point_observations: PointObservations,
     links: Links,
     /// Of the latest term that this member has led.
     log_syncs: LogSyncs,
@@ -108,6 +110,7 @@ impl Member {
             batcher: Batcher::new(config.incarnation),
             reads: Reads::default(),
             peer_samples: PeerSamples::default(),
+            point_observations: PointObservations::default(),
             links: Links::default(),
             log_syncs: LogSyncs::default(),
             disk_slowness: SlownessDetector::default(),
@@ -156,6 +159,8 @@ impl Member {
         self.check_leadership();
         self.write_raft_log();
         let has_unapplied_entries = self.apply_committed_entries();
+        self.point_observations
+            .record_stored_point(self.clock.monotonic, self.state.store_collection_point);
         self.store_reports
             .observe_nodes(self.clock.running, self.state.directory.get_last_node_id());
         self.batcher.expire_batches(self.clock.running, &mut self.actions, &mut self.counters);
@@ -261,6 +266,7 @@ impl Member {
         let (now, raft) = (self.clock.running, &mut self.raft);
         let median_ms = self.peer_samples.get_median_unix_ms(&self.clock);
         let reading = ClockReading { monotonic: self.clock.monotonic, median_ms };
+        leadership.set_point_observations(self.point_observations);
         leadership.run_batches(raft, &self.state, reading, &self.config, &mut self.counters);
         self.log_syncs.record_progress(now, raft, self.state.directory.membership);
         let mut context = Context {

@@ -9,7 +9,7 @@ use torpor_proto::region::MovePhase;
 use torpor_proto::{NodeId, Term, codec};
 
 use super::Member;
-use crate::clock::{PeerSample, PointObservation};
+use crate::clock::PeerSample;
 use crate::config::to_replica_id;
 use crate::counters::Counter;
 use crate::election::ElectionLatencies;
@@ -34,6 +34,7 @@ impl Member {
             third_clock,
             sync_latency,
             link,
+            point_age,
             heard_stores,
             forwarded_messages,
             body,
@@ -49,6 +50,7 @@ impl Member {
         if let Some((voter, unix_ms)) = third_clock {
             self.peer_samples.record_relayed(voter, PeerSample { unix_ms, ..sample });
         }
+        self.point_observations.record_report(self.clock.monotonic, point_age);
         self.links.handle_report(self.clock.running, from, link);
         if !self.is_leader() && self.is_leader_answering() {
             self.heard_stores.extend(&heard_stores);
@@ -158,10 +160,7 @@ impl Member {
         }
         if self.raft.is_leader() && !self.is_leader() {
             let membership = self.state.directory.membership;
-            let leadership = Leadership::new(now, self.config.id, &self.raft, membership);
-            self.leadership
-                .insert(leadership)
-                .set_point_observation(self.peer_samples.point_observation);
+            self.leadership = Some(Leadership::new(now, self.config.id, &self.raft, membership));
             self.log_syncs = Default::default();
             self.counters.add(Counter::ElectionsWon, 1);
         }
@@ -169,10 +168,6 @@ impl Member {
 
     /// Campaigns or resigns when that is due.
     pub(super) fn check_leadership(&mut self) {
-        let (point, time) = (self.state.store_collection_point, self.clock.monotonic);
-        if self.peer_samples.point_observation.is_none_or(|it| it.point != point) {
-            self.peer_samples.point_observation = Some(PointObservation { point, time });
-        }
         let (now, id, term) = (self.clock.running, self.config.id, self.get_term());
         if let Some(Leadership { followers, .. }) = &self.leadership {
             if !followers.has_reachable_majority(now)
@@ -292,6 +287,8 @@ impl Member {
         }
         let (term, unix_ms) = (self.get_term(), self.clock.unix_ms);
         let sync_latency = self.log.get_sync_latency(now);
+        let point_age = (self.point_observations.find_own_age(self.clock.monotonic))
+            .filter(|it| it.age > 2 * self.config.tuning.collection_interval);
         self.counters.add(Counter::MemberMessagesSent, self.outbox.len() as u64);
         let next_peer = self.find_peer_toward_leader().or(self.get_leader());
         if next_peer.is_none() {
@@ -314,6 +311,7 @@ impl Member {
                 third_clock,
                 sync_latency,
                 link,
+                point_age,
                 heard_stores,
                 forwarded_messages,
                 body,

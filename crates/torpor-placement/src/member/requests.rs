@@ -78,6 +78,7 @@ impl Member {
         }
         self.forward_to_leader(store, ToPlacement::Report(report.into()));
         self.store_reports.record_contact(store, self.config.id, self.clock.running);
+        self.point_observations.record_report(self.clock.monotonic, report.point_age);
         let point = self.state.store_collection_point;
         let region_count = self.state.directory.count_regions();
         let reported = self.store_reports.record(self.clock.monotonic, store, report, region_count);

@@ -11,6 +11,7 @@ mod distant_zones;
 mod failover;
 mod feed;
 mod fixture;
+mod held_history;
 mod hibernation;
 mod impaired_links;
 mod known_gaps;

@@ -22,7 +22,7 @@ use torpor_proto::check::{CheckMessage, Congestion, Health, Probation, SessionNo
 use torpor_proto::election::{ElectionList, ElectionStep};
 use torpor_proto::inspection::SlowestReplica;
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{CollectionPoint, FromPlacement, StoreReport, ToPlacement};
+use torpor_proto::placement::{CollectionPoint, FromPlacement, PointAge, StoreReport, ToPlacement};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::span_points::SpanPoints;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp, codec};
@@ -91,6 +91,8 @@ pub struct Control {
     placement_contact: PlacementContact,
     reporter: Reporter,
     new_collection_point: Option<CollectionPoint>,
+    /// The newest collection point, and when it arrived.
+    point_arrival: Option<(CollectionPoint, MonotonicTime)>,
     new_span_points: Option<SpanPoints>,
     vacancy_request: VacancyRequest,
     /// The members that get an audit from the next round.
@@ -144,6 +146,7 @@ impl Control {
             closed_sessions: Vec::new(),
             reporter: Reporter::default(),
             new_collection_point: None,
+            point_arrival: None,
             new_span_points: None,
             vacancy_request: VacancyRequest::default(),
             audit_requesters: BTreeSet::new(),
@@ -188,6 +191,7 @@ impl Control {
         StoreReport {
             health: self.summary.status.health,
             silent_neighbors: std::array::from_fn(|_| silent_neighbors.next()),
+            point_age: self.point_arrival.map(|(point, time)| PointAge { point, age: now - time }),
             ..self.latest_report.get_report(now)
         }
     }
@@ -383,7 +387,12 @@ impl Control {
                     self.output.send(origin, NodeMessage::FromPlacement(message));
                 }
             }
-            FromPlacement::CollectionPoint(point) => self.new_collection_point = Some(point),
+            FromPlacement::CollectionPoint(point) => {
+                self.new_collection_point = Some(point);
+                if self.point_arrival.is_none_or(|(newest, _)| newest.merge(point) != newest) {
+                    self.point_arrival = Some((point, now));
+                }
+            }
             FromPlacement::AuditRequest => _ = self.audit_requesters.insert(from),
             FromPlacement::HoldingFeed(name) => self.detector.holding_feed = name,
             FromPlacement::SpanPoints(points) => self.new_span_points = Some(points),

@@ -109,8 +109,8 @@ fn holds_and_other_feeds_have_separate_limits() {
     }
 }
 
-/// A new leader cannot tell the outage from a step of the clocks, so its point continues from the
-/// previous one.
+/// If every member and every store has restarted, a new leader cannot tell the outage from a step of
+/// the clocks, so its point continues from the previous one.
 #[test]
 #[should_panic(expected = "the shard has not failed")]
 fn shard_fails_at_once_after_an_outage_beyond_its_max_hold() {
