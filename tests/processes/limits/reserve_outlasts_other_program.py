@@ -1,4 +1,4 @@
-"""Another program keeps taking the last byte of idle stores for 6 s. Deletes must then free the disks.
+"""Another program keeps taking the last byte of idle stores for 10 s. Deletes must then free the disks.
 
 One store is on ext4 with blocks for root, and one has log/ and engine/ on one separate volume.
 """
@@ -40,7 +40,7 @@ with Cluster() as cluster:
 
     assert wait_until(are_logs_truncated, 60), "the stores are not idle"
     has_log_reserve = os.path.exists(volumes[1] / "log" / "TORPOR-RESERVE")
-    deadline = time.time() + 6
+    deadline = time.time() + 10
     while time.time() < deadline:
         cluster.fill_disks()
         time.sleep(0.05)
