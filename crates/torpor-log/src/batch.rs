@@ -136,6 +136,11 @@ impl BatchBuilder {
         &self.buffer
     }
 
+    /// Returns the result of [`Self::finish`] again.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.buffer
+    }
+
     pub fn clear(&mut self) {
         self.buffer.truncate(HEADER_BYTES);
         self.buffer.shrink_to(RETAINED_BUFFER_BYTES);

@@ -1,7 +1,10 @@
 //! The writer: group commit, new segments and truncation.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
+
+use torpor_files::{is_space_error, retry_until_space};
 
 use crate::batch::{BatchBuilder, HEADER_BYTES, Header, Location, MAX_BATCH_BYTES};
 use crate::manifest::{ClosedSegment, Manifest, Segment};
@@ -22,7 +25,8 @@ const PAGE_BYTES: u64 = 4 << 10;
 const MIN_EVICTED_BATCH_BYTES: u64 = 1 << 20;
 
 /// A write-ahead log. After any error, every further operation fails: the content of the file is
-/// unknown, and a repeated sync can report success for data that the kernel has discarded.
+/// unknown, and a repeated sync can report success for data that the kernel has discarded. A sync
+/// that finds no space is no error: the log writes its bytes again, until a sync succeeds.
 pub struct Log<D: Disk> {
     disk: D,
     manifest: Manifest,
@@ -35,6 +39,9 @@ pub struct Log<D: Disk> {
     pending: BatchBuilder,
     /// At most one batch is unsynced. Recovery depends on that.
     has_unsynced_batch: bool,
+    /// That batch, and the zeros that were written with it.
+    written: BatchBuilder,
+    written_zeros: Range<u64>,
     synced_position: SyncPosition,
     is_poisoned: bool,
 }
@@ -69,7 +76,7 @@ impl<D: Disk> Log<D> {
         reader.check_tail()?;
         // The previous process may have stopped between renaming the manifest and syncing that.
         disk.sync_directory().map_err(|error| LogError::Io { path: disk.get_path(""), error })?;
-        reader.truncate_tail()?;
+        reader.truncate_tail(&disk.get_path(""))?;
         manifest.remove_obsolete_files(&disk)?;
         Ok(Self {
             disk,
@@ -79,6 +86,8 @@ impl<D: Disk> Log<D> {
             prewritten_offset: 0,
             pending: BatchBuilder::new(),
             has_unsynced_batch: false,
+            written: BatchBuilder::new(),
+            written_zeros: 0..0,
             synced_position: reader.position,
             is_poisoned: false,
         })
@@ -188,29 +197,50 @@ impl<D: Disk> Log<D> {
     }
 
     fn write_pending_records(&mut self) -> io::Result<()> {
-        let (start_offset, batch) = (self.end.offset, self.pending.finish(self.end));
-        let batch_bytes = batch.len();
-        // Stale blocks behind a valid header would look like corruption. Without one, they are a torn write.
-        let is_header_deferred = self.disk.exposes_stale_blocks()
-            && self.end.add_bytes(batch_bytes).offset > self.prewritten_offset;
-        let (header, remainder) = batch.split_at(if is_header_deferred { HEADER_BYTES } else { 0 });
-        self.file.write_bytes(self.end.add_bytes(header.len()).offset, remainder)?;
+        let batch_bytes = self.pending.finish(self.end).len();
+        std::mem::swap(&mut self.pending, &mut self.written);
+        let start_offset = self.end.offset;
         self.end = self.end.add_bytes(batch_bytes);
-        self.has_unsynced_batch = true;
+        // Stale blocks behind a valid header would look like corruption. Without one, they are a torn write.
+        let is_header_deferred =
+            self.disk.exposes_stale_blocks() && self.end.offset > self.prewritten_offset;
+        (self.has_unsynced_batch, self.written_zeros) = (true, 0..0);
         let is_exhausted = self.end.add_bytes(HEADER_BYTES).offset > self.prewritten_offset;
         if is_exhausted && batch_bytes <= MAX_PREWRITTEN_BATCH_BYTES {
             let step_bytes = (batch_bytes * PREWRITTEN_BATCH_COUNT).min(MAX_PREWRITE_BYTES);
             let offset = self.end.add_bytes(step_bytes).offset.next_multiple_of(PAGE_BYTES);
-            self.file
-                .write_bytes(self.end.offset, &vec![0; (offset - self.end.offset) as usize])?;
-            self.prewritten_offset = offset;
+            (self.written_zeros, self.prewritten_offset) = (self.end.offset..offset, offset);
         }
-        if is_header_deferred {
-            self.file.sync()?;
-            self.file.write_bytes(start_offset, header)?;
+        if !is_header_deferred {
+            return self.write_batch_from(0);
         }
-        self.pending.clear();
-        Ok(())
+        self.write_batch_from(HEADER_BYTES)?;
+        self.file.sync().or_else(|error| self.repeat_batch_from(HEADER_BYTES, error))?;
+        self.file.write_bytes(start_offset, &self.written.get_bytes()[..HEADER_BYTES])
+    }
+
+    /// Writes the unsynced batch without its first `skipped_bytes`, and its zeros.
+    fn write_batch_from(&self, skipped_bytes: usize) -> io::Result<()> {
+        let bytes = &self.written.get_bytes()[skipped_bytes..];
+        self.file.write_bytes(self.end.offset - bytes.len() as u64, bytes)?;
+        match self.written_zeros {
+            Range { start, end } if start < end => {
+                self.file.write_bytes(start, &vec![0; (end - start) as usize])
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// After `sync_error`, the kernel has dropped the pages or marked them clean. So each further sync
+    /// follows a write of all of them, from the copy in memory.
+    fn repeat_batch_from(&self, skipped_bytes: usize, sync_error: io::Error) -> io::Result<()> {
+        if !is_space_error(&sync_error) {
+            return Err(sync_error);
+        }
+        retry_until_space(&self.disk.get_path(""), || {
+            self.write_batch_from(skipped_bytes)?;
+            self.file.sync()
+        })
     }
 
     fn sync_written_batch(&mut self) -> Result<(), LogError> {
@@ -221,9 +251,15 @@ impl<D: Disk> Log<D> {
         let marker = Header::encode_sync_marker(self.end);
         self.file
             .sync()
+            .or_else(|error| self.repeat_batch_from(0, error))
             .and_then(|()| self.file.write_bytes(self.end.offset, &marker))
             .map_err(|error| self.create_io_error(error))?;
         self.has_unsynced_batch = false;
+        self.written.clear();
+        // The next batch reuses the buffer.
+        if self.get_pending_bytes() == 0 {
+            std::mem::swap(&mut self.pending, &mut self.written);
+        }
         self.synced_position.0 += 1;
         Ok(())
     }

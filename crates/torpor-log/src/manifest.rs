@@ -107,7 +107,8 @@ impl Manifest {
             disk.rename_file(TEMPORARY_FILE_NAME, FILE_NAME)?;
             disk.sync_directory()
         };
-        replace_file().map_err(|error| LogError::Io { path: disk.get_path(FILE_NAME), error })
+        torpor_files::retry_until_space(&disk.get_path(""), replace_file)
+            .map_err(|error| LogError::Io { path: disk.get_path(FILE_NAME), error })
     }
 
     /// Removes the segment files before the first listed one. The manifest must be durable. The

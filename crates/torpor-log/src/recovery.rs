@@ -1,7 +1,7 @@
 //! Reads a segment, and tells a torn tail from corruption. The crate documentation has the rules.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::batch::{self, HEADER_BYTES, Header, Location};
 use crate::manifest::Segment;
@@ -103,19 +103,21 @@ impl<F: DiskFile> SegmentReader<F> {
     }
 
     /// Durably removes everything after the valid batches, so that new ones overwrite only zeros.
-    pub fn truncate_tail(&mut self) -> Result<(), LogError> {
+    pub fn truncate_tail(&mut self, directory: &Path) -> Result<(), LogError> {
         // After a failed sync, Linux keeps the pages readable but marks them clean. Only writing
         // the last batch again makes the sync below cover it.
         let mut last_batch = vec![0; self.last_batch_bytes];
         let offset = self.end.offset - last_batch.len() as u64;
-        let mut rewrite_tail = || -> io::Result<()> {
-            self.file.read_bytes(offset, &mut last_batch)?;
+        let result = self.file.read_bytes(offset, &mut last_batch);
+        let rewrite_tail = || -> io::Result<()> {
             self.file.write_bytes(offset, &last_batch)?;
             self.file.set_length(self.end.offset)?;
             self.file.sync()?;
             self.file.write_bytes(self.end.offset, &Header::encode_sync_marker(self.end))
         };
-        rewrite_tail().map_err(|error| LogError::Io { path: self.path.clone(), error })
+        result
+            .and_then(|()| torpor_files::retry_until_space(directory, rewrite_tail))
+            .map_err(|error| LogError::Io { path: self.path.clone(), error })
     }
 
     /// Returns whether the bytes after the valid batches are one header bit away from a valid batch.

@@ -52,8 +52,8 @@ impl LogWriter {
         Self { process, node, log, newest_segment: None, unsynced_positions: Vec::new() }
     }
 
-    /// A failed write or sync stops the process: the kernel may have dropped the dirty pages, so a
-    /// retry could succeed without making them durable.
+    /// A write or sync that fails, other than for space, stops the process: the kernel may have dropped
+    /// the dirty pages, so a retry could succeed without making them durable.
     pub fn run(mut self) {
         let mut commands = Vec::new();
         loop {
