@@ -48,6 +48,6 @@ Their test is `reserve_outlasts_other_program.py`.
 
 **A weakened test.** A review found that two product commits had weakened `deletes_free_disk_without_space.py` without saying so.
 b7a0c3c cut its batches from 150 to 100; it has 150 again. 4d7d118 removed the step in which a slow program must not get an idle store's
-reserve. That rule was indeed broken (the first gap above), and `reserve_outlasts_other_program.py` now covers the step.
+reserve. That rule was indeed broken (the first gap above), and `reserve_outlasts_other_program.py` now covers the step. It had filled for 6 s; it passes with the 10 s of the find too.
 
-**Open.** `other_program_takes_released_reserve.py` is expected to fail. And three stores that 26897c9 had stopped on 120 MB disks all start. But two had no room to flush their logs of 30 MB, so they wait for space, and deletes fail.
+**Open.** `other_program_takes_released_reserve.py` is [expected to fail](bug-resumed-program-takes-reserve.md). And three stores that 26897c9 had stopped on 120 MB disks all start. But two had no room to flush their logs of 30 MB, so they wait for space, and deletes fail.

@@ -11,6 +11,7 @@ use torpor_rocksdb::{RocksEngine, SpaceUse};
 use torpor_store::ControlInput;
 
 use super::Store;
+use super::release_timer::{ReleaseTimer, SpaceSample};
 use super::space_budget::SpaceBudget;
 use crate::data_directory::DataDirectory;
 use crate::fatal;
@@ -24,9 +25,6 @@ const LOW_SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const RECOVERY_MARGIN_PERCENT: f64 = 1.0;
 /// A failed compaction takes the last byte for a moment, and RocksDB resumes about 5 s after it.
 const OUT_OF_SPACE_DELAY: Duration = Duration::from_secs(10);
-/// Another program that has just filled the disk may still be writing, and would take a released reserve.
-const RELEASE_DELAY: Duration = Duration::from_secs(3);
-const MIN_FILE_BYTES: u64 = 8 << 10;
 /// A truncated log is smaller, although its file is extended ahead of the writes.
 const MIN_TRUNCATED_LOG_BYTES: u64 = 512 << 10;
 
@@ -37,8 +35,7 @@ pub struct DiskUse {
     pub available_bytes: u64,
     /// With the reserve.
     engine_available_bytes: u64,
-    /// Of the engine's file system.
-    is_last_byte_taken: bool,
+    engine_space: SpaceSample,
     log_bytes: u64,
     /// Follows from the available bytes alone, whatever the percentage.
     min_state: DiskState,
@@ -50,10 +47,11 @@ impl Store {
         let directory = &self.process.data_directory;
         let mut state = DiskState::Normal;
         let (mut last_space_time, mut checkpoint_time) = (Instant::now(), Instant::now());
-        let mut release_time = Instant::now();
+        let mut release_timer = ReleaseTimer::new_expired(Instant::now());
         loop {
             let mut engine_use = engine.get_space_use();
-            engine_use.is_writing &= Instant::now() >= release_time;
+            let is_writing = engine_use.is_writing;
+            engine_use.is_writing &= release_timer.has_expired(Instant::now());
             let disk = update_volumes(directory, engine_use, limit, memory_bytes);
             let disk = disk.unwrap_or_else(|error| {
                 fatal::stop_with_error(format!("cannot measure the disk use: {error}"))
@@ -70,15 +68,9 @@ impl Store {
                 state = state.max(DiskState::Full);
             }
             if !state.is_full() {
-                release_time = Instant::now() + RELEASE_DELAY;
-            } else if disk.is_last_byte_taken
-                && release_time
-                    .checked_duration_since(Instant::now())
-                    .is_some_and(|it| it < RELEASE_DELAY / 2)
-            {
-                // One step shows whether that program still writes.
+                release_timer = ReleaseTimer::new(Instant::now());
+            } else if release_timer.record_sample(Instant::now(), disk.engine_space, is_writing) {
                 release_reserve(&directory.get_engine_path());
-                release_time = Instant::now() + RELEASE_DELAY;
             }
             if state != previous_state {
                 self.run_control([ControlInput::SetDiskState(state)]);
@@ -176,7 +168,11 @@ fn update_volumes(
         percent: 100.0 * fractions.into_iter().fold(capacity_fraction, f64::max),
         available_bytes: log.available_bytes.min(engine.available_bytes),
         engine_available_bytes: budget.get_usable_bytes(volume),
-        is_last_byte_taken: engine.available_bytes < MIN_FILE_BYTES,
+        engine_space: SpaceSample {
+            available_bytes: volume.available_bytes,
+            held_bytes: volume.reserve_bytes
+                + if log.device == engine.device { log_bytes } else { 0 },
+        },
         log_bytes,
         min_state,
     })

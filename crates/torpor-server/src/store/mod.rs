@@ -7,6 +7,7 @@ mod dispatch;
 mod engine_watchdog;
 mod host;
 mod monitoring;
+mod release_timer;
 mod saturation;
 mod scrubber;
 mod space_budget;
