@@ -1,0 +1,15 @@
+# An added store took only half of a full store's replicas
+
+**Found by** a model's independent test of the runbook, as a lead, and reproduced on processes with 16 regions.
+
+| The disk was filled by | Replicas after adding a store | Writable regions | After `node drain` |
+| --- | --- | --- | --- |
+| Another program | 8 and 8 | 8, for the 60 s observed | 16 |
+
+**Cause.** Balancing evens out replica counts and bytes, and knows no capacities. The runbook named only the new store.
+
+**Open.** The runbook now has the drain. The scheduler is unchanged, because no small rule works. A store that sheds replicas while it is full falls
+below the mean, so balancing fills it again, without end. One that sheds all of them can fill the rest of a nearly full zone. It would take
+balancing by free space, which the stores do not report.
+
+**Test.** `added_store_takes_every_replica_of_a_store_that_stays_full` is expected to fail.
