@@ -18,6 +18,6 @@ followers, which answered `conflict` instead of naming the leader. Under load, a
 and the deleted key was not counted. The router now looks the outcome up.
 
 **Limit.** One round trip to the leader, and for gRPC one to the caller, must fit in the reservation. Otherwise
-[the command fails](bug-import-never-ends-above-500ms.md).
+[the reservation is lengthened](bug-import-never-ends-above-500ms.md).
 
 **Test.** `tests/processes/timing/delete_prefix_with_zone_delay.py` and `tests/processes/bulk/distant_import_of_hot_key.py`.

@@ -1,4 +1,4 @@
-# Bulk commands never passed a hot key with a round trip of 550 ms (open)
+# Bulk commands never passed a hot key with a round trip of 550 ms
 
 **Found by.** A model's independent test of the fixes for late requests.
 
@@ -13,7 +13,27 @@ A deletion that first read the key's history itself still failed at that distanc
 first, and reads only a history that is too long for that.
 
 If the command ended while that commit was on its way, it could replace an acknowledged write from the next 2 s. Without
-blocking the writers for a round trip, the leader cannot tell such a write from a concurrent one. That is worse than a command
-that fails, so both commands now end with `conflict` at their timeout. A longer reservation for them is untried.
+blocking the writers for a round trip, the leader cannot tell such a write from a concurrent one.
 
-**Test.** `tests/processes/bulk/hot_key_beyond_a_reservation.py` is expected to fail.
+**Fix.** So the writers must wait for that round trip. After a commit that found its reservation ended, the next reservation lasts
+twice as long as that try took, but at most twice as long as the last one, and at most 8 s. A nearby command still gets 0.5 s.
+One reservation covers up to 64 keys of a batch. Before, the batch was halved until each hot key had its own, which took about
+four round trips for each key. `import --if-absent` takes the same path, since a key that is deleted without a pause conflicts too.
+
+**Options that lost,** by argument.
+
+- Leaving a rewritten key alone cannot starve. But the command's write can be ordered before the newer one only if that is blind. A counter
+  that an import resets would continue from its old value, and the feed would lack the row. 26897c9 promises both a complete feed, and
+  that a key which exists throughout is deleted.
+- Renewing the reservation ten times a second would end it 0.5 s after a caller's death at any distance. But the renewals queue behind a
+  large commit on a slow link, and a store would renew for a gRPC caller that has died.
+- Reserving all 1,000 keys of a batch makes the commit bulk work, which can wait 1.5 s for admission while it holds them.
+
+**Three gaps in the same rule,** found by reading. The leader checked the reservation on arrival, so a write could pass while the commit
+waited for a prefetch. It now checks where the commit takes its turn. A delayed copy of the request for the reservation could create it
+again for a delayed commit, so the commit now names its grant. A commit of several keys that a split has divided is not sent to a
+coordinator, which would not check.
+
+**Cost.** The writers of a hot key wait for a distant command's round trip, also above 0.5 s. If that command dies, they wait for two.
+
+**Tests.** `tests/processes/bulk/hot_key_beyond_a_reservation.py`, and the simulator's `prefix_deletions.rs`.

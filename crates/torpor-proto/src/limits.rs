@@ -19,6 +19,10 @@ pub const MAX_RESOLVED_LAG_MS: u64 = 3000;
 
 /// The longest time that a request waits at a leader for a key.
 pub const MAX_LOCK_WAIT: Duration = Duration::from_secs(3);
+/// How long a transaction's reservation lasts, and how long a request may wait while it holds other keys.
+pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// For a bulk command whose commits take longer to arrive. It covers 1 MiB at 1.6 Mbit/s.
+pub const MAX_RESERVATION_LIFETIME: Duration = Duration::from_secs(8);
 
 pub fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<(), Error> {
     if actual > limit {

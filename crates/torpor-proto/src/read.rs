@@ -1,5 +1,7 @@
 //! Reads of one region.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -25,6 +27,14 @@ pub enum ReadTarget {
         /// Selects rows by the transaction that wrote their visible version.
         shard: Shard,
     },
+    /// Gives a row without a value for each key that has not been absent between `since_ts` and the
+    /// snapshot. Its `commit_ts` is that of the oldest examined version. If that is above `since_ts`, the
+    /// earlier history is unknown: it has been collected or, in the last row, has exceeded the page.
+    History {
+        /// Strictly ascending.
+        keys: Box<[Key]>,
+        since_ts: Timestamp,
+    },
 }
 
 /// Reserves keys in the leader's memory, so that other writers wait for `owner`.
@@ -36,9 +46,11 @@ pub struct ReserveRequest {
     pub keys: SmallVec<[Key; 1]>,
     /// The owner has reservations in other regions, so the request joins no queue.
     pub holds_other_keys: bool,
-    /// The answer is a fresh snapshot of `keys`, instead of `Response::Done`. Only the last region
+    /// The answer is a fresh snapshot of `keys`, instead of `Response::Reserved`. Only the last region
     /// reads, because an earlier snapshot could miss a write to a key that is reserved later.
     pub needs_read: bool,
+    /// Counted from the grant. The leader limits it to `MAX_RESERVATION_LIFETIME`.
+    pub lifetime: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,17 +86,20 @@ pub struct ReadResponse {
     pub store: NodeId,
 }
 
+fn check_sorted_keys(keys: &[Key]) -> Result<(), Error> {
+    check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
+    if keys.is_empty() || !keys.is_sorted_by(|left, right| left < right) {
+        let message = "a read needs at least one key, in strictly ascending order";
+        return Err(Error::InvalidArgument(message.into()));
+    }
+    keys.iter().try_for_each(|key| check_key(key))
+}
+
 impl ReadTarget {
     pub fn validate(&self) -> Result<(), Error> {
         match self {
-            Self::Keys(keys) => {
-                check_limit("key count of the read", keys.len(), MAX_READ_KEYS)?;
-                if keys.is_empty() || !keys.is_sorted_by(|left, right| left < right) {
-                    let message = "a read needs at least one key, in strictly ascending order";
-                    return Err(Error::InvalidArgument(message.into()));
-                }
-                keys.iter().try_for_each(|key| check_key(key))
-            }
+            Self::Keys(keys) => check_sorted_keys(keys),
+            Self::History { keys, .. } => check_sorted_keys(keys),
             Self::Scan { row_limit: 0, .. } => {
                 Err(Error::InvalidArgument("row_limit is 0; it must be at least 1".into()))
             }
@@ -96,6 +111,7 @@ impl ReadTarget {
         match self {
             Self::Keys(keys) => keys.binary_search(key).is_ok(),
             Self::Scan { range, .. } => range.contains(key),
+            Self::History { keys, .. } => keys.binary_search(key).is_ok(),
         }
     }
 
@@ -103,6 +119,7 @@ impl ReadTarget {
         match self {
             Self::Keys(keys) => keys.iter().all(|key| bounds.contains(key)),
             Self::Scan { range, .. } => bounds.contains_range(range),
+            Self::History { keys, .. } => keys.iter().all(|key| bounds.contains(key)),
         }
     }
 }

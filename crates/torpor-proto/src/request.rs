@@ -102,10 +102,14 @@ pub struct RegionRequest {
     /// How much longer the caller waits.
     pub timeout_ms: u32,
     pub client: ClientId,
-    /// A `Commit` gives `Error::Conflict` unless its transaction still has its reservation. It then
+    /// A `Commit` gives `Error::Conflict` unless its transaction still has this reservation. It then
     /// follows only the writes that the leader received before it granted that.
-    pub needs_reservation: bool,
+    pub required_grant: Option<GrantId>,
 }
+
+/// Distinguishes a reservation from one that a delayed copy of its request creates later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantId(pub u64);
 
 /// The connection that a request arrived on, at its first store. Stores share their capacity by it.
 #[derive(
@@ -120,7 +124,7 @@ impl RegionRequest {
             operation,
             timeout_ms: u32::MAX,
             client: ClientId::default(),
-            needs_reservation: false,
+            required_grant: None,
         }
     }
 }
@@ -131,7 +135,7 @@ pub enum RegionOperation {
     Read(ReadRequest),
     /// At the leader, for a transaction within the region. Gives `Response::Outcome`.
     Commit(Box<Txn>),
-    /// At the leader. Gives `Response::Read` or `Response::Done`.
+    /// At the leader. Gives `Response::Read` or `Response::Reserved`.
     Reserve(Box<ReserveRequest>),
     /// At the leader: ends this transaction's reservation. Gives `Response::Done`.
     Release(TxnId),
@@ -198,6 +202,7 @@ pub enum Response {
     /// The last replica of the region that the store has held.
     RemovedReplica(ReplicaId),
     Survivors(Vec<Survivor>),
+    Reserved(GrantId),
 }
 
 pub type Reply = Result<Response, Error>;

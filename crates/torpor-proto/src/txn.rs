@@ -75,7 +75,7 @@ pub enum Expected {
     /// The key exists, and its newest version has this commit timestamp.
     CommitTs(Timestamp),
     /// For the bulk commands: the key has had a value ever since `exists_since`. It also fails if that
-    /// history is too long to examine.
+    /// history is too long to examine. Its failure has no `actual`.
     History {
         exists_since: Timestamp,
     },

@@ -21,7 +21,7 @@ pub use network::{CallError, Network, SLOW_TRANSFER_DURATION};
 pub use router::{
     BlockingRegion, ClusterChange, ClusterOverview, CommitRequest, Contention, DeletePrefixOptions,
     Freshness, GetResult, LostRegion, MAX_FEED_LAG_MS, MultiGetResult, Problem, ReadOptions,
-    RecoveryReport, RegionInfo, Router, Scan, ScanPage, ScanRow,
+    RecoveryReport, RegionInfo, Reservation, ReservedWriter, Router, Scan, ScanPage, ScanRow,
 };
 pub use transaction::Transaction;
 pub use verify::{Divergence, DivergentKey, UncheckedReplica, VerifyOptions, VerifyReport};

@@ -15,6 +15,7 @@ use torpor_client::{
     ReadOptions, Timestamp,
 };
 use torpor_proto::txn::ReadSet;
+use torpor_routing::ReservedWriter;
 
 use super::IMPORT_ORIGIN;
 use crate::writer::get_key_range;
@@ -87,12 +88,16 @@ impl ImportRun {
                 }
                 // The first try's range can include keys between the prefixes of a certificate.
                 Ok(_) | Err(Error::PermissionDenied(_)) if !is_retry => parts.push(txn.mutations),
-                Ok(_) if self.try_put_hot_key(&txn.mutations, resume_time).await? => {
-                    written_count += 1
-                }
-                // Halving isolates the keys that change too often.
-                Ok(_) => parts
+                // Another key may have been deleted during the pause, and halving isolates it.
+                Ok(Outcome::Conflict) if follows_pause && txn.mutations.len() > 1 => parts
                     .extend(txn.mutations.chunks(txn.mutations.len().div_ceil(2)).map(Vec::from)),
+                Ok(_) => {
+                    let put_count = self.put_with_reservations(&txn.mutations, resume_time).await?;
+                    written_count += put_count;
+                    parts.extend(
+                        Some(txn.mutations[put_count..].to_vec()).filter(|it| !it.is_empty()),
+                    );
+                }
                 Err(error) => return Err(error),
             }
             is_retry = true;
@@ -100,34 +105,42 @@ impl ImportRun {
         Ok(written_count)
     }
 
-    /// Returns whether it has written a single key that changes too often for a read set. The key was
-    /// examined after the pause that ended at `resume_time`.
-    async fn try_put_hot_key(
+    /// Returns how many of the first `mutations` it has written. They were examined after the pause that
+    /// ended at `resume_time`, and the others must be examined again.
+    async fn put_with_reservations(
         &self,
         mutations: &[Mutation],
         resume_time: Option<Instant>,
-    ) -> Result<bool, Error> {
-        let ([put], false) = (mutations, self.is_if_absent) else { return Ok(false) };
-        let (router, timeout) = (self.client.get_router(), self.client.get_timeout());
-        let has_no_new_pause = || self.pause_detector.get_resume_time() == resume_time;
-        let start_time = Instant::now();
-        while has_no_new_pause() {
-            if start_time.elapsed() >= timeout {
-                return Err(Error::Conflict);
+    ) -> Result<usize, Error> {
+        let mut writer = ReservedWriter::new(self.client.get_router(), self.client.get_timeout());
+        let mut remaining = mutations;
+        while !remaining.is_empty() {
+            let reservation = writer.reserve_group(remaining).await?;
+            if self.pause_detector.get_resume_time() != resume_time {
+                writer.release_group(reservation).await;
+                break;
             }
-            let write = router.try_write_hot_key(
-                put.clone(),
-                IMPORT_ORIGIN.into(),
-                None,
-                has_no_new_pause,
-                timeout,
-            );
-            if let Some(commit_ts) = write.await? {
-                self.state.lock().own_commits.push(commit_ts);
-                return Ok(true);
+            let (group, rest) = remaining.split_at(reservation.key_count);
+            let request = CommitRequest {
+                conditions: group.iter().filter_map(|put| self.build_condition(put)).collect(),
+                mutations: group.to_vec(),
+                origin: IMPORT_ORIGIN.into(),
+                ..Default::default()
+            };
+            match writer.commit_group(reservation, request).await? {
+                Some(Outcome::Committed(commit_ts)) => {
+                    self.state.lock().own_commits.push(commit_ts);
+                    remaining = rest;
+                }
+                Some(_) => break,
+                None => {}
             }
         }
-        Ok(false)
+        Ok(mutations.len() - remaining.len())
+    }
+
+    fn build_condition(&self, put: &Mutation) -> Option<Condition> {
+        self.is_if_absent.then(|| Condition { key: put.key().clone(), expected: Expected::Absent })
     }
 
     /// Also returns whether the request's read set is at the start of a pause.
@@ -137,13 +150,6 @@ impl ImportRun {
         is_retry: bool,
     ) -> Result<(CommitRequest, bool), Error> {
         let mut request = CommitRequest { origin: IMPORT_ORIGIN.into(), ..Default::default() };
-        if is_retry
-            && !self.is_if_absent
-            && let [mutation] = &mutations[..]
-        {
-            let (router, timeout) = (self.client.get_router(), self.client.get_timeout());
-            request.id = router.try_reserve_key(mutation.key(), timeout).await;
-        }
         let (fresh_ts, pause_start_ts) = self.fetch_timestamp().await?;
         request.read_set.read_ts = pause_start_ts.unwrap_or(fresh_ts);
         // A first try assumes that nobody else writes, which saves a read and a lookup for each key.
@@ -160,8 +166,7 @@ impl ImportRun {
                         .read_set
                         .spans
                         .extend((!is_optimistic).then(|| KeyRange::from_key(&key)));
-                    let condition = Condition { key, expected: Expected::Absent };
-                    request.conditions.extend(self.is_if_absent.then_some(condition));
+                    request.conditions.extend(self.build_condition(&mutation));
                 }
                 Some(_) if self.is_if_absent => continue,
                 Some(version) if self.is_changed_during_pause(&version) => {

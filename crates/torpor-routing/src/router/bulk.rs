@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_proto::txn::Mutation;
-use torpor_proto::{Error, Key, KeyRange, NodeId, TxnId};
+use torpor_proto::{Error, KeyRange, NodeId};
 
 use super::Router;
 use crate::Network;
@@ -50,13 +50,5 @@ impl<N: Network> Router<N> {
         });
         let key_count = batch.count();
         Ok(mutations.take(key_count).collect())
-    }
-
-    /// Makes the other writers of `key` wait for the transaction with the returned ID, so that it
-    /// does not conflict with them again. A failure costs only another conflict.
-    pub async fn try_reserve_key(&self, key: &Key, timeout: Duration) -> Option<TxnId> {
-        let owner = self.create_identity();
-        let result = self.reserve_and_get(owner, &[key.clone()].into(), &[], timeout).await;
-        result.ok().map(|_| owner.id)
     }
 }

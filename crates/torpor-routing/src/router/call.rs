@@ -329,7 +329,7 @@ impl<N: Network> Router<N> {
         let try_deadline = send_time + silence_timeout;
         request.set_client(self.caller.client);
         if let Request::Region(request) = &mut request {
-            request.needs_reservation = self.caller.needs_reservation;
+            request.required_grant = self.caller.required_grant;
         }
         request.set_timeout(retry.deadline - send_time);
         let loss_timeout =

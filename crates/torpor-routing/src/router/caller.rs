@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use torpor_flow::{MemoryCharge, measure_response};
 use torpor_proto::read::ReadResponse;
-use torpor_proto::request::ClientId;
+use torpor_proto::request::{ClientId, GrantId};
 use torpor_proto::{Error, MonotonicTime};
 
 use super::Router;
@@ -22,7 +22,7 @@ pub(super) struct CallerSettings {
     memory: Option<Arc<MemoryCharge>>,
     /// A local caller needs none, since it drops the calls that it abandons.
     probe: Option<CallerProbe>,
-    pub needs_reservation: bool,
+    pub required_grant: Option<GrantId>,
     /// If set, overload fails no call, and a call has this long after each refusal.
     pub timeout_after_refusal: Option<Duration>,
 }
@@ -46,10 +46,10 @@ impl<N: Network> Router<N> {
         )
     }
 
-    /// Returns a clone whose one-region commits give `Conflict` unless their reservation still holds.
-    pub(super) fn with_required_reservation(&self) -> Self {
+    /// Returns a clone whose commits give `Conflict` unless their reservation still holds.
+    pub(super) fn with_required_reservation(&self, grant: GrantId) -> Self {
         let mut router = self.clone();
-        router.caller.needs_reservation = true;
+        router.caller.required_grant = Some(grant);
         router
     }
 

@@ -181,6 +181,10 @@ impl<N: Network> Router<N> {
         loop {
             let (route, is_one_region) =
                 self.inspect_region(Position::At(anchor_key), retry.deadline, inspect).await?;
+            // The split has ended the reservation, and a coordinator would not check it.
+            if self.caller.required_grant.is_some() && !is_one_region {
+                return Err(Error::Conflict);
+            }
             let build_request = || {
                 let txn = txn.clone();
                 if !is_one_region {

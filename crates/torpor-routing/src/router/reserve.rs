@@ -4,28 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
-use torpor_proto::limits::{MAX_LOCK_WAIT, MAX_READ_KEYS, check_key, check_limit};
-use torpor_proto::read::{ReadResponse, ReserveRequest};
+use torpor_proto::limits::{
+    MAX_LOCK_WAIT, MAX_READ_KEYS, RESERVATION_TIMEOUT, check_key, check_limit,
+};
+use torpor_proto::read::ReserveRequest;
 use torpor_proto::request::{RegionOperation, RegionRequest, Request, Response};
-use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, TxnIdentity};
-use torpor_proto::{Error, Key, MonotonicTime, Timestamp, TxnId};
+use torpor_proto::txn::TxnIdentity;
+use torpor_proto::{Error, Key, MonotonicTime, TxnId};
 
 use super::health::SILENCE_TIMEOUT;
 use super::read::get_read_ts;
-use super::{
-    CommitRequest, Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target,
-};
+use super::{Freshness, GetResult, MultiGetResult, ReadOptions, Retry, Router, Target};
 use crate::Network;
-use crate::network::expect_response;
 use crate::route_page::Position;
 
 /// The regions are reserved one after another, all within the time that a reservation lasts.
 pub(crate) const MAX_RESERVED_KEYS: usize = 16;
-const RESERVED_WRITE_TRY_COUNT: usize = 2;
-/// A full queue refuses its youngest reservation, and each try of a bulk command has a new identity.
-const BULK_RESERVATION_AGE_MS: u64 = 60_000;
 
 impl<N: Network> Router<N> {
     /// Reserves `reserved_keys` for the transaction `owner`, and reads `keys` in a snapshot that
@@ -53,11 +48,12 @@ impl<N: Network> Router<N> {
                 keys: reserved_keys.difference(&held_keys).cloned().collect(),
                 holds_other_keys: !held_keys.is_empty(),
                 needs_read: true,
+                lifetime: RESERVATION_TIMEOUT,
             };
             let key = if held_keys.is_empty() { &first_key } else { &request.keys[0] }.clone();
             match self.reserve_region(&key, request, deadline).await {
-                Ok((part, Some(response))) => break (part, response),
-                Ok((part, None)) => held_keys.extend(part),
+                Ok((part, Response::Read(response))) => break (part, response),
+                Ok((part, _)) => held_keys.extend(part),
                 Err(error) => {
                     self.release_keys(owner.id, held_keys.iter()).await;
                     match error {
@@ -90,90 +86,18 @@ impl<N: Network> Router<N> {
         Ok(MultiGetResult { results, read_ts })
     }
 
-    /// Is [`Self::try_reserve_key`] without the snapshot, whose round trips shorten the reservation.
-    async fn try_reserve_unread_key(
-        &self,
-        key: &Key,
-        timeout: Duration,
-    ) -> Result<Option<TxnId>, Error> {
-        let (mut owner, keys) = (self.create_identity(), [key.clone()].into_iter().collect());
-        owner.first_try_ms = owner.first_try_ms.saturating_sub(BULK_RESERVATION_AGE_MS);
-        let request = ReserveRequest { owner, keys, holds_other_keys: false, needs_read: false };
-        match self.reserve_region(key, request, self.compute_deadline(timeout)).await {
-            Err(Error::Busy(_) | Error::Contended(_) | Error::Overloaded(_)) => Ok(None),
-            result => result.map(|_| Some(owner.id)),
-        }
-    }
-
-    /// Writes a key that changes too often for a read set, if it has had a value ever since
-    /// `exists_since`. `is_still_needed` is asked just before each commit.
-    pub async fn try_write_hot_key(
-        &self,
-        mutation: Mutation,
-        origin: Bytes,
-        exists_since: Option<Timestamp>,
-        is_still_needed: impl Fn() -> bool,
-        timeout: Duration,
-    ) -> Result<Option<Timestamp>, Error> {
-        let condition = exists_since.map(|exists_since| Condition {
-            key: mutation.key().clone(),
-            expected: Expected::History { exists_since },
-        });
-        let request = CommitRequest {
-            conditions: Vec::from_iter(condition),
-            mutations: vec![mutation],
-            origin,
-            ..Default::default()
-        };
-        for _ in 0..RESERVED_WRITE_TRY_COUNT {
-            if let Some(commit_ts) =
-                self.try_write_in_turn(request.clone(), &is_still_needed, timeout).await?
-            {
-                return Ok(Some(commit_ts));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Reserves the key of `request`, and commits only if that reservation still holds, which takes one
-    /// round trip. So it replaces no write that follows the caller's departure.
-    async fn try_write_in_turn(
-        &self,
-        request: CommitRequest,
-        is_still_needed: impl FnOnce() -> bool,
-        timeout: Duration,
-    ) -> Result<Option<Timestamp>, Error> {
-        let id = self.try_reserve_unread_key(request.mutations[0].key(), timeout).await?;
-        if id.is_none() || !is_still_needed() {
-            return Ok(None);
-        }
-        self.confirm_caller(self.compute_deadline(timeout)).await?;
-        let request = CommitRequest { id, ..request };
-        let txn = self.prepare_dated_txn(request, timeout).await?;
-        let outcome = match self.with_required_reservation().commit_txn(&txn, timeout).await {
-            Err(Error::Conflict) => None,
-            // A resend after a lost reply finds no reservation either.
-            Err(error @ Error::OutcomeUnknown(_)) => {
-                self.find_outcome(&txn, self.compute_deadline(timeout)).await.or(Err(error))?
-            }
-            result => Some(result?),
-        };
-        let Some(Outcome::Committed(commit_ts)) = outcome else { return Ok(None) };
-        Ok(Some(commit_ts))
-    }
-
     /// Reserves those keys of `request` that are in the region of `key`, and returns them. If those
     /// are all of its keys, it also makes the read of `request`.
-    async fn reserve_region(
+    pub(super) async fn reserve_region(
         &self,
         key: &Key,
         request: ReserveRequest,
         deadline: MonotonicTime,
-    ) -> Result<(Vec<Key>, Option<ReadResponse>), Error> {
+    ) -> Result<(Vec<Key>, Response), Error> {
         let mut retry = Retry::new_refusable(deadline);
         (retry.is_reservation, retry.holds_keys) = (true, request.holds_other_keys);
         loop {
-            let (route, range) = self.locate_region(Position::At(key), deadline).await?;
+            let (route, range) = self.locate_region(Position::At(key), retry.deadline).await?;
             let mut part = request.clone();
             part.keys.retain(|key| range.contains(key));
             part.needs_read &= part.keys.len() == request.keys.len();
@@ -185,11 +109,7 @@ impl<N: Network> Router<N> {
             };
             match self.call_region(key, route, Target::Leader, &mut retry, build_request).await {
                 Err(Error::StaleRoute(_)) => {}
-                Ok(_) if !part.needs_read => return Ok((part.keys.into_vec(), None)),
-                reply => {
-                    let response = expect_response!(reply?, Response::Read)?;
-                    return Ok((part.keys.into_vec(), Some(response)));
-                }
+                reply => return Ok((part.keys.into_vec(), reply?)),
             }
         }
     }

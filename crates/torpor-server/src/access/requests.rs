@@ -25,7 +25,7 @@ impl Caller {
                 operation,
                 timeout_ms: _,
                 client: _,
-                needs_reservation: _,
+                required_grant: _,
             }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
             Request::Ping => Ok(()),
@@ -66,6 +66,9 @@ impl Caller {
         match operation {
             RegionOperation::Read(ReadRequest { target, consistency: _ }) => match target {
                 ReadTarget::Keys(keys) => {
+                    keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
+                }
+                ReadTarget::History { keys, since_ts: _ } => {
                     keys.iter().try_for_each(|key| self.check_key(Role::ReadOnly, key))
                 }
                 ReadTarget::Scan { range, is_reverse: _, row_limit: _, shard: _ } => {

@@ -27,6 +27,7 @@ mod missing_voters;
 mod old_disks;
 mod operator_commands;
 mod overload;
+mod prefix_deletions;
 mod reads;
 mod reconnected_feed;
 mod region_changes;

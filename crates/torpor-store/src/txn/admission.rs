@@ -1,6 +1,8 @@
 //! Passes proposals through the lock table, and carries out its answers.
 
-use torpor_proto::limits::MAX_LOCK_WAIT;
+use std::time::Duration;
+
+use torpor_proto::limits::{MAX_LOCK_WAIT, MAX_RESERVATION_LIFETIME, RESERVATION_TIMEOUT};
 use torpor_proto::read::{Consistency, ReadRequest, ReadTarget};
 use torpor_proto::request::Response;
 use torpor_proto::txn::{LockResponse, Outcome};
@@ -29,6 +31,13 @@ impl Proposal {
         }
     }
 
+    fn get_reservation_lifetime(&self) -> Duration {
+        match self {
+            Self::Reserve(request) => request.lifetime.min(MAX_RESERVATION_LIFETIME),
+            _ => RESERVATION_TIMEOUT,
+        }
+    }
+
     fn holds_other_keys(&self) -> bool {
         match self {
             Self::Commit(_) | Self::RecordOutcome(_) => false,
@@ -41,6 +50,14 @@ impl Proposal {
 impl Proposer<'_> {
     pub fn submit(&mut self, submission: Submission) {
         let hold = match &submission.proposal {
+            // The check is here, since other writes can pass during a prefetch or before a resubmission.
+            Proposal::Commit(txn)
+                if submission.required_grant.is_some()
+                    && submission.required_grant
+                        != self.pipeline.table.find_grant(txn.header.id) =>
+            {
+                return self.context.output.reply(submission.token, Err(Error::Conflict));
+            }
             Proposal::Lock(request) if self.pipeline.locks.contains_key(&request.attempt) => {
                 return self.confirm_lock(submission.token);
             }
@@ -82,6 +99,7 @@ impl Proposer<'_> {
             hold,
             holds_other_keys: proposal.holds_other_keys(),
             reserving_client: matches!(proposal, Proposal::Reserve(_)).then_some(submission.client),
+            lifetime: proposal.get_reservation_lifetime(),
             deadline: if may_wait { submission.deadline.min(now + MAX_LOCK_WAIT) } else { now },
             payload: (submission, hold),
         };
@@ -147,7 +165,11 @@ impl Proposer<'_> {
                 let read = ReadRequest { target: ReadTarget::Keys(request.keys), consistency };
                 self.reserved_reads.push((submission.token, read));
             }
-            Proposal::Reserve(_) => self.context.output.reply(submission.token, Ok(Response::Done)),
+            Proposal::Reserve(request) => {
+                let grant = self.pipeline.table.find_grant(request.owner.id);
+                let reply = grant.map(Response::Reserved).ok_or(Error::Busy(self.descriptor.id));
+                self.context.output.reply(submission.token, reply);
+            }
             Proposal::Lock(_) if hold == Hold::Reservation => {
                 self.context
                     .output

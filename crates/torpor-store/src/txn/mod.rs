@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use torpor_proto::check::{DiskState, Health};
 use torpor_proto::read::{ReadTarget, ReserveRequest};
-use torpor_proto::request::{ClientId, Response};
+use torpor_proto::request::{ClientId, GrantId, Response};
 use torpor_proto::txn::{
     AttemptId, ContentHash, LockRequest, OutcomeRequest, RetryKey, Txn, TxnIdentity,
 };
@@ -30,6 +30,7 @@ pub(crate) use self::pipeline::Pipeline;
 use self::pipeline::Waiter;
 pub(crate) use self::prefetch::Prefetch;
 use self::proposer::Proposer;
+pub(crate) use self::validation::{SEEK_COST, estimate_copy_cost};
 pub(crate) use self::validation_budget::ValidationBudget;
 use crate::internal::DecisionAnswer;
 use crate::io::Token;
@@ -51,6 +52,7 @@ pub(crate) struct Submission {
     /// The caller has left by then.
     pub deadline: MonotonicTime,
     pub proposal: Proposal,
+    pub required_grant: Option<GrantId>,
 }
 
 impl Proposal {
@@ -215,10 +217,6 @@ impl Replica {
             Ok(()) => self.with_proposer(context, |it| it.report_outcome(token, key, content_hash)),
             Err(error) => context.output.reply(token, Err(error)),
         }
-    }
-
-    pub(crate) fn has_reservation(&mut self, owner: TxnId) -> bool {
-        self.get_pipeline().is_some_and(|pipeline| pipeline.table.is_reserved(owner))
     }
 
     pub(crate) fn release_reservation(

@@ -76,6 +76,7 @@ mod tests {
             token: Token(1),
             client: ClientId(1),
             deadline: Default::default(),
+            required_grant: None,
             proposal: Proposal::Commit(Txn { conditions, ..Txn::default() }.into()),
         };
         Prefetch { region: RegionId(1), submission, meter: budget.create_meter(None) }.run(&engine)

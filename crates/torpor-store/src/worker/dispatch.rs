@@ -36,8 +36,9 @@ impl Worker {
             };
             return context.output.reply(token, reply);
         };
+        let (client, required_grant) = (request.client, request.required_grant);
         let create_submission =
-            |proposal| Submission { token, client: request.client, deadline, proposal };
+            |proposal| Submission { token, client, deadline, proposal, required_grant };
         match request.operation {
             RegionOperation::Read(read) => context.borrow_reader().start_read(replica, token, read),
             RegionOperation::Checksum(request) => {
@@ -57,13 +58,6 @@ impl Worker {
                 let survivor = replica.describe_survivor(context);
                 let response = survivor.map(Box::new).map(Response::Survivor);
                 context.output.reply(token, response.ok_or(Error::StaleRoute(request.region)));
-            }
-            RegionOperation::Commit(txn)
-                if request.needs_reservation
-                    && replica.is_leader()
-                    && !replica.has_reservation(txn.header.id) =>
-            {
-                context.output.reply(token, Err(Error::Conflict))
             }
             RegionOperation::Commit(txn) => {
                 replica.submit(create_submission(Proposal::Commit(txn)), context)

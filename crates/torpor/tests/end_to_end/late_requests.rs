@@ -140,7 +140,8 @@ async fn delayed_batch_overwrites_a_later_write_only_if_its_import_still_runs() 
     for (key, is_abandoned) in [(Key::from("a"), true), (Key::from("b"), false)] {
         import_client.put(key.clone(), "old").await.unwrap();
         // The batch waits at the leader until the owner of this reservation has committed.
-        let id = client.get_router().try_reserve_key(&key, TEST_TIMEOUT).await;
+        let (owner, keys) = (client.get_router().create_identity(), [key.clone()].into());
+        client.get_router().reserve_and_get(owner, &keys, &[], TEST_TIMEOUT).await.unwrap();
         let (input, progress) = (format_csv([(&key, &"imported".into())]), Progress::default());
         let mut import =
             Box::pin(import_rows(&import_client, input, ImportOptions::default(), &progress));
@@ -148,7 +149,7 @@ async fn delayed_batch_overwrites_a_later_write_only_if_its_import_still_runs() 
         let import = (result.is_err() && !is_abandoned).then_some(import);
         tokio::time::sleep(Duration::from_millis(50)).await;
         let mutations = vec![Mutation::Put { key: key.clone(), value: "later".into() }];
-        let request = CommitRequest { mutations, id, ..CommitRequest::default() };
+        let request = CommitRequest { mutations, id: Some(owner.id), ..CommitRequest::default() };
         client.commit_txn(&client.prepare_txn(request).unwrap()).await.unwrap();
         if let Some(import) = import {
             assert_eq!(import.await.unwrap().written_count, 1);

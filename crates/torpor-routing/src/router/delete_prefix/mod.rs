@@ -13,17 +13,13 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future, 
 use torpor_proto::error::abbreviate_key;
 use torpor_proto::keys::get_successor;
 use torpor_proto::limits::{MAX_READ_KEYS, check_key};
-use torpor_proto::txn::{Condition, Expected, Mutation, Outcome, ReadSet};
-use torpor_proto::{Error, Key, KeyRange, Timestamp, TxnId};
+use torpor_proto::txn::{Mutation, Outcome, ReadSet};
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
-use super::{CommitRequest, Freshness, ReadOptions, Router, Scan};
+use super::{CommitRequest, ReadOptions, Router, Scan};
 use crate::Network;
 
 const MAX_PARALLEL_DELETES: usize = 16;
-/// For all batches together. A read can return a value of 1 MiB.
-const MAX_PARALLEL_LOOKUPS: usize = 64;
-/// Fewer overwritten keys are examined sooner with gets than with a feed.
-const MIN_FEED_KEY_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct DeletePrefixOptions {
@@ -37,7 +33,7 @@ impl<N: Network> Router<N> {
     /// count of each batch. `timeout` applies to each request.
     ///
     /// If such a key may remain, the stream ends with `Superseded`: its history has been collected,
-    /// or it is overwritten so often that no round trip to a remote caller fits between two writes.
+    /// or it keeps changing and no reservation of it has lasted until its commit.
     pub fn delete_prefix(
         &self,
         prefix: &[u8],
@@ -122,105 +118,31 @@ impl<N: Network> Deletion<N> {
     }
 
     async fn delete_batches(self: Arc<Self>, batches: Vec<Batch>) -> Vec<Result<u64, Error>> {
-        let max_lookups = MAX_PARALLEL_LOOKUPS / batches.len();
-        future::join_all(batches.into_iter().map(|batch| self.delete_batch(batch, max_lookups)))
-            .await
+        future::join_all(batches.into_iter().map(|batch| self.delete_batch(batch))).await
     }
 
-    async fn delete_batch(&self, batch: Batch, max_lookups: usize) -> Result<u64, Error> {
-        let (mut changed, unchanged): (Vec<_>, _) =
-            batch.versions.into_iter().partition(|version| version.1 > self.start_ts);
-        let mut deleted_count =
-            self.delete_versions(unchanged, Some(batch.read_ts), &mut changed).await?;
-        // The keys that keep changing are left to reservations.
-        let mut max_key_count = usize::MAX;
-        while (MIN_FEED_KEY_COUNT..=max_key_count).contains(&changed.len()) {
-            max_key_count = changed.len() / 2;
-            changed.sort();
-            match self.retain_overwritten(&mut changed).await {
-                Err(Error::TooOld(_)) => break,
-                result => result?,
-            }
-            self.confirm_caller().await?;
-            let versions = std::mem::take(&mut changed);
-            deleted_count += self.delete_versions(versions, None, &mut changed).await?;
+    async fn delete_batch(&self, Batch { versions, read_ts }: Batch) -> Result<u64, Error> {
+        let select_keys = |is_selected: &dyn Fn(Timestamp) -> bool| {
+            Vec::from_iter(versions.iter().filter(|it| is_selected(it.1)).map(|it| it.0.clone()))
+        };
+        let (unchanged, mut is_deleted) = (select_keys(&|ts| ts <= self.start_ts), false);
+        if let (Some(first_key), Some(last_key)) = (unchanged.first(), unchanged.last()) {
+            // One range saves the store a lookup for each key.
+            let spans = vec![KeyRange::new(first_key.clone(), get_successor(last_key))];
+            is_deleted = self.try_delete(&unchanged, ReadSet { read_ts, spans }).await?;
         }
-        let deletes = changed.into_iter().map(|(key, _)| self.delete_if_overwritten(key));
-        let results: Vec<_> =
-            stream::iter(deletes).buffer_unordered(max_lookups).try_collect().await?;
-        Ok(deleted_count + results.into_iter().map(u64::from).sum::<u64>())
+        let remaining = select_keys(&|ts| !is_deleted || ts > self.start_ts);
+        let deleted_count = (versions.len() - remaining.len()) as u64;
+        Ok(deleted_count + self.delete_unless_created(remaining).await?)
     }
 
-    /// Deletes those of `versions` that are still the newest, and adds the newer ones to `changed`.
-    async fn delete_versions(
-        &self,
-        versions: Vec<Version>,
-        mut scan_ts: Option<Timestamp>,
-        changed: &mut Vec<Version>,
-    ) -> Result<u64, Error> {
-        let (mut groups, mut deleted_count) = (vec![versions], 0);
-        // Each failure removes a key and halves its group, so writers cannot starve the other keys.
-        while let Some(versions) = groups.pop() {
-            if versions.is_empty() || self.try_delete(&versions, scan_ts.take(), None).await? {
-                deleted_count += versions.len() as u64;
-                continue;
-            }
-            let (mut unchanged, newer): (Vec<_>, Vec<_>) =
-                (self.scan_versions(&versions, Freshness::Fresh).await?.into_iter())
-                    .partition(|version| versions.binary_search(version).is_ok());
-            changed.extend(newer);
-            groups.extend([unchanged.split_off(unchanged.len() / 2), unchanged]);
-        }
-        Ok(deleted_count)
-    }
-
-    /// Deletes the keys unless one has a newer version. With `scan_ts`, at which they had none, it
-    /// tests their whole range, which saves the store a lookup for each key.
-    async fn try_delete(
-        &self,
-        versions: &[Version],
-        scan_ts: Option<Timestamp>,
-        id: Option<TxnId>,
-    ) -> Result<bool, Error> {
-        let mutations =
-            versions.iter().map(|(key, _)| Mutation::Delete { key: key.clone() }).collect();
-        let origin = self.options.origin.clone();
-        let mut request = CommitRequest { mutations, origin, id, ..CommitRequest::default() };
-        if let Some(read_ts) = scan_ts {
-            request.read_set = ReadSet { read_ts, spans: vec![get_covering_range(versions)] };
-        } else {
-            request.conditions.extend(versions.iter().map(|(key, commit_ts)| Condition {
-                key: key.clone(),
-                expected: Expected::CommitTs(*commit_ts),
-            }));
-        }
+    async fn try_delete(&self, keys: &[Key], read_set: ReadSet) -> Result<bool, Error> {
+        let request = CommitRequest { read_set, ..self.build_request(keys) };
         Ok(matches!(self.router.commit(request, self.timeout).await?, Outcome::Committed(_)))
     }
 
-    /// Reads the keys of `versions` again, and leaves out the absent ones.
-    async fn scan_versions(
-        &self,
-        versions: &[Version],
-        freshness: Freshness,
-    ) -> Result<Vec<Version>, Error> {
-        let (mut remaining, mut found) = (Some(get_covering_range(versions)), Vec::new());
-        while let Some(range) = remaining {
-            let scan = Scan { range, is_reverse: false, row_limit: MAX_READ_KEYS as u32 };
-            let options = ReadOptions { freshness, store: None };
-            let page = self.router.scan(scan, options, self.timeout).await?;
-            // The keys of a page share its buffer, so those of `versions` are kept instead.
-            found.extend(page.rows.iter().filter_map(|scanned| {
-                let index =
-                    versions.binary_search_by_key(&&scanned.row.key, |(key, _)| key).ok()?;
-                Some((versions[index].0.clone(), scanned.row.commit_ts))
-            }));
-            remaining = page.remaining;
-        }
-        Ok(found)
+    fn build_request(&self, keys: &[Key]) -> CommitRequest {
+        let mutations = keys.iter().map(|key| Mutation::Delete { key: key.clone() }).collect();
+        CommitRequest { mutations, origin: self.options.origin.clone(), ..CommitRequest::default() }
     }
-}
-
-/// `versions` are ascending by key, and not empty.
-fn get_covering_range(versions: &[Version]) -> KeyRange {
-    KeyRange::new(versions[0].0.clone(), get_successor(&versions[versions.len() - 1].0))
 }

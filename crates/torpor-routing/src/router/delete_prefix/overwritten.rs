@@ -1,140 +1,136 @@
 //! The keys that are written during a deletion. An overwritten one is deleted, and a created one remains.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use torpor_proto::read::{Consistency, ReadTarget, Row};
+use torpor_proto::txn::{Condition, Expected, Outcome, ReadSet};
+use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
-use torpor_proto::txn::Mutation;
-use torpor_proto::{Error, Key, Timestamp};
+use super::Deletion;
+use crate::Network;
+use crate::router::read::{PrefixRead, get_read_ts};
+use crate::router::reserved_writer::{MAX_GROUP_KEYS, ReservedWriter};
 
-use super::{Deletion, Version, get_covering_range};
-use crate::network::run_until;
-use crate::{FeedEvent, FeedOptions, FeedStart, Freshness, Network, ReadOptions};
-
-/// A feed reads the rest of a longer history, since scans can be slower than the key's writers.
-const MAX_READ_VERSIONS: usize = 16;
-/// The same holds once the scans have taken as long as a feed does.
-const MAX_VERSION_READ_DURATION: Duration = Duration::from_secs(1);
-const MIN_TRY_COUNT: usize = 8;
+/// Ascending keys that have existed from the start of the deletion until `checked_ts`.
+struct Candidates {
+    keys: Vec<Key>,
+    checked_ts: Timestamp,
+}
 
 impl<N: Network> Deletion<N> {
-    /// Keeps the versions of those keys that have existed ever since the start.
-    pub(super) async fn retain_overwritten(
+    /// Deletes those of the ascending `keys` that have existed ever since the start, and counts them.
+    pub(super) async fn delete_unless_created(&self, keys: Vec<Key>) -> Result<u64, Error> {
+        let mut candidates = Candidates { keys, checked_ts: self.start_ts };
+        self.retain_existing(&mut candidates).await?;
+        let Candidates { keys, checked_ts } = &candidates;
+        if keys.is_empty() {
+            return Ok(0);
+        }
+        self.router.confirm_caller(self.router.compute_deadline(self.timeout)).await?;
+        let spans = keys.iter().map(|key| KeyRange::from_key(key)).collect();
+        if self.try_delete(keys, ReadSet { read_ts: *checked_ts, spans }).await? {
+            return Ok(keys.len() as u64);
+        }
+        let (mut writer, mut deleted_count) = (ReservedWriter::new(&self.router, self.timeout), 0);
+        for keys in keys.chunks(MAX_GROUP_KEYS) {
+            let candidates = Candidates { keys: keys.to_vec(), checked_ts: *checked_ts };
+            deleted_count += self.delete_with_reservations(&mut writer, candidates).await?;
+        }
+        Ok(deleted_count)
+    }
+
+    /// The leader examines the history since `checked_ts`, and refuses a commit if that is too long.
+    async fn delete_with_reservations(
         &self,
-        versions: &mut Vec<Version>,
-    ) -> Result<(), Error> {
-        let first_versions = self.scan_versions(versions, Freshness::At(self.start_ts)).await?;
-        versions.retain(|(key, _)| contains_key(&first_versions, key));
-        let deleted_keys = self.list_deleted_keys(versions.clone(), self.start_ts).await?;
-        versions.retain(|(key, _)| !deleted_keys.contains(key));
+        writer: &mut ReservedWriter<N>,
+        mut candidates: Candidates,
+    ) -> Result<u64, Error> {
+        let (mut deleted_count, mut refusal_count) = (0, 0);
+        while let Some(first_key) = candidates.keys.first() {
+            let deletes = self.build_request(&candidates.keys).mutations;
+            let reservation = match writer.reserve_group(&deletes).await {
+                Err(Error::Conflict) => {
+                    self.kept_key.get_or_init(|| first_key.clone());
+                    break;
+                }
+                result => result?,
+            };
+            // The writers add too much history in one round trip. They add none while they wait.
+            if refusal_count >= 2 {
+                self.retain_existing(&mut candidates).await?;
+            }
+            let last_key = deletes[reservation.key_count - 1].key();
+            let group = &candidates.keys[..candidates.keys.partition_point(|key| key <= last_key)];
+            if group.is_empty() {
+                writer.release_group(reservation).await;
+                continue;
+            }
+            let expected = Expected::History { exists_since: candidates.checked_ts };
+            let build_condition =
+                |key: &Key| Condition { key: key.clone(), expected: expected.clone() };
+            let (mut request, key_count) = (self.build_request(group), group.len());
+            request.conditions.extend(group.iter().map(build_condition));
+            match writer.commit_group(reservation, request).await? {
+                Some(Outcome::Committed(_)) => {
+                    candidates.keys.drain(..key_count);
+                    (deleted_count, refusal_count) = (deleted_count + key_count as u64, 0);
+                }
+                Some(_) => {
+                    refusal_count += 1;
+                    self.retain_existing(&mut candidates).await?;
+                }
+                None => {}
+            }
+        }
+        Ok(deleted_count)
+    }
+
+    /// Advances `candidates` to a fresh timestamp. A replica reads their history, and returns no value.
+    async fn retain_existing(&self, candidates: &mut Candidates) -> Result<(), Error> {
+        let (keys, since_ts) = (std::mem::take(&mut candidates.keys), candidates.checked_ts);
+        let (mut unread_keys, mut consistency) = (&keys[..], Consistency::FreshSnapshot);
+        while !unread_keys.is_empty() {
+            let (_, mut page, rest) = self.read_history(unread_keys, since_ts, consistency).await?;
+            candidates.checked_ts = get_read_ts(&page)?;
+            (unread_keys, consistency) = (rest, Consistency::At(candidates.checked_ts));
+            if let Some(last_row) = page.rows.pop() {
+                page.rows.extend(self.complete_history(last_row, since_ts).await?);
+            }
+            for Row { key, commit_ts, .. } in page.rows {
+                match commit_ts <= since_ts {
+                    true => candidates.keys.push(key),
+                    false => _ = self.kept_key.set(key),
+                }
+            }
+        }
         Ok(())
     }
 
-    /// Returns whether it has deleted `key`, which has been written since the start.
-    pub(super) async fn delete_if_overwritten(&self, key: Key) -> Result<bool, Error> {
-        let delete = async {
-            let first_version =
-                self.read_version(key.clone(), Freshness::At(self.start_ts)).await?;
-            Ok(first_version.is_some() && self.delete_unless_recreated(&key).await?)
-        };
-        match delete.await {
-            Err(Error::TooOld(_) | Error::Conflict) => {
-                self.kept_key.get_or_init(|| key);
-                Ok(false)
-            }
-            result => result,
-        }
-    }
-
-    /// `key` existed at the start. Its leader examines a short history, and this router a longer one.
-    async fn delete_unless_recreated(&self, key: &Key) -> Result<bool, Error> {
-        let Self { router, timeout, .. } = self;
-        let (mut checked_ts, deadline) = (self.start_ts, router.compute_deadline(*timeout));
-        let is_before = |time| router.get_network().now() < time;
-        for _ in (0..).take_while(|index| *index < MIN_TRY_COUNT || is_before(deadline)) {
-            let (delete, origin) =
-                (Mutation::Delete { key: key.clone() }, self.options.origin.clone());
-            let write =
-                router.try_write_hot_key(delete, origin, Some(checked_ts), || true, *timeout);
-            if write.await?.is_some() {
-                return Ok(true);
-            }
-            let Some(version) = self.read_version(key.clone(), Freshness::Fresh).await? else {
-                return Ok(false);
+    /// Reads the pages that continue the history of `row`.
+    async fn complete_history(
+        &self,
+        mut row: Row,
+        since_ts: Timestamp,
+    ) -> Result<Option<Row>, Error> {
+        let keys = [row.key.clone()];
+        while row.commit_ts > since_ts {
+            let consistency = Consistency::At(row.commit_ts.previous());
+            let page = match self.read_history(&keys, since_ts, consistency).await {
+                Err(Error::TooOld(_)) => break,
+                result => result?.1,
             };
-            let from_ts = std::mem::replace(&mut checked_ts, version.1);
-            if !self.list_deleted_keys(vec![version], from_ts).await?.is_empty() {
-                return Ok(false);
-            }
+            let Some(older_row) = page.rows.first() else { return Ok(None) };
+            row.commit_ts = older_row.commit_ts;
         }
-        Err(Error::Conflict)
+        Ok(Some(row))
     }
 
-    pub(super) async fn confirm_caller(&self) -> Result<(), Error> {
-        self.router.confirm_caller(self.router.compute_deadline(self.timeout)).await
-    }
-
-    /// Lists the keys that existed at `from_ts`, and were deleted before their entry in `versions`.
-    /// One scan steps back over a transaction for all of its keys.
-    async fn list_deleted_keys(
+    async fn read_history<'a>(
         &self,
-        mut versions: Vec<Version>,
-        from_ts: Timestamp,
-    ) -> Result<BTreeSet<Key>, Error> {
-        let mut deleted_keys = BTreeSet::new();
-        let deadline = self.router.compute_deadline(MAX_VERSION_READ_DURATION);
-        for remaining_scans in (0..=MAX_READ_VERSIONS).rev() {
-            versions.retain(|version| version.1 > from_ts);
-            let Some(&(_, commit_ts)) = versions.get(versions.len() / 2) else { break };
-            let key_count = versions.iter().filter(|version| version.1 == commit_ts).count();
-            if key_count * remaining_scans < versions.len()
-                || self.router.get_network().now() > deadline
-            {
-                deleted_keys.extend(self.read_deletes_from_feed(&versions, from_ts).await?);
-                break;
-            }
-            let written = Vec::from_iter(versions.extract_if(.., |version| version.1 == commit_ts));
-            let previous =
-                self.scan_versions(&written, Freshness::At(commit_ts.previous())).await?;
-            let keys = written.into_iter().map(|(key, _)| key);
-            deleted_keys.extend(keys.filter(|key| !contains_key(&previous, key)));
-            versions.extend(previous);
-            versions.sort();
-        }
-        Ok(deleted_keys)
+        keys: &'a [Key],
+        since_ts: Timestamp,
+        consistency: Consistency,
+    ) -> Result<PrefixRead<'a>, Error> {
+        let build_target = move |keys: &[Key]| ReadTarget::History { keys: keys.into(), since_ts };
+        let deadline = self.router.compute_deadline(self.timeout);
+        self.router.read_key_prefix(keys, build_target, consistency, None, deadline).await
     }
-
-    async fn read_deletes_from_feed(
-        &self,
-        versions: &[Version],
-        from_ts: Timestamp,
-    ) -> Result<BTreeSet<Key>, Error> {
-        let to_ts = versions.iter().map(|version| version.1).max().unwrap_or(from_ts);
-        let (ranges, start) = (vec![get_covering_range(versions)], FeedStart::After(from_ts));
-        let options = FeedOptions { ranges, start, ..FeedOptions::default() };
-        let mut feed = self.router.subscribe(options, self.timeout).await?;
-        let mut deleted_keys = BTreeSet::new();
-        while feed.get_resolved_ts() < to_ts {
-            let deadline = self.router.compute_deadline(self.timeout);
-            let events = run_until(self.router.get_network(), deadline, feed.read_events()).await;
-            let stall =
-                || Error::Unavailable("the feed of an overwritten key did not advance".into());
-            for event in events.ok_or_else(stall)?? {
-                let FeedEvent::Txn(txn) = event else { continue };
-                let deletes =
-                    txn.mutations.iter().filter(|it| it.value().is_none()).map(Mutation::key);
-                deleted_keys.extend(deletes.filter(|key| contains_key(versions, key)).cloned());
-            }
-        }
-        Ok(deleted_keys)
-    }
-
-    async fn read_version(&self, key: Key, freshness: Freshness) -> Result<Option<Version>, Error> {
-        let options = ReadOptions { freshness, store: None };
-        let row = self.router.get(key.clone(), options, self.timeout).await?.row;
-        Ok(row.map(|row| (key, row.commit_ts)))
-    }
-}
-
-fn contains_key(versions: &[Version], key: &Key) -> bool {
-    versions.binary_search_by_key(&key, |(key, _)| key).is_ok()
 }

@@ -21,7 +21,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use torpor_proto::request::ClientId;
+use torpor_proto::limits::RESERVATION_TIMEOUT;
+use torpor_proto::request::{ClientId, GrantId};
 use torpor_proto::txn::{AttemptId, TxnIdentity};
 use torpor_proto::{Key, MonotonicTime, TxnId};
 
@@ -29,14 +30,12 @@ use self::index::FootprintIndex;
 use self::queue::KeyQueue;
 pub(crate) use self::request::{Footprint, Hold, Refusal, Request};
 
-/// How long a reservation lasts, and how long a request may wait while it holds other keys.
-const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
-
 struct Entry<T> {
     owner: TxnIdentity,
     footprint: Footprint,
     hold: Hold,
     reserving_client: Option<ClientId>,
+    lifetime: Duration,
     /// When the reservation that this entry has taken over ends. Repeating it does not extend it.
     inherited_expiry: Option<MonotonicTime>,
     state: State<T>,
@@ -164,6 +163,7 @@ impl<T> LockTable<T> {
             footprint,
             hold,
             reserving_client: None,
+            lifetime: Duration::ZERO,
             inherited_expiry: None,
             state,
             successors,
@@ -180,8 +180,10 @@ impl<T> LockTable<T> {
             .is_some_and(|it| it.hold == Hold::Lock(attempt) && matches!(it.state, State::Granted))
     }
 
-    pub fn is_reserved(&self, owner: TxnId) -> bool {
-        self.entries.get(&owner).is_some_and(|entry| matches!(entry.state, State::Reserved { .. }))
+    /// The expiry identifies a reservation: repeating it keeps that, and a later one has another.
+    pub fn find_grant(&self, owner: TxnId) -> Option<GrantId> {
+        let State::Reserved { expiry } = self.entries.get(&owner)?.state else { return None };
+        Some(GrantId(expiry.0))
     }
 
     /// Returns whether a coordinator's attempt of `owner` has an entry.
@@ -361,6 +363,7 @@ impl<T> LockTable<T> {
             hold,
             holds_other_keys,
             reserving_client,
+            lifetime,
             mut deadline,
             payload,
         } = request;
@@ -397,6 +400,7 @@ impl<T> LockTable<T> {
             footprint,
             hold,
             reserving_client,
+            lifetime,
             inherited_expiry,
             state,
             successors,
@@ -413,7 +417,7 @@ impl<T> LockTable<T> {
         let entry = self.get_entry(id);
         let (hold, state) = match entry.hold {
             Hold::Reservation => {
-                let expiry = entry.inherited_expiry.unwrap_or(now + RESERVATION_TIMEOUT);
+                let expiry = entry.inherited_expiry.unwrap_or(now + entry.lifetime);
                 (entry.hold, State::Reserved { expiry })
             }
             hold => (hold, State::Granted),

@@ -1,5 +1,7 @@
 //! What a lock table is asked, and what it answers.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::request::ClientId;
@@ -93,6 +95,8 @@ pub(crate) struct Request<T> {
     /// Set for the reservation of a read. Its client resends it after `Busy`, and keeps its age after
     /// `Contended`. Other requests do not keep their age, so none may replace them in a full queue.
     pub reserving_client: Option<ClientId>,
+    /// How long a `Hold::Reservation` lasts.
+    pub lifetime: Duration,
     /// The caller has left by then.
     pub deadline: MonotonicTime,
     pub payload: T,

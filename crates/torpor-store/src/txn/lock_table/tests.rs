@@ -57,6 +57,7 @@ impl Fixture {
             hold,
             holds_other_keys,
             reserving_client,
+            lifetime: RESERVATION_TIMEOUT,
             deadline,
             payload: number,
         };
