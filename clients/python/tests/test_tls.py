@@ -28,6 +28,7 @@ def test_role_and_prefix_of_the_certificate_apply(tls_cluster, tmp_path):
     ):
         commit_ts = admin.put("public/key", "value")
         assert reader.get("public/key") == b"value"
+        assert list(reader.scan("public/", start="public/key", end="public/key")) == []
         assert next(txn for batch in feed for txn in batch.transactions).commit_ts == commit_ts
         with pytest.raises(torpor.PermissionDeniedError):
             reader.get("private/key")

@@ -104,7 +104,10 @@ impl<N: Network> Operations<N> {
 
     pub async fn scan(&self, request: v1::ScanRequest) -> Result<v1::ScanResponse, Error> {
         let (scan, options) = parse_scan_request(request)?;
-        self.caller.check_range(Role::ReadOnly, &scan.range)?;
+        match scan.range.is_empty() {
+            true => self.caller.check_role(Role::ReadOnly)?,
+            false => self.caller.check_range(Role::ReadOnly, &scan.range)?,
+        }
         let is_reverse = scan.is_reverse;
         Ok(build_scan_response(self.router.scan(scan, options, self.timeout).await?, is_reverse))
     }
