@@ -162,6 +162,21 @@ def test_refusal_after_a_lost_response_is_an_unknown_outcome(client, proxy, pref
     assert client.get(prefix) == b"second"
 
 
+@pytest.mark.parametrize(
+    ("key_length", "expected_class"),
+    [(4097, torpor.TooLargeError), (0, torpor.InvalidArgumentError)],
+)
+def test_invalid_write_is_refused_after_an_unknown_outcome(proxy, key_length, expected_class):
+    proxy.commit_faults = ["outcome_unknown"]
+    with pytest.raises(expected_class):
+        proxy.client.put("k" * key_length, "")
+    proxy.commit_faults = ["outcome_unknown", "disk_full"]
+    with pytest.raises(torpor.OutcomeUnknownError) as raised:
+        proxy.client.put("k" * key_length, "")
+    with pytest.raises(expected_class):
+        proxy.client.resend_commit(raised.value.request)
+
+
 def test_refusal_of_the_first_attempt_keeps_its_code(proxy, prefix):
     proxy.commit_faults = ["disk_full", "code_of_a_later_version"]
     with pytest.raises(torpor.DiskFullError):

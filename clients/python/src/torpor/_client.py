@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Literal, Self, TypeVar
 
 from torpor._connection import Connection, raise_outcome_unknown
-from torpor._errors import ConflictError, OutcomeUnknownError
+from torpor._errors import OutcomeUnknownError, is_final_refusal
 from torpor._feed import Feed
 from torpor._messages import (
     CommitResult,
@@ -147,13 +147,14 @@ class Client:
     def resend_commit(self, request: torpor_pb2.CommitRequest) -> CommitResult:
         """Returns the outcome of `OutcomeUnknownError.request`, within 10 minutes of its first try.
 
-        The request executes now if it has not before. `ConflictError` means that it never will.
+        The request executes now if it has not before. `ConflictError`, `TooLargeError` and
+        `InvalidArgumentError` mean that it never will.
         """
         try:
             return decode_commit_response(self._connection.send_commit(request))
-        except (ConflictError, OutcomeUnknownError):
-            raise
         except BaseException as error:
+            if isinstance(error, OutcomeUnknownError) or is_final_refusal(error):
+                raise
             raise_outcome_unknown(request, error)
 
     def run_transaction(

@@ -24,6 +24,7 @@ from torpor._errors import (
     TransportError,
     UnavailableError,
     convert_rpc_error,
+    is_final_refusal,
 )
 from torpor._tls import read_tls_files
 from torpor.v1 import torpor_pb2
@@ -190,16 +191,13 @@ class Connection:
 
         try:
             return self.send_request(call_commit, errors, may_wait_for_keys=True)
-        except ConflictError:
-            # A conflict is the identity's outcome. Any other error concerns only its own attempt.
-            raise
         except BaseException as error:
             # An exception of `close` or of a signal handler says nothing about the attempt.
             is_interrupted = is_sent and error not in errors
             is_ambiguous = any(
                 isinstance(it, TransportError | OutcomeUnknownError) for it in errors
             )
-            if is_interrupted or is_ambiguous:
+            if (is_interrupted or is_ambiguous) and not is_final_refusal(error):
                 raise_outcome_unknown(request, error)
             raise
 

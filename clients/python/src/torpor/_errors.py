@@ -12,6 +12,8 @@ class TorporError(Exception):
     """The base class, and the class of any `code` that this version does not know."""
 
     code = "unknown"
+    # The request's own contents caused the error, so every store refuses it at any time.
+    _is_request_invalid = False
 
 
 class ConflictError(TorporError):
@@ -116,9 +118,22 @@ def convert_rpc_error(rpc_error: grpc.RpcError, address: str) -> TorporError:
         return redirect
     if (code := trailers.get("torpor-error-code")) is None:
         error_class = _CLASSES_BY_STATUS.get(rpc_error.code(), TransportError)
-        return error_class(f"{error_class.code}: {message}")
+        error = error_class(f"{error_class.code}: {message}")
+        error._is_request_invalid = error_class is TooLargeError
+        return error
     if "torpor-contended" in trailers:
         return ContendedError(message)
     error = _CLASSES_BY_CODE.get(code, TorporError)(message)
     error.code = code
+    # The number of regions that a request spans can differ between two attempts.
+    error._is_request_invalid = (
+        isinstance(error, TooLargeError | InvalidArgumentError) and "region count" not in message
+    )
     return error
+
+
+def is_final_refusal(error: BaseException) -> bool:
+    """Returns whether `error` holds for every attempt of a commit, and not only for its own."""
+    return isinstance(error, ConflictError) or (
+        isinstance(error, TorporError) and error._is_request_invalid
+    )
