@@ -1,6 +1,6 @@
 //! The router's [`Network`], over `Direct` gRPC streams.
 //!
-//! - [`discovery`] finds the cluster through its endpoints.
+//! - [`discovery`] finds the cluster through its endpoints, and [`rediscovery`] repeats that.
 //! - A [`link`] keeps one working connection to a node, and dials on demand.
 //! - A [`connection`] batches requests, matches replies and enforces deadlines.
 //! - [`dial`] opens the gRPC stream.
@@ -10,6 +10,7 @@ mod connection;
 mod dial;
 mod discovery;
 mod link;
+mod rediscovery;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -23,14 +24,15 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use torpor_api::direct::Handshake;
-use torpor_proto::placement::{NodeInfo, Topology};
-use torpor_proto::request::{Reply, Request};
+use torpor_proto::placement::{NodeInfo, PlacementRequest, PlacementResponse, Topology};
+use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
 use torpor_routing::{CallError, Network};
 
 use self::clock::Clock;
 use self::dial::Target;
 use self::link::{Link, LinkState};
+use self::rediscovery::Rediscovery;
 use crate::{ClientConfig, Credentials};
 
 /// A node that has sent nothing for this long is skipped, and dialed again at this interval.
@@ -43,6 +45,7 @@ pub struct DirectNetwork {
     clock: Arc<Clock>,
     runtime: Handle,
     nodes: RwLock<FxHashMap<NodeId, Arc<NodeLinks>>>,
+    rediscovery: Rediscovery,
 }
 
 struct NodeLinks {
@@ -64,6 +67,7 @@ impl DirectNetwork {
             clock: discovery.clock,
             runtime: Handle::current(),
             nodes: RwLock::default(),
+            rediscovery: Rediscovery::new(config, topology.cluster),
         };
         let mut nodes = network.nodes.write();
         // The first request does not wait for a skipped endpoint a second time.
@@ -139,7 +143,19 @@ impl Network for DirectNetwork {
     ) -> Result<Reply, CallError> {
         let links = self.nodes.read().get(&node).cloned().ok_or(CallError::NotSent)?;
         let link = links.select_link(&request);
-        match link.call(&request, self.clock.convert_to_instant(deadline)).await {
+        let result = link.call(&request, self.clock.convert_to_instant(deadline)).await;
+        if let Request::Placement(request) = &request
+            && matches!(**request, PlacementRequest::GetTopologyAbove(_))
+        {
+            let last_node = self.nodes.read().keys().max().copied();
+            if matches!(result, Ok(Ok(_))) {
+                self.rediscovery.end_outage();
+            } else if let Some(topology) = self.rediscovery.handle_failure(&self.runtime, last_node)
+            {
+                return Ok(Ok(Response::Placement(PlacementResponse::Topology(topology).into())));
+            }
+        }
+        match result {
             Err(CallError::NotSent) => self.find_tls_error(link).map(Err).ok_or(CallError::NotSent),
             result => result,
         }
