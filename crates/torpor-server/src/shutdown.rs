@@ -1,10 +1,10 @@
 //! The orderly ends of a process: a signal, its removal from the cluster, and an old disk.
 
 use std::convert::Infallible;
+use std::ffi::CString;
 use std::fmt::Display;
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -110,7 +110,11 @@ impl Process {
     pub async fn restart_when_retired(&self, binary: &Path) -> Result<Infallible> {
         self.identity_retired.notified().await;
         crate::log_output::finish_log_output();
-        let error = Command::new(binary).args(std::env::args_os().skip(1)).exec();
-        Err(error).with_context(|| format!("cannot run {}; start the node again", binary.display()))
+        let arguments = [binary.into()].into_iter().chain(std::env::args_os().skip(1));
+        let arguments = arguments.map(|it| CString::new(it.into_vec()));
+        let arguments = arguments.collect::<Result<Vec<_>, _>>()?;
+        // `Command::exec` first restores SIGPIPE, which another thread's write could then raise.
+        nix::unistd::execvp(&arguments[0], &arguments)
+            .with_context(|| format!("cannot run {}; start the node again", binary.display()))
     }
 }
